@@ -388,8 +388,8 @@ impl Membership {
     }
 }
 
-fn reached_by_majority<T: Ord + Copy>(values: impl Iterator<Item = T> + Clone) -> T {
-    let majority = values.clone().count() / 2 + 1;
-    let is_reached = |low: &T| values.clone().filter(|value| value >= low).count() >= majority;
-    values.clone().filter(is_reached).max().expect("a group has a voter")
+fn reached_by_majority<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut values = smallvec::SmallVec::<[T; 8]>::from_iter(values);
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
 }

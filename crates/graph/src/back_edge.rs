@@ -124,8 +124,7 @@ impl Graph {
             fitted(Splice::plan((slab, index), new, |_, at| self.slot(at), &mut Points::default())?)
         };
         if let Some((splice, evicted)) = planned.and_then(fitted).or_else(plan) {
-            self.set_radius(from, splice.radius);
-            self.add_edge(from, to.address, evicted, splice.position.into());
+            self.add_edge(from, to.address, evicted, splice.position.into(), splice.radius);
         }
     }
 

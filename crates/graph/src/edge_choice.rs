@@ -7,16 +7,18 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Scoring, widest};
+use trellis_vector::{Scoring, prefetch, widest};
 
 use crate::back_edge::{Newcomer, Points, Slot, Splice};
 use crate::graph::Graph;
-use crate::linking::{Neighbour, prune};
+use crate::linking::{LINKING_CANDIDATES, Neighbour, prune};
 use crate::radius::Radius;
 use crate::slab::{DEGREE_LIMIT, Slab};
 
 /// How many candidates travel beside the chosen. A later server's may cover some of those.
 const RESERVES: usize = 9;
+/// Only this share of the chosen, the most useful, are offered an edge back. The rest are mostly covered.
+const OFFERED_PERCENT: usize = 75;
 /// The byte that stands for an offset of zero.
 const ZERO: f32 = 128.0;
 /// Adding this to a small float leaves the rounded integer in the lowest bits of the sum. Unlike a
@@ -74,7 +76,8 @@ impl EdgeChoice {
         points: &mut Points,
     ) {
         let live = |at| locate(at).filter(|&(slab, index)| slab.state(index).is_live());
-        let new = Vec::from_iter(nearby.into_iter().filter(|&at| at != vertex).filter_map(live));
+        let mut new = Vec::with_capacity(LINKING_CANDIDATES);
+        new.extend(nearby.into_iter().filter(|&at| at != vertex).filter_map(live));
         let Some((any, _)) = new.first() else { return };
         prefetch_to_measure(new.iter());
 
@@ -122,7 +125,11 @@ impl EdgeChoice {
     ) {
         let lengths = self.kept.iter().take(self.degree).map(|kept| kept.edge.neighbour.distance);
         let given = Some((point, Radius::of(lengths).get().unwrap_or(0.0)));
-        let edges = self.kept.iter_mut().take(self.degree).map(|kept| &mut kept.edge);
+        let edges = self
+            .kept
+            .iter_mut()
+            .take(self.degree * OFFERED_PERCENT / 100)
+            .map(|kept| &mut kept.edge);
         let unplanned = edges.filter(|edge| edge.back_edge.is_none());
         let sources = Vec::from_iter(
             unplanned.filter_map(|edge| Some((live(edge.neighbour.address)?, edge))),
@@ -144,14 +151,24 @@ impl EdgeChoice {
     /// The chosen edges, nearest first.
     pub fn edges(&self) -> Vec<LinkCandidate> {
         let mut edges = Vec::from_iter(self.kept.iter().take(self.degree).map(|kept| kept.edge));
+        for edge in edges.iter_mut().skip(self.degree.saturating_mul(OFFERED_PERCENT) / 100) {
+            edge.back_edge.get_or_insert(None);
+        }
         edges.sort_by(|a, b| a.neighbour.distance.total_cmp(&b.neighbour.distance));
         edges
     }
 }
 
-/// Prefetches the radii. The walk has fetched the rows and their anchors.
+/// Prefetches the radii and the anchors. The walk has fetched only the rows, and the slabs' cards.
 fn prefetch_to_measure<'s, 'a: 's>(slots: impl Iterator<Item = &'s Slot<'a>>) {
-    slots.for_each(|&(slab, index)| slab.prefetch_details(index));
+    let mut fetched = [None; 256];
+    for &(slab, index) in slots {
+        slab.prefetch_details(index);
+        let id = slab.id();
+        if fetched[id.cell.0 as usize % 256].replace(id) != Some(id) {
+            prefetch(slab.main_anchor());
+        }
+    }
 }
 
 widest! {

@@ -267,18 +267,22 @@ impl Graph {
         self.note(id, |changes, slab| changes.set_edges(slab, index, &old));
     }
 
-    /// Adds one edge, as [`Slab::add_edge`] does, and records it in the journal. Nearly all changes
-    /// are of this kind, so it avoids the work of [`Self::set_neighbours`].
+    /// Adds one edge to a live vertex, as [`Slab::add_edge`] does, and sets its radius if that is known.
+    /// Nearly all changes are of this kind, so it avoids the work of [`Self::set_neighbours`].
     pub(crate) fn add_edge(
         &mut self,
         from: Address,
         to: Address,
         evicted: Option<usize>,
         position: usize,
+        radius: Radius,
     ) {
         let (id, index) = SlabId::of(from);
         let mut slab = self.slab_for_edges(id);
         let old_entries = slab.dictionary().len();
+        if radius != Radius::UNKNOWN {
+            slab.set_radius(index, radius);
+        }
         let Some((edge, position)) = slab.add_edge(index, to, evicted, position) else { return };
         let has_new_entry = slab.dictionary().len() > old_entries;
         drop(slab);
@@ -286,8 +290,7 @@ impl Graph {
             self.note_new_entries(id, old_entries);
         }
         self.note(id, |changes, slab| {
-            evicted.into_iter().for_each(|evicted| changes.remove_edge(index, evicted as u8));
-            changes.add_edge(slab, index, position as u8, edge);
+            changes.splice(slab, index, evicted, (position, edge), radius)
         });
     }
 

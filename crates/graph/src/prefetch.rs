@@ -1,7 +1,7 @@
 //! Fetches what changes are about to touch, so that their cache misses overlap.
 
 use trellis_types::{Address, CellId};
-use trellis_vector::prefetch;
+use trellis_vector::{prefetch, prefetch_addresses};
 
 use crate::graph::Graph;
 use crate::slab::SlabId;
@@ -13,7 +13,11 @@ impl Graph {
         let slots = vertices.into_iter().map(SlabId::of);
         let mut slots =
             Vec::from_iter(slots.filter_map(|(id, index)| Some((self.slab(id)?, index))));
-        slots.iter().for_each(|&(slab, _)| prefetch(slab));
+        for &(slab, _) in &slots {
+            // A change also counts the slab's owners, which its `Arc` keeps in the line before it.
+            let start = std::ptr::from_ref(slab).addr();
+            prefetch_addresses(start - 1..start + size_of_val(slab));
+        }
         let journal = |id| self.journal.as_ref()?.changes(id).last();
         slots.iter().filter_map(|(slab, _)| journal(slab.id())).for_each(prefetch);
         slots.retain(|&(slab, index)| index < slab.slots());

@@ -45,7 +45,8 @@ impl Graph {
         if self.neighbours(copy).all(|target| target != vertex) {
             let (position, next) = self.edges_to_copies(copy).next().unzip();
             let is_full = self.neighbours(copy).count() == self.max_degree();
-            self.add_edge(copy, vertex, position.or(is_full.then(|| self.max_degree() - 1)), 0);
+            let evicted = position.or(is_full.then(|| self.max_degree() - 1));
+            self.add_edge(copy, vertex, evicted, 0, Radius::UNKNOWN);
             ring.extend(next);
         }
         ring.push(copy);

@@ -3,7 +3,7 @@
 //! Finding those edges reads every edge of a slab, while removing them touches few. So the two are
 //! separate steps, and only the second needs to change the slab.
 
-use trellis_types::Address;
+use trellis_types::{Address, CellId};
 use trellis_vector::prefetch;
 
 use crate::graph::Graph;
@@ -11,6 +11,7 @@ use crate::slab::{Edge, Slab, SlabId};
 
 /// A vertex left with less than this share of the maximum degree is linked again.
 const UNDER_LINKED_BELOW_PERCENT: usize = 70;
+const NEAR_NUMBERS: u32 = 256;
 
 /// An edge, named by both its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,15 +37,11 @@ impl Slab {
         }
         let mut edge_refs = Vec::new();
         for source in 0..self.slots() {
-            let edges = self.edges(source);
-            let passes = |edge: &Edge| {
+            let passes = |edge: Edge| {
                 let bit = edge.index() % BITS;
-                u32::from(filters[edge.entry()][bit / 8] >> (bit % 8) & 1)
+                filters[edge.entry()][bit / 8] >> (bit % 8) & 1 == 1
             };
-            let mut passed = edges.iter().rfold(0, |passed, edge| passed << 1 | passes(edge));
-            while passed != 0 {
-                let edge = edges[passed.trailing_zeros() as usize];
-                passed &= passed - 1;
+            for (_, edge) in self.stored_edges(source).matching(passes) {
                 let to = edge.target(self.dictionary());
                 if slots[edge.entry()].binary_search_by_key(&to.slot, |slot| slot.slot).is_ok() {
                     edge_refs.push(EdgeRef { from: self.id().address(source), to });
@@ -59,8 +56,11 @@ impl Graph {
     /// The first slab whose id is not below `from`.
     pub fn first_slab_from(&self, from: SlabId) -> Option<&Slab> {
         self.slab(from).or_else(|| {
-            let mut later = self.cells().into_iter().filter(|&cell| cell > from.cell);
-            later.find_map(|cell| self.slab(SlabId { cell, number: 0 }))
+            let first_of = |cell| self.slab(SlabId { cell, number: 0 });
+            let later = || self.cells().into_iter().filter(|&cell| cell > from.cell);
+            // Listing the cells sorts them, and the next is seldom far away.
+            let mut near = (1..=NEAR_NUMBERS).map_while(|step| from.cell.0.checked_add(step));
+            near.find_map(|cell| first_of(CellId(cell))).or_else(|| later().find_map(first_of))
         })
     }
 

@@ -13,6 +13,7 @@ use crate::beat::EntryPace;
 use crate::erasure::EraseWithin;
 use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
+use crate::linker::LinkSearch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
 use crate::upkeep::{Booking, Chore, UpkeepBudget};
@@ -21,6 +22,9 @@ use crate::{Error, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 64 << 10;
+
+/// Reads are made in jobs of this many, so that several threads can wait on the disk.
+const READS_PER_JOB: usize = 8;
 
 /// How often leaders do the background work that no client waits for.
 pub(crate) const ROUND: Duration = Duration::from_millis(100);
@@ -60,6 +64,8 @@ pub(crate) struct WriteContext {
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
+    /// The linking searches that this server's leaders have made, which the linker begins.
+    pub new_searches: Vec<LinkSearch>,
     pub upkeep: UpkeepBudget,
     pub erase_within: EraseWithin,
     next_round: Moment,
@@ -67,6 +73,7 @@ pub(crate) struct WriteContext {
     pub writes_seen: u64,
     /// The messages for each server, and when they must leave.
     messages: BTreeMap<ServerId, (Moment, Vec<ReplicaMessage>)>,
+    reads: Vec<ReplicaJob>,
     outputs: Vec<Output>,
     next_number: u64,
     wake: Moment,
@@ -86,6 +93,8 @@ impl WriteContext {
             work_bytes: usize::MAX,
             is_behind_with_saving: false,
             reassign_batches: Vec::new(),
+            new_searches: Vec::new(),
+            reads: Vec::new(),
             upkeep: UpkeepBudget::new(1),
             erase_within: EraseWithin::default(),
             next_round: Moment::ZERO,
@@ -118,6 +127,16 @@ impl WriteContext {
         self.output(Output::Job(ReplicaJob { partition, lane, work: Box::new(work) }));
     }
 
+    /// Like [`Self::spawn`], for one read. Waking a thread costs more than that, so all of a poll's reads
+    /// share their jobs.
+    pub fn read(
+        &mut self,
+        partition: PartitionId,
+        work: impl FnOnce() -> Product + Send + 'static,
+    ) {
+        self.reads.push(ReplicaJob { partition, lane: Lane::Quick, work: Box::new(work) });
+    }
+
     pub fn reply(&mut self, request: RequestId, reply: Result<WritePathReply, Error>) {
         self.output(Output::Reply(request, reply));
     }
@@ -126,9 +145,9 @@ impl WriteContext {
         self.send_by(to, message, Moment::ZERO);
     }
 
-    /// As [`Self::send`], but the message may wait for a beat to share a packet.
+    /// As [`Self::send`], but the message may wait for the middle of a beat to share a packet.
     pub fn send_lazily(&mut self, to: ServerId, message: ReplicaMessage) {
-        self.send_by(to, message, self.now + self.entry_pace.period());
+        self.send_by(to, message, self.entry_pace.middle_after(self.now));
     }
 
     fn send_by(&mut self, to: ServerId, message: ReplicaMessage, by: Moment) {
@@ -170,8 +189,8 @@ impl WriteContext {
 
     /// Returns whether a leader that has an entry to propose may do so now. If not, schedules a turn
     /// for when it may.
-    pub fn may_propose(&mut self) -> bool {
-        self.entry_pace.admit(self.now).inspect_err(|&later| self.wake_at(later)).is_ok()
+    pub fn may_propose(&mut self, is_late: bool) -> bool {
+        self.entry_pace.admit(self.now, is_late).inspect_err(|&later| self.wake_at(later)).is_ok()
     }
 
     /// Returns whether the budget lets a slice of upkeep run now. If not, schedules a turn for when
@@ -204,6 +223,11 @@ impl WriteContext {
 
     /// Packs the turn's messages into packets, and returns all of the turn's outputs.
     pub fn end_poll(&mut self) -> Vec<Output> {
+        while let Some(partition) = self.reads.last().map(|read| read.partition) {
+            let reads = self.reads.split_off(self.reads.len().saturating_sub(READS_PER_JOB));
+            let run = || Product::Several(reads.into_iter().map(ReplicaJob::run).collect());
+            self.spawn(partition, Lane::Quick, run);
+        }
         for (to, (_, messages)) in self.messages.extract_if(.., |_, (due, _)| *due <= self.now) {
             let (mut packed, mut bytes) = (Vec::new(), 0);
             let mut messages = messages.into_iter().peekable();

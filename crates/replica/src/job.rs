@@ -58,6 +58,8 @@ pub(crate) enum Product {
     Columns(u64, Columns),
     /// Linking searches whose visits are over. They are for no replica in particular.
     Visited(Vec<LinkSearch>, Box<LinkScratch>),
+    /// The results of small jobs that were run as one.
+    Several(Vec<Done>),
     /// An answer to send.
     Message(ServerId, ReplicaMessage),
     /// For the custodian whose job has this number.

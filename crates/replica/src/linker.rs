@@ -1,7 +1,7 @@
 //! Runs a server's part in linking searches, its own leaders' and those that others hand off to it.
 //!
 //! Visits are made in batches, as jobs. Batons and results travel between control threads, in
-//! packets that writes need anyway. A baton may be lost, so its first server times it.
+//! packets that writes need anyway. A baton may be lost, so its leader's server times it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,9 +17,9 @@ use crate::job::{Lane, Product};
 use crate::message::ReplicaMessage;
 use crate::replica::Replica;
 
-/// A search has failed if it has not come back this long after it left its first server.
+/// A search has failed if it has not come back this long after it left its leader's server.
 pub(crate) const LOST_AFTER: Duration = Duration::from_secs(2);
-const VISITS_PER_JOB: usize = 16;
+const VISITS_PER_JOB: usize = 32;
 const MAX_JOBS: usize = 16;
 
 /// Identifies one linking search.
@@ -64,6 +64,20 @@ impl Linker {
         self.waiting.retain(|(_, search)| search.collection != collection);
     }
 
+    /// Sends a search of one of this server's leaders to its first holder.
+    pub fn begin(&mut self, cx: &mut WriteContext, mut search: LinkSearch) {
+        let Some(map) = self.maps.get(&search.collection) else { return };
+        match search.baton.begin(cx.me, map, |id| cx.topology.live_replicas(id)) {
+            first if first == cx.me => self.enqueue(cx, search),
+            first => self.hand_off(cx, first, search),
+        }
+    }
+
+    fn hand_off(&mut self, cx: &mut WriteContext, to: ServerId, search: LinkSearch) {
+        self.away.extend((search.origin == cx.me).then_some((cx.now + LOST_AFTER, search.ticket)));
+        cx.send_lazily(to, ReplicaMessage::Link(search));
+    }
+
     pub fn enqueue(&mut self, cx: &WriteContext, search: LinkSearch) {
         let has_room = self.waiting.len() * LinkBaton::bytes(search.baton.dim()) < cx.work_bytes;
         if self.maps.contains_key(&search.collection) && (search.origin == cx.me || has_room) {
@@ -83,10 +97,7 @@ impl Linker {
         for search in searches {
             let LinkSearch { origin, ticket, ref baton, .. } = search;
             match baton.next_server(|id| cx.topology.live_replicas(id), ticket.number) {
-                Some(next) => {
-                    self.away.extend((origin == cx.me).then_some((cx.now + LOST_AFTER, ticket)));
-                    cx.send_lazily(next, ReplicaMessage::Link(search));
-                }
+                Some(next) => self.hand_off(cx, next, search),
                 None => {
                     cx.send_lazily(origin, ReplicaMessage::Linked { ticket, edges: baton.edges() })
                 }
@@ -99,7 +110,7 @@ impl Linker {
         Some(self.away.pop_front_if(|(lost_at, _)| *lost_at <= now)?.1)
     }
 
-    /// Starts jobs. While writes are paced, one that would not be full waits for half a beat.
+    /// Starts jobs. While writes are paced, one that would not be full waits for the next beat.
     pub fn poll(&mut self, cx: &mut WriteContext, replicas: &BTreeMap<PartitionId, Replica>) {
         while let Some(&(arrived, LinkSearch { origin, ticket, collection, .. })) =
             self.waiting.front()
@@ -109,7 +120,7 @@ impl Linker {
                 continue;
             }
             let is_full = self.waiting.len() >= VISITS_PER_JOB;
-            if self.jobs >= MAX_JOBS || !is_full && !cx.due(arrived + cx.entry_pace.period() / 2) {
+            if self.jobs >= MAX_JOBS || !is_full && !cx.due(cx.entry_pace.beat_after(arrived)) {
                 return;
             }
             let is_alike = |(_, search): &mut (_, LinkSearch)| search.collection == collection;

@@ -57,7 +57,7 @@ pub(crate) enum ReplicaMessage {
     BackEdge { to: PartitionId, back_edge: BackEdge },
     /// A linking search, for a visit.
     Link(LinkSearch),
-    /// To a linking search's first server: the edges that it chose, unless it failed.
+    /// To a linking search's origin: the edges that it chose, unless it failed.
     Linked { ticket: LinkingTicket, edges: Option<Vec<LinkCandidate>> },
 }
 

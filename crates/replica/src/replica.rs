@@ -41,8 +41,8 @@ pub(crate) struct Replica {
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
     /// not taken, and its gateway can be told so.
     in_doubt: BTreeMap<ItemTicket, u64>,
-    /// The index of the latest entry that removed a vertex. It is cleared once the Raft group has
-    /// been asked to announce when that entry settles.
+    /// The index of the latest entry that removed a vertex soon after an overwrite, which alone makes
+    /// searches wait. It is cleared once the Raft group has been asked to announce when that entry settles.
     last_removal: Option<u64>,
     fetches: usize,
     auditing: bool,
@@ -117,7 +117,9 @@ impl Replica {
         let deletes = self.state.protocol.totals.deletes;
         self.state.apply(index, entry)?;
         self.set_revivals(self.revivals);
-        if self.state.protocol.totals.deletes > deletes {
+        if self.state.protocol.totals.deletes > deletes
+            && !self.state.index.forwarding_pointers.is_empty()
+        {
             self.last_removal = Some(index);
         }
         if let Some(leader) = &mut self.leader {
@@ -340,7 +342,7 @@ impl Replica {
                     cx.gate.open();
                 }
             }
-            Product::Visited(..) => unreachable!("it is for the linker"),
+            Product::Visited(..) | Product::Several(_) => unreachable!("it is for no one replica"),
             Product::Message(to, message) => cx.send(to, message),
             Product::Holdings(job, holdings) => {
                 if let Some(custodian) = &mut self.custodian {

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
@@ -46,6 +47,9 @@ pub struct KnownPlacement {
 pub(crate) struct TopologyCache {
     topology: Topology,
     leaders: BTreeMap<PartitionId, ServerId>,
+    /// The leaders of the partitions that take any write, and of which messages have revealed nothing. Each
+    /// write asks a dozen times.
+    untroubled: FxHashMap<PartitionId, ServerId>,
     /// Since when each partition with enough servers up has had no leader.
     electing_since: BTreeMap<PartitionId, Moment>,
     /// The partitions that have had no leader for longer than an election takes. They count as
@@ -71,6 +75,12 @@ impl TopologyCache {
         let since = |id| (id, self.electing_since.get(&id).copied().unwrap_or(now));
         self.electing_since = electing.map(since).collect();
         self.watch_elections(now);
+
+        self.untroubled.clear();
+        let led = self.topology.partitions.iter().filter_map(|(&id, p)| Some((id, p.leader?)));
+        let is_untroubled =
+            |&(id, leader): &_| self.leader(id) == Some(leader) && self.writable(id).is_ok();
+        self.untroubled = led.filter(is_untroubled).collect();
     }
 
     /// The servers that `next` shows to have gone without warning.
@@ -121,6 +131,9 @@ impl TopologyCache {
 
     /// The server most likely to lead `partition`, or else one that can say who does.
     pub fn leader(&self, partition: PartitionId) -> Option<ServerId> {
+        if let Some(&leader) = self.untroubled.get(&partition) {
+            return Some(leader);
+        }
         let learned = self.leaders.get(&partition).copied();
         let told = self.reported_leader(partition);
         let likely = learned.into_iter().chain(told).find(|&server| self.is_up(server));
@@ -133,13 +146,18 @@ impl TopologyCache {
     }
 
     pub fn learn_leader(&mut self, partition: PartitionId, leader: ServerId) {
-        self.leaders.insert(partition, leader);
+        if self.untroubled.get(&partition) != Some(&leader) {
+            self.untroubled.remove(&partition);
+            self.leaders.insert(partition, leader);
+        }
     }
 
     /// Notes that `sender` led `partition` when it sent a message. This is ignored if heartbeats
     /// name another leader, since a slow server's message may be long out of date.
     pub fn hear_from_leader(&mut self, partition: PartitionId, sender: ServerId) {
-        if self.reported_leader(partition).is_none_or(|reported| reported == sender) {
+        if !self.untroubled.contains_key(&partition)
+            && self.reported_leader(partition).is_none_or(|reported| reported == sender)
+        {
             self.learn_leader(partition, sender);
         }
     }
@@ -168,9 +186,10 @@ impl TopologyCache {
     }
 
     pub fn has_majority(&self, partition: PartitionId) -> bool {
-        self.has_enough_up(partition)
-            && !self.stranded.contains(&partition)
-            && !self.needs_hung_disk(partition)
+        self.untroubled.contains_key(&partition)
+            || self.has_enough_up(partition)
+                && !self.stranded.contains(&partition)
+                && !self.needs_hung_disk(partition)
     }
 
     /// Whether `partition` has no majority without a disk that has hung. If all its servers are up,
@@ -208,6 +227,9 @@ impl TopologyCache {
         from: Option<PartitionId>,
         to: PartitionId,
     ) -> Result<(), Refusal> {
+        if !self.is_any_memory_full() {
+            return Ok(());
+        }
         let is_full = |server: &ServerId| {
             self.topology.memory_full.contains(server)
                 && from.is_none_or(|from| self.live_replicas(from).all(|other| other != *server))
@@ -222,6 +244,9 @@ impl TopologyCache {
     /// that, and decides with [`Self::has_memory_to_move`].
     pub fn has_memory_to_overwrite(&self, to: PartitionId) -> Result<(), Refusal> {
         let Topology { memory_full, takes_overwrites, .. } = &self.topology;
+        if memory_full.is_empty() {
+            return Ok(());
+        }
         let refuses =
             |server: &_| memory_full.contains(server) && !takes_overwrites.contains(server);
         self.live_replicas(to)
@@ -240,6 +265,9 @@ impl TopologyCache {
 
     /// Like [`Self::writable`], for a write that may be a delete, which needs little room.
     pub fn accepts(&self, partition: PartitionId, is_delete: bool) -> Result<(), Refusal> {
+        if self.untroubled.contains_key(&partition) {
+            return Ok(());
+        }
         if !self.has_majority(partition) {
             return Err(Refusal::NoMajority(partition));
         }

@@ -27,10 +27,8 @@ use crate::priority::Priority;
 /// The mean time between turns never falls below this. One write passes through about a dozen turns
 /// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// While writes are [paced](Pacer), the time between turns, and between log entries. An entry needs
-/// six turns to settle and be acked, which leaves two to spare before the next.
-const PACED_TURNS: Duration = Duration::from_millis(2);
-const PACED_ENTRIES: Duration = Duration::from_millis(16);
+/// While writes are [paced](Pacer), the time between log entries.
+const BEAT: Duration = Duration::from_millis(14);
 /// The burst allowance: after an idle period, turns run without pauses until they are this far
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
@@ -55,6 +53,7 @@ pub struct Control {
     window: (Moment, u64, Moment),
     /// The beat of the turns, while writes are paced.
     turns: Option<Beat>,
+    woken_at: Moment,
 }
 
 impl Control {
@@ -73,6 +72,7 @@ impl Control {
             pacer: Pacer::default(),
             window: Default::default(),
             turns: None,
+            woken_at: Moment::ZERO,
             node,
             poll,
             handle,
@@ -135,16 +135,17 @@ impl Control {
         self.window = (turn, writes, beat(pacer::WINDOW).after(turn + pacer::WINDOW / 2));
         let rate = writes.saturating_sub(writes_before) as f32 / (turn - began).as_secs_f32();
         let is_paced = self.pacer.observe(rate, self.search_load);
-        self.turns = is_paced.then(|| beat(PACED_TURNS));
-        self.node.handle(Input::Beat(is_paced.then(|| beat(PACED_ENTRIES))), turn);
+        self.turns = is_paced.then(|| beat(BEAT).turns());
+        self.node.handle(Input::Beat(is_paced.then(|| beat(BEAT))), turn);
     }
 
     /// Sleeps until the next turn.
     fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
         // On the beat nobody has to wake this thread, which would cost the waker more than its message.
         while let Some(turns) = self.turns {
-            let start = now();
-            std::thread::sleep(turns.after(start) - start);
+            // After a turn that has overrun, the next begins at once.
+            std::thread::sleep(turns.after(self.woken_at) - now());
+            self.woken_at = now();
             self.poll_sockets(ready, Duration::ZERO)?;
             let is_due = self.node.next_timeout() <= now();
             if is_due || !ready.is_empty() || !self.handle.inbox.is_empty() {

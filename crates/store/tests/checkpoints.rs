@@ -203,6 +203,28 @@ fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_las
 }
 
 #[test]
+fn a_layer_that_another_server_shares_is_not_folded_until_that_frees_room() {
+    let first_fold = |is_shared: bool| {
+        let (folder, mut replica) = (tempfile::tempdir().unwrap(), Replica::new(3));
+        let disk = trellis_store::RealDisk::open(folder.path()).unwrap();
+        replica.blobs = Blobs::new(Arc::new(disk), PartitionId(1));
+        replica.insert(3000);
+        let lowest = replica.checkpoint().layers[0];
+        if is_shared {
+            std::fs::hard_link(folder.path().join(lowest.file_name()), folder.path().join("link"))
+                .unwrap();
+        }
+        let folds = |_: &usize| {
+            replica.insert(1500);
+            replica.checkpoint().layers[0] != lowest
+        };
+        (1..50).find(folds).unwrap()
+    };
+    let [own, shared] = [false, true].map(first_fold);
+    assert!(own > 1 && shared >= 2 * own - 1, "{own} and {shared}");
+}
+
+#[test]
 fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
     let mut replica = Replica::new(3);
     replica.insert(100);

@@ -39,7 +39,7 @@ const FEWEST_IN_TIGHT: usize = 100;
 /// The usual distance is the mean of about this many vertices'.
 const SAMPLES: usize = 64;
 /// A pass is whole once there has been a write for every so many vertices.
-const VERTICES_PER_WRITE: usize = 1024;
+const VERTICES_PER_WRITE: usize = 256;
 /// Reading a slot's state takes as long as scoring this many components.
 const COMPONENTS_PER_SLOT: usize = 32;
 

@@ -40,6 +40,8 @@ const PACK: u16 = 10;
 const SET_RADIUS: u16 = 11;
 /// The code that overwrites a deleted vertex's. It is since format 7.
 const SET_CODE: u16 = 12;
+/// The payloads of `SET_RADIUS`, `REMOVE_EDGE` and `ADD_EDGE`. It is since format 7.
+const SPLICE: u16 = 13;
 
 /// If more edges than this are added or removed, the whole list is recorded, which is faster to
 /// replay.
@@ -138,7 +140,27 @@ impl SlabChanges {
         self.begin(REMOVE_EDGE, index).put(&position);
     }
 
-    pub(crate) fn add_edge(&mut self, slab: &Slab, index: usize, position: u8, edge: Edge) {
+    pub(crate) fn splice(
+        &mut self,
+        slab: &Slab,
+        index: usize,
+        evicted: Option<usize>,
+        (position, edge): (usize, Edge),
+        radius: Radius,
+    ) {
+        match (evicted, radius != Radius::UNKNOWN) {
+            (Some(evicted), true) => {
+                let positions = [evicted as u8, position as u8];
+                return self.begin(SPLICE, index).put(&radius).put(&positions).put_edge(slab, edge);
+            }
+            (Some(evicted), false) => self.remove_edge(index, evicted as u8),
+            (None, true) => self.set_radius(index, radius),
+            (None, false) => {}
+        }
+        self.add_edge(slab, index, position as u8, edge);
+    }
+
+    fn add_edge(&mut self, slab: &Slab, index: usize, position: u8, edge: Edge) {
         self.begin(ADD_EDGE, index).put(&position).put_edge(slab, edge);
     }
 
@@ -205,6 +227,10 @@ impl Slab {
             SET_PLACE => self.set_place(index, take(rest)?),
             SET_RADIUS => self.set_radius(index, take(rest)?),
             SET_CODE => fill(&mut self.row_mut(index)[CODE_AT..], rest)?,
+            SPLICE => {
+                let mut parts = [SET_RADIUS, REMOVE_EDGE, ADD_EDGE].into_iter();
+                parts.try_for_each(|kind| self.redo(kind, index, rest))?
+            }
             SET_EDGES | REMOVE_EDGE | ADD_EDGE => self.redo_edges(kind, index, rest)?,
             _ => return Err(OUT_OF_RANGE),
         }

@@ -91,6 +91,25 @@ impl StoredEdges<'_> {
             .filter(|_| self.bits == NARROW_BITS && !self.dictionary.is_empty())
     }
 
+    /// The edges that pass a test, with their positions. The test is made without a branch, and may also be
+    /// given an edge to the first entry that the vertex lacks.
+    #[inline]
+    pub fn matching(self, test: impl Fn(Edge) -> bool) -> impl Iterator<Item = (usize, Edge)> {
+        let add = |passed, (at, edge): (usize, Edge)| passed | u32::from(test(edge)) << at;
+        let mut passed = match self.line() {
+            Some(line) => {
+                let all = (0..LINE_EDGES).map(|at| (at, Edge::read(line, NARROW_BITS, at)));
+                all.fold(0, add) & ((1 << line[0]) - 1)
+            }
+            None => self.each().enumerate().fold(0, add),
+        };
+        std::iter::from_fn(move || {
+            let at = (passed != 0).then(|| passed.trailing_zeros() as usize)?;
+            passed &= passed - 1;
+            Some((at, Edge::read(self.list, self.bits, at)))
+        })
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         prefetch(self.list);
@@ -193,8 +212,8 @@ impl Slab {
     /// edges whose index matches.
     pub(crate) fn position_of_edge(&self, index: usize, target: Address) -> Option<usize> {
         let (slab, wanted) = SlabId::of(target);
-        let is_it = |edge: Edge| edge.index() == wanted && self.dictionary[edge.entry()] == slab;
-        self.each_edge(index).position(is_it)
+        let mut alike = self.stored_edges(index).matching(|edge| edge.index() == wanted);
+        Some(alike.find(|(_, edge)| self.dictionary[edge.entry()] == slab)?.0)
     }
 
     /// Removes the edge at position `evicted`, and adds one to `target` as near to `position` as

@@ -37,6 +37,8 @@ pub struct LogWriter {
     retry_at: Option<Moment>,
     /// Until this time, a sync starts only if it would fill a page.
     paced_until: Moment,
+    /// Until this time none does.
+    held_until: Moment,
     give_back_at: Moment,
     read_back_at: Moment,
     /// When to begin next to replace the log's files, which hold the vectors of deleted points.
@@ -81,10 +83,13 @@ impl LogWriter {
             return Moment::NEVER;
         }
         let fills_page = self.waiting.iter().map(Vec::len).sum::<usize>() >= PAGE_BYTES;
-        self.retry_at.unwrap_or(if fills_page { Moment::ZERO } else { self.paced_until })
+        self.retry_at
+            .unwrap_or(if fills_page { Moment::ZERO } else { self.paced_until })
+            .max(self.held_until)
     }
 
     pub fn poll(&mut self, cx: &mut MemberContext) {
+        self.held_until = cx.partitions.time_for_sync();
         let is_short = cx.liveness.is_own_disk_full() && cx.now >= self.give_back_at;
         let gives_back = is_short && self.log.as_ref().is_some_and(Log::has_spare_room);
         let is_due = gives_back || cx.now >= self.next_timeout();

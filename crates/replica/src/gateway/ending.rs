@@ -19,6 +19,7 @@ impl Gateway {
     /// majority, so that clients are not kept waiting until their time-outs. The writes affected
     /// end as unknown, and reads that a failed server held are retried.
     pub fn abandon(&mut self, cx: &mut WriteContext, failed: &[ServerId]) {
+        self.queues.iter_mut().for_each(|(&id, queue)| queue.follow_leader(cx.topology.leader(id)));
         if failed.is_empty() && self.queues.keys().all(|&id| cx.topology.has_majority(id)) {
             return;
         }

@@ -53,13 +53,9 @@ impl DirectoryQueue {
         self.waiting.entry(flow).or_default()
     }
 
-    fn is_busy(&self) -> bool {
-        !self.window.is_empty() || !self.waiting.is_empty()
-    }
-
     /// Empties the window when the partition's leader changes, so that items held by the former
     /// leader do not block those for the new one.
-    fn follow_leader(&mut self, leader: Option<ServerId>) {
+    pub fn follow_leader(&mut self, leader: Option<ServerId>) {
         if std::mem::replace(&mut self.leader, leader) != leader {
             self.window.clear();
         }
@@ -71,6 +67,9 @@ impl DirectoryQueue {
     /// directory starves. But it has only one list outstanding, because a page costs the leader as
     /// much as thousands of gets, on the thread that also looks up the ids of writes.
     fn next_flow(&self, windows: &SharedWindows) -> Option<Flow> {
+        if self.waiting.is_empty() {
+            return None;
+        }
         let bytes_of = |(_, charge): &(Flow, Charge)| charge.bytes();
         let bytes = self.window.values().map(bytes_of).sum();
         let may_send = |&flow: &Flow| {
@@ -130,7 +129,12 @@ impl Gateway {
                 }
             }
         }
-        let busy = self.queues.iter().filter(|(_, queue)| queue.is_busy());
+        let has_reads =
+            self.waiting_bytes.iter().any(|(&flow, &bytes)| flow != Flow::Writes && bytes > 0);
+        if self.items.is_empty() || !has_reads && !cx.due(cx.entry_pace.time_for_writes(cx.now)) {
+            return;
+        }
+        let busy = self.queues.iter().filter(|(_, queue)| !queue.waiting.is_empty());
         let busy: Vec<_> = busy.map(|(&partition, _)| partition).collect();
         let share = ITEMS_PER_TURN.div_ceil(busy.len().max(1));
         for partition in busy {

@@ -22,7 +22,7 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
-use crate::job::Lane;
+use crate::job::Product;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{
     DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
@@ -33,14 +33,9 @@ const MAX_WAITING_REQUESTS: usize = 8192;
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
 /// that one that is down holds up only the writes that need it.
 const MAX_OWED_WRITES: usize = 2048;
-/// Lookups are split into jobs of this many, so that several threads can wait on the disk.
-const LOOKUPS_PER_JOB: usize = 8;
 /// The most upserts that a frame is chosen from. That is done on the control thread.
 const FRAME_ROWS: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// An id, and what the directory's table on disk has for it.
-pub(super) type LookedUp = (PointKey, Result<Option<DirectoryEntry>>);
 
 struct Waiting {
     request: ItemRequest,
@@ -182,26 +177,29 @@ impl DirectoryOwner {
         self.ready.push(id);
     }
 
-    pub fn handle_looked_up(&mut self, turn: &mut LeaderTurn, found: Vec<LookedUp>) {
-        for (id, dir_entry) in found {
-            if dir_entry.as_ref().is_ok_and(|&old| self.must_wait(turn, id, old)) {
-                continue;
+    pub fn handle_looked_up(
+        &mut self,
+        turn: &mut LeaderTurn,
+        id: PointKey,
+        dir_entry: Result<Option<DirectoryEntry>>,
+    ) {
+        if dir_entry.as_ref().is_ok_and(|&old| self.must_wait(turn, id, old)) {
+            return;
+        }
+        let request = self.take_first(id);
+        self.ready.push(id);
+        match dir_entry {
+            Ok(dir_entry) => {
+                self.decide(turn, request, dir_entry);
+                for _ in 1..self.queues[&id].gets_looked_up {
+                    let get = self.take_first(id);
+                    self.decide(turn, get, dir_entry);
+                }
             }
-            let request = self.take_first(id);
-            self.ready.push(id);
-            match dir_entry {
-                Ok(dir_entry) => {
-                    self.decide(turn, request, dir_entry);
-                    for _ in 1..self.queues[&id].gets_looked_up {
-                        let get = self.take_first(id);
-                        self.decide(turn, get, dir_entry);
-                    }
-                }
-                Err(error) => {
-                    let why = Refusal::Unreadable(turn.state.partition);
-                    turn.cx.respond(request.ticket, ItemResponse::Refused(why));
-                    turn.report_damage(error);
-                }
+            Err(error) => {
+                let why = Refusal::Unreadable(turn.state.partition);
+                turn.cx.respond(request.ticket, ItemResponse::Refused(why));
+                turn.report_damage(error);
             }
         }
     }
@@ -221,13 +219,12 @@ impl DirectoryOwner {
             self.expire(turn.cx, turn.state);
         }
         self.propose_frame(turn);
-        let mut lookups = Vec::new();
         for id in std::mem::take(&mut self.ready) {
-            lookups.extend(self.advance(turn, id).map(|table| (id, table)));
-        }
-        for lookups in lookups.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
-            let found = lookups.into_iter().map(|(id, table)| (id, table.find(id)));
-            turn.spawn(Lane::Quick, move || LeaderEvent::LookedUp(found.collect()));
+            if let Some(table) = self.advance(turn, id) {
+                let (partition, epoch) = (turn.state.partition, turn.epoch);
+                let found = move || LeaderEvent::LookedUp(id, table.find(id));
+                turn.cx.read(partition, move || Product::ForLeader(epoch, found()));
+            }
         }
         self.confirm_leadership(turn.cx, groups, turn.state.partition);
     }

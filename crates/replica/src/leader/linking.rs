@@ -170,10 +170,7 @@ impl Linking {
         self.searches.insert(ticket, (vertex, point.clone(), cx.now));
         let (collection, baton) =
             (state.layout.collection, Box::new(LinkBaton::new(vertex, point)));
-        cx.send(
-            cx.me,
-            ReplicaMessage::Link(LinkSearch { origin: cx.me, ticket, collection, baton }),
-        );
+        cx.new_searches.push(LinkSearch { origin: cx.me, ticket, collection, baton });
     }
 
     fn report_congestion(&mut self, cx: &mut WriteContext, state: &PartitionState) {

@@ -38,7 +38,7 @@ use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
-use self::directory_owner::{DirectoryOwner, LookedUp};
+use self::directory_owner::DirectoryOwner;
 use self::donor::Donor;
 use self::linking::Linking;
 use self::orphans::Orphans;
@@ -85,7 +85,8 @@ pub(crate) enum LeaderEvent {
     Readable(ReadId),
     Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
     BackEdge(BackEdge),
-    LookedUp(Vec<LookedUp>),
+    /// An id, and what the directory's table on disk has for it.
+    LookedUp(PointKey, Result<Option<DirectoryEntry>>),
     Fetched(WholeRecord),
     Listed(ItemTicket, IdPage),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
@@ -217,7 +218,7 @@ impl Leader {
                 self.linking.handle_neighbours(turn, ticket, found)
             }
             LeaderEvent::BackEdge(back_edge) => back_edges::receive(turn, back_edge),
-            LeaderEvent::LookedUp(found) => owner.handle_looked_up(turn, found),
+            LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
             LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),

@@ -146,7 +146,7 @@ impl OutboxSender {
             let batch = batch.skip_to(*accepted);
             *accepted += batch.messages.len() as u64;
             if batch.messages.iter().any(OutboxMessage::is_urgent) {
-                turn.proposals.push(PartitionCommand::Deliver { from, batch });
+                turn.proposals.push_step(PartitionCommand::Deliver { from, batch }, turn.cx);
             } else if !batch.messages.is_empty() {
                 turn.propose_lazily(PartitionCommand::Deliver { from, batch });
             }
@@ -218,9 +218,9 @@ impl OutboxSender {
         route.acked = ack.next;
         route.waiting_since = cx.now;
         self.to_visit.push(from);
-        turn.propose_lazily(PartitionCommand::Acknowledge { from, ack });
-        if awaited {
-            turn.proposals.hurry();
+        match awaited {
+            true => turn.proposals.push_step(PartitionCommand::Acknowledge { from, ack }, turn.cx),
+            false => turn.propose_lazily(PartitionCommand::Acknowledge { from, ack }),
         }
     }
 

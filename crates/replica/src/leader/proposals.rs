@@ -41,6 +41,8 @@ pub(crate) struct Proposals {
     has_begun_epoch: bool,
     /// The last entry had no room for all commands. The rest do not wait for a beat.
     has_overflowed: bool,
+    /// One of the commands is a step of a write that has begun, and has just missed a beat.
+    is_late: bool,
 }
 
 impl Proposals {
@@ -76,6 +78,12 @@ impl Proposals {
         self.due = self.has_waiting().then_some(Moment::ZERO);
     }
 
+    /// Adds a further step of a write that has begun.
+    pub fn push_step(&mut self, command: PartitionCommand, cx: &WriteContext) {
+        self.push(command);
+        self.is_late |= cx.entry_pace.is_just_past(cx.now);
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.has_waiting() && self.unapplied.is_empty()
     }
@@ -109,7 +117,7 @@ impl Proposals {
         let due = self.due?.max(self.paused_until);
         if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
             || !cx.due(due)
-            || !(self.has_overflowed || cx.may_propose())
+            || !(self.has_overflowed || cx.may_propose(self.is_late))
         {
             return None;
         }
@@ -146,7 +154,7 @@ impl Proposals {
         self.back_edges.drain(..back_edges);
         self.has_overflowed = self.has_waiting();
         if !self.has_overflowed {
-            self.due = None;
+            (self.due, self.is_late) = (None, false);
         }
         Some((index, tickets))
     }

@@ -99,6 +99,11 @@ impl Partitions {
         self.cx.resume_soon();
     }
 
+    /// When the entries that have just been proposed are best synced.
+    pub fn time_for_sync(&self) -> Moment {
+        self.cx.entry_pace.time_for_sync()
+    }
+
     /// How many writes this server's replicas have seen begin, as directories, since it started.
     pub fn writes_seen(&self) -> u64 {
         self.cx.writes_seen
@@ -353,6 +358,8 @@ impl Partitions {
         self.cx.note_event(now);
         if let Product::Visited(searches, scratch) = done.product {
             self.linker.handle_visited(&mut self.cx, searches, scratch);
+        } else if let Product::Several(all) = done.product {
+            all.into_iter().for_each(|done| self.handle_done(done, now));
         } else if let Some(replica) = self.replicas.get_mut(&done.partition) {
             replica.handle_done(&mut self.cx, done.product);
         }
@@ -384,6 +391,9 @@ impl Partitions {
         // A leader has a turn in every round, so this needs no timer of its own.
         while let Some(ticket) = self.linker.next_overdue(now) {
             self.tell_leader(ticket.partition, LeaderEvent::Neighbours(ticket, None));
+        }
+        for search in std::mem::take(&mut self.cx.new_searches) {
+            self.linker.begin(&mut self.cx, search);
         }
         self.linker.poll(&mut self.cx, &self.replicas);
         self.cx.end_poll()

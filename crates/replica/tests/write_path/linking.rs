@@ -95,6 +95,26 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
 }
 
 #[test]
+fn a_search_that_found_only_vertices_which_have_since_been_deleted_is_made_once_more() {
+    let mut cluster = Cluster::new(12);
+    let upsert = |cluster: &mut Cluster, id: u64| Write::upsert(id.into(), vector_in(cluster, 1));
+    let mut writes = Vec::from_iter((0..51).map(|id| upsert(&mut cluster, id)));
+    let last = writes.split_off(50);
+    save(&mut cluster, writes);
+    assert_sound(&mut cluster, 50);
+    // That is long enough for the deletes, and too short for a baton to count as lost.
+    cluster.search_cost = Some(Duration::from_millis(300));
+    cluster.walks.clear();
+    save(&mut cluster, last);
+    while cluster.walks.is_empty() {
+        cluster.step();
+    }
+    save(&mut cluster, deletes(0..50));
+    assert_sound(&mut cluster, 1);
+    assert_eq!(cluster.walks.iter().filter(|&&visits| visits == 1).count(), 2);
+}
+
+#[test]
 fn leaders_whose_searches_all_queue_for_one_thread_run_no_more_than_it_can_finish() {
     const COUNT: usize = 600;
     let mut cluster = Cluster::new(14);

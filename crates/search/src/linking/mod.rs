@@ -60,6 +60,22 @@ impl LinkMap {
     fn owner(&self, cell: CellId) -> Option<PartitionId> {
         self.owners.get(cell.0 as usize).map(|&id| PartitionId(id))
     }
+
+    fn fits(&self, point: &[f32]) -> bool {
+        self.routers.iter().all(|router| router.dim() == point.len())
+            && point.iter().all(|x| x.is_finite())
+    }
+
+    fn near_cells(&self, point: &[f32]) -> Vec<NearCell> {
+        let mut all = Vec::new();
+        for near in self.routers.iter().map(|router| router.near_cells(Scoring::L2, point)) {
+            all.extend(near.iter().enumerate().map(|(rank, &(cell, score))| NearCell {
+                cell,
+                entry: (rank < ENTRY_CELLS).then(|| score - near[0].1),
+            }));
+        }
+        all
+    }
 }
 
 /// The whole state of a linking search. Scores are squared distances, whatever the metric.
@@ -110,6 +126,36 @@ impl LinkBaton {
         Self { vertex, point, progress: Progress::default() }
     }
 
+    /// Finds the near cells, and returns the first holder: of the servers with the vertex's own
+    /// partition, the one that has the most of them. That is `me`, unless another has more.
+    pub fn begin<Servers: Iterator<Item = ServerId>>(
+        &mut self,
+        me: ServerId,
+        map: &LinkMap,
+        servers_of: impl Fn(PartitionId) -> Servers,
+    ) -> ServerId {
+        let Some(own) = map.owner(self.vertex.cell).filter(|_| map.fits(&self.point)) else {
+            return me;
+        };
+        self.progress.near = map.near_cells(&self.point);
+        let mut shares = Vec::new();
+        for (rank, near) in (1u16..).zip(&self.progress.near) {
+            if let Some(partition) = map.owner(near.cell).filter(|&partition| partition != own) {
+                add(&mut shares, partition, f32::from(rank).recip());
+            }
+        }
+        let mut servers = Vec::from_iter(servers_of(own).chain([me]).map(|server| (server, 0.0)));
+        for (partition, share) in shares {
+            for holder in servers_of(partition) {
+                servers
+                    .iter_mut()
+                    .filter(|known| known.0 == holder)
+                    .for_each(|known| known.1 += share);
+            }
+        }
+        servers.into_iter().max_by(|a, b| f32::total_cmp(&a.1, &b.1)).map_or(me, |best| best.0)
+    }
+
     pub fn visits(&self) -> usize {
         self.progress.holders.len()
     }
@@ -157,7 +203,7 @@ impl LinkBaton {
 impl Progress {
     /// Sets the gains, and drops the leads and cells of the partitions that have been searched. There
     /// are no gains if all together would not be worth a hand-off.
-    fn count_votes(&mut self, map: &LinkMap) {
+    fn count_votes(&mut self, map: &LinkMap, home: CellId) {
         let is_short = is_short(self.scores.len(), self.seen);
         let last = last_judged(self.scores.iter().copied());
         let Self { near, leads, gains, searched, .. } = self;
@@ -168,6 +214,8 @@ impl Progress {
                 map.owner(cell).filter(|partition| searched.binary_search(partition).is_err());
             open.inspect(|&partition| add(gains, partition, votes)).is_some()
         };
+        // The first holder's replica may have been unusable.
+        vote(home, WORTH_A_HAND_OFF);
         leads.retain(|&(lead, votes)| vote(lead.cell, votes));
         let as_entry =
             |excess: f32| ENTRY_VOTES * share_of_vote(last + CENTROID_WEIGHT * excess, last);

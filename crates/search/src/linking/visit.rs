@@ -1,4 +1,4 @@
-//! One holder's part in a linking search: a walk with a fixed beam, and a new choice of edges.
+//! One holder's part in a linking search: a walk, and a new choice of edges.
 
 use trellis_graph::{
     AccessScratch, Accessor, Graph, Graphs, Hit, LINKING_CANDIDATES, Linked, Points, Scored,
@@ -8,13 +8,15 @@ use trellis_types::{Address, CellId, PartitionId, ServerId};
 use trellis_vector::{Cut, Ranked, Scoring, sort_ranked};
 
 use super::{
-    ENTRY_CELLS, FIRST_EDGE_DISCOUNT, LinkBaton, LinkMap, NearCell, is_short, last_judged,
-    share_of_vote,
+    FIRST_EDGE_DISCOUNT, JUDGED, LinkBaton, LinkMap, is_short, last_judged, share_of_vote,
 };
 use crate::visited::Visited;
 
 /// The most vertices that are expanded together, so that their cache misses overlap.
 const STRIDE: usize = 16;
+/// A candidate is expanded if it scores at most this share worse than the judged. Where distances differ
+/// little, and edges are a poor guide, that takes in more of them.
+const SLACK: f32 = 0.05;
 /// A visit keeps writes out of its server, so it takes at most so many steps and scans about so many
 /// slots. Only tombstones and oversized cells bring it near these.
 const MOST_STEPS: usize = 6 * LINKING_CANDIDATES;
@@ -65,13 +67,8 @@ impl LinkBaton {
     ) -> usize {
         let &mut Self { vertex, ref point, ref mut progress } = self;
         progress.holders.push(me);
-        if map.routers.iter().any(|router| router.dim() != point.len())
-            || !point.iter().all(|x| x.is_finite())
-        {
+        if !map.fits(point) {
             return 0;
-        }
-        if progress.holders.len() == 1 {
-            progress.near = near_cells(map, point);
         }
         let new = graphs.iter().filter(|(partition, _)| !progress.searched.contains(partition));
         let graphs = Vec::from_iter(new.copied());
@@ -109,7 +106,7 @@ impl LinkBaton {
         progress.scores.clear();
         progress.scores.extend(walk.best.iter().map(|found| found.score()));
         progress.leads.extend(walk.leads());
-        progress.count_votes(map);
+        progress.count_votes(map, vertex.cell);
         let linked =
             Linked { vertex, point, scoring: map.scoring, goes_on: !progress.gains.is_empty() };
         let nearby = walk
@@ -125,17 +122,6 @@ impl LinkBaton {
         );
         walk.scanned
     }
-}
-
-fn near_cells(map: &LinkMap, point: &[f32]) -> Vec<NearCell> {
-    let mut all = Vec::new();
-    for near in map.routers.iter().map(|router| router.near_cells(Scoring::L2, point)) {
-        all.extend(near.iter().enumerate().map(|(rank, &(cell, score))| NearCell {
-            cell,
-            entry: (rank < ENTRY_CELLS).then(|| score - near[0].1),
-        }));
-    }
-    all
 }
 
 impl LinkWalk {
@@ -155,6 +141,16 @@ impl LinkWalk {
         self.best.get(LINKING_CANDIDATES - 1).map_or(f32::INFINITY, |found| found.score())
     }
 
+    /// How many of the best vertices are worth expanding, and the score that a guide must beat to be.
+    fn beam(&self) -> (usize, f32) {
+        let Some(judged) = self.best.get(JUDGED - 1) else {
+            return (self.best.len(), f32::INFINITY);
+        };
+        let limit = judged.score() + SLACK * judged.score().abs();
+        let width = self.best.partition_point(|found| found.score() <= limit);
+        (width, limit.min(self.worst()))
+    }
+
     fn score_seeds(&mut self, access: &mut Accessor, vertex: Address) {
         self.edges.clear();
         self.edges.extend(self.sources.drain(..).map(VertexKey::from));
@@ -163,10 +159,12 @@ impl LinkWalk {
         self.score_new_targets(access, vertex);
     }
 
-    /// Expands the best vertices, until all of them have been.
+    /// Expands the beam, until all of it has been.
     fn follow_edges(&mut self, access: &mut Accessor, vertex: Address) {
         while self.steps < MOST_STEPS {
-            let (worst, mut scores) = (self.worst(), [0.0; STRIDE]);
+            let (width, worst) = self.beam();
+            let beam = &self.best[..width];
+            let mut scores = [0.0; STRIDE];
             let admitted = &mut self.admitted;
             self.guides
                 .retain(|guide| guide.score() < worst && !admitted[guide.number() as usize].1);
@@ -174,7 +172,7 @@ impl LinkWalk {
             // The first strides are short, because each of them finds far better vertices.
             let stride = STRIDE.min(4 + self.steps / 2);
             self.sources.clear();
-            for found in self.guides.iter().take(1).chain(&self.best).chain(&self.guides) {
+            for found in self.guides.iter().take(1).chain(beam).chain(&self.guides) {
                 if let Some((source, is_expanded @ false)) =
                     admitted.get_mut(found.number() as usize)
                 {

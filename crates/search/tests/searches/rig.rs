@@ -275,7 +275,7 @@ impl Rig {
         std::mem::replace(&mut self.stalled_reads, stalled).expect("they were stalled")
     }
 
-    /// Runs a linking search that begins on `via`.
+    /// Runs a linking search for a leader on `via`.
     pub fn link_via(
         &mut self,
         via: ServerId,
@@ -287,15 +287,16 @@ impl Rig {
         let owners = layout.cells.iter().map(|&at| layout.partitions[at as usize].id);
         let map =
             LinkMap::new(owners, partitions, vec![layout.router.clone()], layout.space.scoring());
-        let (mut baton, mut next) = (LinkBaton::new(vertex, point), Some(via));
+        let mut baton = LinkBaton::new(vertex, point);
+        let servers_of = |id| layout.servers_of(id).iter().copied();
+        let mut next = Some(baton.begin(via, &map, servers_of));
         while let Some(server) = next {
             let local = self.views[&server].collections[&COLLECTION].local.iter();
             let leased = local.filter(|(_, replica)| replica.is_searchable(self.now));
             let locked = Vec::from_iter(leased.map(|(&id, replica)| (id, replica.read())));
             let graphs = Vec::from_iter(locked.iter().map(|(id, index)| (*id, &index.graph)));
             self.link_scanned += baton.visit(server, &map, &graphs, &mut self.link_scratch);
-            next =
-                baton.next_server(|id| layout.servers_of(id).iter().copied(), vertex.slot.into());
+            next = baton.next_server(servers_of, vertex.slot.into());
         }
         baton.edges()
     }

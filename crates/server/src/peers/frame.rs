@@ -16,6 +16,7 @@ pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 6];
 /// metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHECKSUM_BYTES: usize = 4;
+const KEPT_BUFFER_BYTES: usize = 32 << 10;
 /// How long a frame may take to arrive. No checksum covers its length, and one that damage has made
 /// too great would otherwise swallow hours of heartbeats.
 pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
@@ -88,6 +89,7 @@ impl Arrival {
 pub struct Decoder {
     greeted: bool,
     pending: BytesMut,
+    has_grown: bool,
     arrival: Arrival,
 }
 
@@ -99,6 +101,7 @@ impl Decoder {
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), Violation> {
         self.pending.extend_from_slice(bytes);
+        self.has_grown |= self.pending.capacity() > KEPT_BUFFER_BYTES;
         while let Some(&head) = self.pending.first_chunk::<4>() {
             if !self.greeted {
                 self.greeted = true;
@@ -118,7 +121,7 @@ impl Decoder {
             let frame = self.pending.split_to(len).freeze();
             deliver(frame.slice_ref(verify(&frame)?));
         }
-        if self.pending.is_empty() {
+        if self.pending.is_empty() && std::mem::take(&mut self.has_grown) {
             // An idle connection should not keep the buffer of its largest frame.
             self.pending = BytesMut::new();
         }

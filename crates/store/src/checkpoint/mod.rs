@@ -36,6 +36,9 @@ const MAX_SPARED: usize = 16;
 /// size, or sooner with less [`CheckpointOptions::patience`]. It is halved by the time that the segments
 /// have half of the garbage that they may, so that the two together waste no more than a quarter.
 const MAX_UPPER_SHARE: f64 = 0.5;
+/// The same, if other servers on the host share the lowest layer. A fold does not free that one, so an
+/// earlier fold would take far more room than it gave back.
+const MAX_UPPER_SHARE_OF_SHARED: f64 = 1.0;
 
 /// What has been saved or captured of a graph. Replaying these layers, then these journals, and
 /// then the graph's current journal gives the graph in RAM.
@@ -163,8 +166,15 @@ impl IndexCapture {
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
             None => {
-                let patience = options.patience * (1.0 - merge.garbage_level(live)).max(0.5);
-                write_changes(blobs, &outline, &saved, &merge.moves, patience, graph_bytes)?
+                let upper_share = options.patience
+                    * match blobs
+                        .open(&saved.layers[0])
+                        .is_ok_and(|lowest| lowest.file().is_shared())
+                    {
+                        true => MAX_UPPER_SHARE_OF_SHARED,
+                        false => MAX_UPPER_SHARE * (1.0 - merge.garbage_level(live)).max(0.5),
+                    };
+                write_changes(blobs, &outline, &saved, &merge.moves, upper_share, graph_bytes)?
             }
         };
         let manifest = Manifest::new(layers, merge.entries());
@@ -202,7 +212,7 @@ fn write_changes(
     outline: &Outline,
     saved: &SavedLayers,
     mut moves: &[MovedRecord],
-    patience: f64,
+    upper_share: f64,
     graph_bytes: u64,
 ) -> Result<Vec<BlobId>> {
     let (lowest, upper) = saved.layers.split_first().expect("the first checkpoint is an image");
@@ -210,7 +220,7 @@ fn write_changes(
     let new_bytes = (saved.journal_bytes() + moves.len() * SlabChanges::PLACE_BYTES) as u64;
     let room_bytes = blobs.room_bytes();
     let upper_bytes = new_bytes + newest_first.iter().sum::<u64>();
-    let folds = upper_bytes as f64 > patience * MAX_UPPER_SHARE * lowest.len as f64
+    let folds = upper_bytes as f64 > upper_share * lowest.len as f64
         && lowest.len.max(graph_bytes) < room_bytes;
     let mut merged_bytes = new_bytes;
     let fitting = newest_first.iter().take_while(|&&bytes| {

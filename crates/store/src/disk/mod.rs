@@ -73,6 +73,11 @@ pub trait File: Send + Sync {
 
     /// The file's descriptor, for reads through io_uring. A file in memory has none.
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
+
+    /// Whether another server has a hard link to the file, so that removing it would free nothing.
+    fn is_shared(&self) -> bool {
+        false
+    }
 }
 
 /// Durably replaces the file `name` by `contents`, padded to whole pages.

@@ -278,6 +278,10 @@ impl File for RealFile {
         self.file.sync_data().map_err(|error| Error::io(&self.name, error))
     }
 
+    fn is_shared(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 1)
+    }
+
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         Some(self.file.as_fd())
     }

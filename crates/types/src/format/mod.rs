@@ -128,10 +128,38 @@ pub fn append_in(
     value: &impl Format,
     bytes: &mut Vec<u8>,
 ) -> FormatVersion {
-    let serialize = || postcard::to_io(&(version, value), bytes);
+    let serialize = || postcard::serialize_with_flavor(&(version, value), Appender(bytes));
     let (result, needed) = since::in_version(version, serialize);
     result.expect("plain data can always be encoded");
     needed
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most pieces are short numbers, for which a copy of unknown length would be a call.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes a value that takes up all of `bytes`.

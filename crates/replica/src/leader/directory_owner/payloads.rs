@@ -61,7 +61,7 @@ impl DirectoryOwner {
             && old.version == revision
         {
             queue.gets_looked_up = 0;
-            self.handle_looked_up(turn, vec![(id, Ok(Some(old)))]);
+            self.handle_looked_up(turn, id, Ok(Some(old)));
         }
     }
 

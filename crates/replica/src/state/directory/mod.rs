@@ -125,8 +125,11 @@ impl DirectoryTable {
 
     /// Looks an id up, blocking on at most one read.
     pub fn find(&self, id: PointKey) -> Result<Option<DirectoryEntry>> {
-        let Some(block) = self.block_of(id) else { return Ok(None) };
-        let mut rows = self.read(block, 1)?.into_iter();
+        let sound = self.block_of(id).filter(|block| !self.restored_blocks.contains(block));
+        let Some(block) = sound else { return Ok(None) };
+        let bytes =
+            self.blob.read_range((block * BLOCK_PAYLOAD_BYTES) as u64, BLOCK_PAYLOAD_BYTES)?;
+        let mut rows = bytes.chunks_exact(row::bytes(self.fences.is_wide)).map(row::decode);
         Ok(rows.find(|&(listed, _)| listed == id).map(|(_, dir_entry)| dir_entry))
     }
 }

@@ -1,9 +1,13 @@
 //! A search's results so far. They travel in the baton, and go to the coordinator when the search
 //! ends.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_types::{CellId, PartitionId, PointKey};
+use trellis_vector::Ranked;
 
 use crate::lease_checks::CheckId;
 use crate::payloads::CarriedPayload;
@@ -12,6 +16,7 @@ use crate::view::View;
 
 /// How many hits are kept beyond `k`, to replace any that turn out to have been overwritten.
 const SPARE_HITS: usize = 2;
+const ID_WORDS: usize = 128;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ResultSet {
@@ -41,8 +46,10 @@ pub(crate) struct VersionedHit {
 }
 
 impl VersionedHit {
-    fn order(&self) -> (f32, f64, PointKey) {
-        (self.hit.distance, self.precise, self.hit.id)
+    /// Integers, which order as the distances do.
+    fn order(&self) -> (Ranked, i64, PointKey) {
+        let bits = (self.precise + 0.0).to_bits() as i64;
+        (Ranked::new(self.hit.distance, 0), bits ^ (bits >> 63 & i64::MAX), self.hit.id)
     }
 }
 
@@ -98,9 +105,22 @@ impl ResultSet {
     }
 
     pub fn add_ranked(&mut self, k: usize) {
-        while let Some(found) = self.ranked.pop() {
-            self.note_measured(found.precise);
-            self.add_hit(found, k);
+        if !self.ranked.is_empty() {
+            // One bit for each id shows that nearly all are new, with no search of the hits.
+            let mut bits = [0u64; ID_WORDS];
+            let mut is_new = |id: PointKey| {
+                let bit = FxBuildHasher.hash_one(id) as usize % (64 * ID_WORDS);
+                let word = bits[bit / 64];
+                bits[bit / 64] |= 1 << (bit % 64);
+                bits[bit / 64] != word
+            };
+            self.hits.iter().for_each(|found| _ = is_new(found.hit.id));
+            self.hits.reserve(self.ranked.len());
+            for found in std::mem::take(&mut self.ranked) {
+                self.note_measured(found.precise);
+                if is_new(found.hit.id) { self.hits.push(found) } else { self.append(found) }
+            }
+            self.keep_nearest(k);
         }
         self.trim_payloads();
     }
@@ -112,6 +132,12 @@ impl ResultSet {
 
     /// Keeps `found` if it is among the `k` nearest.
     pub fn add_hit(&mut self, found: VersionedHit, k: usize) {
+        self.append(found);
+        self.keep_nearest(k);
+    }
+
+    /// Appends a hit, unless its id has a newer one.
+    fn append(&mut self, found: VersionedHit) {
         // While an overwrite is under way, both of an id's vectors are stored.
         if let Some(duplicate) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
             if self.hits[duplicate].version >= found.version {
@@ -119,8 +145,11 @@ impl ResultSet {
             }
             self.hits.remove(duplicate);
         }
-        let rank = self.hits.partition_point(|other| other.order() < found.order());
-        self.hits.insert(rank, found);
+        self.hits.push(found);
+    }
+
+    fn keep_nearest(&mut self, k: usize) {
+        self.hits.sort_unstable_by_key(VersionedHit::order);
         self.hits.truncate(k + SPARE_HITS);
     }
 }

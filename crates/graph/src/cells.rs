@@ -64,7 +64,7 @@ impl Cells {
     /// Leaves a cell with no slabs.
     pub fn take(&mut self, cell: CellId) -> impl IntoIterator<Item = Arc<Slab>> + use<> {
         let slabs = self.slabs.get_mut(&cell).map(std::mem::take).unwrap_or_default();
-        slabs.iter().for_each(|slab| self.cards.remove(slab.id()));
+        slabs.iter().rev().for_each(|slab| self.cards.remove(slab.id()));
         slabs
     }
 
@@ -77,11 +77,6 @@ impl Cells {
             slab: Arc::make_mut(shared),
             cards: &mut self.cards,
         }
-    }
-
-    /// Call this for each new code.
-    pub fn note_code(&mut self, id: SlabId, index: usize) {
-        self.cards.note_code(&self.slabs[&id.cell][id.number as usize], index);
     }
 }
 

@@ -179,7 +179,6 @@ impl Graph {
         let id = self.slab_for(cell, point);
         let reused = self.cells.slab(id).has_free_slot();
         let (index, is_new_anchor) = self.slab_mut(id).insert(point, place);
-        self.cells.note_code(id, index);
         self.counts.free -= usize::from(reused);
         self.counts.fresh += 1;
         self.note(id, |changes, slab| changes.insert(slab, index, is_new_anchor));

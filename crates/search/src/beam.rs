@@ -7,7 +7,7 @@
 //!   error of its own code, so a coarse code neither loses its place nor takes another's.
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::Hit;
+use trellis_graph::{Hit, VertexKey};
 use trellis_types::Address;
 use trellis_vector::{Lowest, Ranked};
 
@@ -26,14 +26,17 @@ pub(crate) struct Found {
 }
 
 pub(crate) const UNMEASURED: f32 = -1.0;
+const FRONTIER_GRAIN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Beam {
     pub best: Vec<Found>,
     /// How many of the best are kept.
     depth: usize,
-    /// Every vertex that was admitted. The frontier has their scores.
-    admitted: Vec<Address>,
+    /// Their scores.
+    order: Vec<Ranked>,
+    /// Every vertex that has been in the frontier.
+    admitted: Vec<VertexKey>,
     /// The score of each vertex that may yet be expanded, and infinity for any other.
     frontier: Vec<f32>,
     pub contenders: Vec<Hit>,
@@ -42,13 +45,12 @@ pub(crate) struct Beam {
     /// A true score is taken to be within so many standard deviations of its estimate.
     pub sigmas: f32,
     /// The `k` least upper bounds on true scores, in order.
-    ceilings: Vec<f32>,
+    ceilings: Vec<Ranked>,
     /// How many of the last contenders have yet to be merged into those and the best.
     unmerged: usize,
     // These are only buffers.
-    scores: Vec<f32>,
     lowest: Lowest,
-    places: Vec<usize>,
+    spare: Vec<Found>,
 }
 
 impl Beam {
@@ -61,12 +63,15 @@ impl Beam {
     ) {
         (self.depth, self.sigmas, self.least_dropped) = (depth, sigmas, f32::INFINITY);
         carried.clone_into(&mut self.best);
+        self.best.truncate(depth);
+        self.order.clear();
+        self.order.extend(self.best.iter().map(|found| Ranked::new(found.score, 0)));
         self.admitted.clear();
         self.frontier.clear();
         self.contenders.clear();
         self.ceilings.clear();
         let scores = hits.chain(std::iter::repeat(f32::INFINITY)).take(k);
-        self.ceilings.extend(scores);
+        self.ceilings.extend(scores.map(|score| Ranked::new(score, 0)));
         self.unmerged = 0;
     }
 
@@ -85,7 +90,7 @@ impl Beam {
     /// The most that the true score of the last result can be.
     #[inline]
     pub fn ceiling(&self) -> f32 {
-        self.ceilings.last().copied().unwrap_or(f32::INFINITY)
+        self.ceilings.last().map_or(f32::INFINITY, |bound| bound.score())
     }
 
     /// The least that a vertex's true score can be.
@@ -98,18 +103,30 @@ impl Beam {
     /// result is also ranked by the next [`Self::merge`].
     #[inline]
     pub fn admit(&mut self, hit: Hit, may_be_result: bool, reach: f32) {
-        self.admit_all(&[hit], may_be_result, reach);
+        if hit.score < reach {
+            self.open(&[(hit.address.into(), hit.score)]);
+        }
+        if may_be_result {
+            self.contend(&[hit]);
+        }
     }
 
+    /// Takes vertices into the frontier.
     #[inline]
-    pub fn admit_all(&mut self, hits: &[Hit], may_be_results: bool, reach: f32) {
-        let open = |hit: &Hit| if hit.score < reach { hit.score } else { f32::INFINITY };
-        self.admitted.extend(hits.iter().map(|hit| hit.address));
-        self.frontier.extend(hits.iter().map(open));
-        if may_be_results {
-            self.contenders.extend_from_slice(hits);
-            self.unmerged += hits.len();
-        }
+    pub fn open(&mut self, scored: &[(VertexKey, f32)]) {
+        let known = self.admitted.len();
+        self.admitted.extend(scored.iter().map(|&(key, _)| key));
+        // Whole registers are searched faster than a few scores at the end.
+        let padded = self.admitted.len().next_multiple_of(FRONTIER_GRAIN);
+        self.frontier.resize(padded, f32::INFINITY);
+        self.frontier[known..].iter_mut().zip(scored).for_each(|(to, from)| *to = from.1);
+    }
+
+    /// Has vertices ranked by the next [`Self::merge`].
+    #[inline]
+    pub fn contend(&mut self, hits: &[Hit]) {
+        self.contenders.extend_from_slice(hits);
+        self.unmerged += hits.len();
     }
 
     /// Merges the new vertices into the best. That costs far less than inserting each in turn.
@@ -119,23 +136,23 @@ impl Beam {
         }
         let (worst, ceiling, sigmas) = (self.worst(), self.ceiling(), self.sigmas);
         let new = &self.contenders[self.contenders.len() - std::mem::take(&mut self.unmerged)..];
-        self.scores.clear();
-        self.scores.extend(new.iter().map(|hit| hit.score));
-        let better = self.lowest.below(&self.scores, self.depth, worst).iter();
-        let found = |key: &Ranked| Found {
-            address: new[key.number() as usize].address,
-            score: key.score(),
-            radius: UNMEASURED,
-            length: UNMEASURED,
-            sightings: 0,
-        };
-        merge(&mut self.best, better.map(found), self.depth, &mut self.places, |found| found.score);
-        let k = self.ceilings.len();
-        self.scores.iter_mut().zip(new).for_each(|(score, hit)| *score += sigmas * hit.sigma);
-        let lower = self.lowest.below(&self.scores, k, ceiling).iter();
-        merge(&mut self.ceilings, lower.map(|key| key.score()), k, &mut self.places, |&score| {
-            score
-        });
+        let scores = new.iter().map(|hit| hit.score);
+        if self.lowest.merge(&mut self.order, scores, (self.depth, worst)) {
+            self.best.extend(new.iter().map(|&Hit { address, score, .. }| Found {
+                address,
+                score,
+                radius: UNMEASURED,
+                length: UNMEASURED,
+                sightings: 0,
+            }));
+            let both = &self.best[..];
+            self.spare.clear();
+            self.spare.extend(self.order.iter().map(|key| both[key.number() as usize]));
+            std::mem::swap(&mut self.best, &mut self.spare);
+        }
+        let (bounds, k) =
+            (new.iter().map(|hit| hit.score + sigmas * hit.sigma), self.ceilings.len());
+        self.lowest.merge(&mut self.ceilings, bounds, (k, ceiling));
         if self.contenders.len() > 2 * MAX_LISTED {
             let mut all = std::mem::take(&mut self.contenders);
             all.select_nth_unstable_by(MAX_LISTED, |a, b| self.floor(a).total_cmp(&self.floor(b)));
@@ -154,35 +171,8 @@ impl Beam {
     #[inline]
     pub fn take(&mut self, next: Ranked) -> Address {
         self.frontier[next.number() as usize] = f32::INFINITY;
-        self.admitted[next.number() as usize]
+        self.admitted[next.number() as usize].address()
     }
-}
-
-/// Merges two sorted lists, and keeps the first `count`. It works from the back, where the room is.
-#[inline]
-fn merge<T: Copy>(
-    kept: &mut Vec<T>,
-    new: impl ExactSizeIterator<Item = T> + Clone,
-    count: usize,
-    places: &mut Vec<usize>,
-    score: impl Fn(&T) -> f32,
-) {
-    if new.len() == 0 {
-        return;
-    }
-    places.clear();
-    places.extend(new.clone().map(|item| kept.partition_point(|old| score(old) <= score(&item))));
-    let (mut old, mut ahead) = (kept.len(), new.len());
-    kept.extend(new.clone());
-    let (all, places) = (&mut kept[..], &places[..]);
-    while ahead > 0 {
-        // This also copies where a new item will go, which saves a branch.
-        all[old + ahead - 1] = all[old.saturating_sub(1)];
-        let is_new = places[ahead - 1] == old;
-        (old, ahead) = (old - usize::from(!is_new), ahead - usize::from(is_new));
-    }
-    new.zip(places).enumerate().for_each(|(ahead, (item, place))| all[place + ahead] = item);
-    kept.truncate(count);
 }
 
 #[cfg(test)]

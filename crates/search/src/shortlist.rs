@@ -46,6 +46,10 @@ impl Shortlist {
         self.contenders.len()
     }
 
+    pub fn reserve(&mut self, more: usize) {
+        self.contenders.reserve(more);
+    }
+
     /// Adds a vertex to the shortlist, or ranks its record at once if that is in memory. A `score`
     /// of minus infinity marks a record that is wanted whatever its distance.
     pub fn add(

@@ -11,6 +11,7 @@ use trellis_vector::widest;
 
 /// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
 const FIRST_WORDS: usize = 1 << 12;
+const RUN: usize = 192;
 const FEW_SLABS: usize = 12;
 
 #[derive(Default)]
@@ -20,8 +21,23 @@ pub(crate) struct Visited {
     repeats: Vec<u8>,
     len: usize,
     kept: Kept,
-    /// The word and the bits of each edge of a batch.
-    probes: Vec<[u32; 2]>,
+    run: Box<Run>,
+}
+
+/// Up to [`RUN`] edges. Indexes of a byte need no bounds checks.
+struct Run {
+    /// The word and the bits of each.
+    words: [u32; 256],
+    bits: [u32; 256],
+    /// The new targets, and how many of them come before each edge.
+    new: [VertexKey; 256],
+    before: [u8; 256],
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        Self { words: [0; _], bits: [0; _], new: [VertexKey(0); _], before: [0; _] }
+    }
 }
 
 impl Visited {
@@ -35,17 +51,25 @@ impl Visited {
     /// edges end, both before and after.
     pub fn sift(&mut self, edges: &mut Vec<VertexKey>, ends: &mut [u32]) {
         self.make_room(edges.len());
-        self.probes.resize(self.probes.len().max(edges.len()), [0; 2]);
-        probe_all(edges, &mut self.probes);
-        let count = sift(edges, ends, &mut self.probes, &mut self.words, &mut self.repeats);
+        let (run, mut count, mut ends) = (&mut *self.run, 0, ends.iter_mut().peekable());
+        for first in (0..edges.len()).step_by(RUN) {
+            let own = &edges[first..edges.len().min(first + RUN)];
+            probe_all(own, run);
+            let new = sift(own, run, &mut self.words, &mut self.repeats);
+            while let Some(end) = ends.next_if(|end| **end as usize <= first + own.len()) {
+                *end = (count + usize::from(run.before[*end as usize - first])) as u32;
+            }
+            edges[count..count + new].copy_from_slice(&run.new[..new]);
+            count += new;
+        }
         edges.truncate(count);
         self.len += count;
     }
 
     /// Notes which of the new targets the walk has taken up. Any other may be forgotten.
     #[inline]
-    pub fn keep(&mut self, vertices: impl Iterator<Item = Address>) {
-        self.kept.recent.extend(vertices);
+    pub fn keep(&mut self, vertices: impl Iterator<Item: Into<VertexKey>>) {
+        self.kept.recent.extend(vertices.map(Into::into));
     }
 
     pub fn forget_all_but_kept(&mut self) {
@@ -57,14 +81,14 @@ impl Visited {
     pub fn add(&mut self, vertex: Address, sightings: u8) {
         self.make_room(1);
         self.mark(vertex, sightings.saturating_sub(1));
-        self.kept.recent.push(vertex);
+        self.kept.recent.push(vertex.into());
     }
 
     /// As [`Self::add`], and returns whether the vertex was not yet kept.
     pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
         self.make_room(1);
         let is_new = self.mark(vertex, sightings.saturating_sub(1)) || !self.kept.has(vertex);
-        self.kept.recent.extend(is_new.then_some(vertex));
+        self.kept.recent.extend(is_new.then_some(VertexKey::from(vertex)));
         is_new
     }
 
@@ -94,8 +118,9 @@ impl Visited {
 
     #[cold]
     fn rebuild(&mut self, words: usize) {
-        let kept = self.kept.recent.iter().chain(&self.kept.indexed);
-        let kept = Vec::from_iter(kept.map(|&vertex| (vertex, self.sightings(vertex) - 1)));
+        let kept = self.kept.recent.iter().map(|key| key.address());
+        let kept = kept.chain(self.kept.indexed.iter().copied());
+        let kept = Vec::from_iter(kept.map(|vertex| (vertex, self.sightings(vertex) - 1)));
         self.words.clear();
         self.words.resize(words, 0);
         self.repeats.clear();
@@ -109,7 +134,7 @@ impl Visited {
 /// as the filter does, so it is a plain list until it has been asked about many slabs.
 #[derive(Default)]
 struct Kept {
-    recent: Vec<Address>,
+    recent: Vec<VertexKey>,
     indexed: FxHashSet<Address>,
     /// The slab last asked about, how many of the recent vertices have been read for it, and its slots
     /// among those.
@@ -127,13 +152,13 @@ impl Kept {
         let (slab, index) = SlabId::of(vertex);
         self.slabs_asked += usize::from(self.focus.take_if(|focus| focus.0 != slab).is_some());
         if self.slabs_asked > FEW_SLABS {
-            self.indexed.extend(self.recent.drain(..));
+            self.indexed.extend(self.recent.drain(..).map(VertexKey::address));
             return self.indexed.contains(&vertex);
         }
         let (_, read, slots) = self.focus.get_or_insert((slab, 0, [0; _]));
         for run in self.recent[std::mem::replace(read, self.recent.len())..].chunks(32) {
-            if run.iter().fold(false, |any, other| any | (other.cell == slab.cell)) {
-                for (other, index) in run.iter().map(|&other| SlabId::of(other)) {
+            if run.iter().fold(false, |any, other| any | (other.slab().cell == slab.cell)) {
+                for (other, index) in run.iter().map(|&other| SlabId::of(other.address())) {
                     let is_own = (other.cell == slab.cell) & (other.number == slab.number);
                     slots[index / 64] |= u64::from(is_own) << (index % 64);
                 }
@@ -143,29 +168,22 @@ impl Kept {
     }
 }
 
-/// As arguments, the slices are known not to overlap.
+/// Returns how many of a run of edges are new. As arguments, the slices are known not to overlap.
 #[inline(never)]
-fn sift(
-    edges: &mut [VertexKey],
-    ends: &mut [u32],
-    probes: &mut [[u32; 2]],
-    words: &mut [u32],
-    repeats: &mut [u8],
-) -> usize {
+fn sift(edges: &[VertexKey], run: &mut Run, words: &mut [u32], repeats: &mut [u8]) -> usize {
     let mask = words.len().checked_sub(1).expect("it has been cleared");
-    let (repeats, probes, mut count) = (&mut repeats[..=mask], &mut probes[..edges.len()], 0);
-    for (edge, [at, bits]) in probes.iter_mut().enumerate() {
-        let word = *at as usize & mask;
-        let is_new = *bits & !words[word] != 0;
-        words[word] |= *bits;
-        repeats[word] = repeats[word].wrapping_add(u8::from(!is_new));
-        edges[count] = edges[edge];
-        count += usize::from(is_new);
-        // The probe is used up, and keeps how many edges are left so far.
-        *at = count as u32;
+    let (repeats, mut count) = (&mut repeats[..=mask], 0u8);
+    assert!(edges.len() <= RUN);
+    for (at, &edge) in edges.iter().enumerate() {
+        let word = run.words[at] as usize & mask;
+        let (old, new) = (words[word], words[word] | run.bits[at]);
+        words[word] = new;
+        (run.new[usize::from(count)], run.before[at]) = (edge, count);
+        count = count.wrapping_add(u8::from(old < new));
+        repeats[word] = repeats[word].wrapping_add(u8::from(old >= new));
     }
-    ends.iter_mut().for_each(|end| *end = probes[..*end as usize].last().map_or(0, |last| last[0]));
-    count
+    run.before[edges.len()] = count;
+    count.into()
 }
 
 /// A vertex's word, before it is cut to the filter's size, and its four bits there.
@@ -181,8 +199,17 @@ fn probe(VertexKey(key): VertexKey) -> [u32; 2] {
 }
 
 widest! {
-    fn probe_all(keys: &[VertexKey], probes: &mut [[u32; 2]]) {
-        probes.iter_mut().zip(keys).for_each(|(both, &key)| *both = probe(key));
+    fn probe_all(keys: &[VertexKey], run: &mut Run) {
+        const LANES: usize = 16;
+        // The last register overlaps the one before, which is quicker than a scalar loop for the rest.
+        let last = keys.len().saturating_sub(LANES);
+        for first in (0..keys.len()).step_by(LANES).map(|first| first.min(last)) {
+            let (words, bits) = (&mut run.words[first..][..LANES], &mut run.bits[first..][..LANES]);
+            match keys[first..].first_chunk::<LANES>() {
+                Some(keys) => (0..LANES).for_each(|at| [words[at], bits[at]] = probe(keys[at])),
+                None => (0..keys.len()).for_each(|at| [words[at], bits[at]] = probe(keys[at])),
+            }
+        }
     }
 }
 

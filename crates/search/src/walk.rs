@@ -79,6 +79,7 @@ struct Notes {
     // The rest carries nothing from one call to the next.
     edges: Vec<Address>,
     ends: Vec<u32>,
+    sources: Vec<u8>,
     batch: Vec<VertexKey>,
     scored: Scored,
     hits: Vec<Hit>,

@@ -49,6 +49,7 @@ impl Scalars {
 }
 
 /// The size of a code. Its levels are padded to whole 16-byte registers.
+#[inline]
 pub const fn code_bytes(dim: usize) -> usize {
     SCALAR_BYTES + dim.div_ceil(32) * 16
 }

@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+mod cross;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// How many dot products are computed in one call.
@@ -313,8 +315,16 @@ mod x86 {
                 }
                 end = end.saturating_sub(64);
             }
-            // Sums each product's lanes. Each round halves the number of registers, and the number
-            // of lanes that hold each product.
+            transmute!(sum_each_avx512(totals))
+        }
+    }
+
+    /// Sums each register's lanes. Each round halves the number of registers, and the number of lanes
+    /// that hold each sum.
+    #[inline(always)]
+    pub unsafe fn sum_each_avx512(mut totals: [__m512i; TOGETHER]) -> __m256i {
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
             for i in 0..4 {
                 let (a, b) = (totals[2 * i], totals[2 * i + 1]);
                 totals[i] =
@@ -334,7 +344,7 @@ mod x86 {
                 _mm512_shuffle_i32x4::<0x88>(halves, halves),
                 _mm512_shuffle_i32x4::<0xdd>(halves, halves),
             );
-            transmute!(_mm512_castsi512_si256(sums))
+            _mm512_castsi512_si256(sums)
         }
     }
 

@@ -17,6 +17,7 @@ mod distance;
 mod frame;
 mod kernel;
 mod kmeans;
+mod ladder;
 mod one_to_many;
 mod rotation;
 mod scorer;
@@ -34,9 +35,10 @@ pub use frame::Frame;
 pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
 pub use scorer::{
-    Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, RoundedAnchor, Scorer, ScorerSet, blur_sigma,
+    Cut, Estimates, ROUNDED_TERMS_BYTES, ROW_PREFIX_BYTES, RoundedQuery, Scorer, ScorerSet,
+    blur_sigma, round_point,
 };
 pub use select::{Lowest, Ranked, lowest, set_bits, sort_ranked};
-pub use simd::{prefetch, prefetch_addresses, prefetch_all, prefetch_beyond};
+pub use simd::{prefetch, prefetch_addresses, prefetch_all, prefetch_beyond, prefetch_line};
 pub use space::{BadVector, Space, fingerprint, narrowed};
 pub use table::{CodeTable, TableBlock, TableQuery};

@@ -4,16 +4,21 @@
 use std::hint::black_box;
 use std::ops::AddAssign;
 
+use zerocopy::{FromBytes, IntoBytes};
+
 use crate::kernel::{LANES, with_kernel};
+use crate::ladder::{RUNGS, keep_lowest};
 use crate::simd::widest;
 
 const SIGN: u32 = 1 << 31;
 /// The longest list whose values are ranked by comparing all pairs.
 const MOST_COUNTED: usize = 48;
+/// How many groups the scores are split into, to find a cut for up to half as many.
+const FEW_GROUPS: usize = 32;
 
 /// A score and a number packed into an integer, which sorts by the score and then by the number.
 /// Integers sort several times as fast as floats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes)]
 pub struct Ranked(u64);
 
 impl Ranked {
@@ -21,7 +26,7 @@ impl Ranked {
     pub fn new(score: f32, number: u32) -> Self {
         // Adding zero turns -0 into 0, so that the two tie as they do as floats.
         let bits = (score + 0.0).to_bits();
-        let ordered = if bits & SIGN == 0 { bits | SIGN } else { !bits };
+        let ordered = bits ^ ((bits as i32 >> 31) as u32 | SIGN);
         Self(u64::from(ordered) << 32 | u64::from(number))
     }
 
@@ -52,17 +57,70 @@ pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
 pub struct Lowest {
     positions: Vec<u32>,
     ranked: Vec<Ranked>,
+    spare: Vec<Ranked>,
 }
 
 impl Lowest {
     /// As [`lowest`], among the scores that are under `limit`.
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
-        let mut listed = positions_below(scores, limit, &mut self.positions);
-        if listed > MOST_COUNTED.max(2 * count) {
+        let is_few = 2 * count <= FEW_GROUPS;
+        let cut = if is_few { cut_for_few(scores, count).next_up().min(limit) } else { limit };
+        let mut listed = positions_below(scores, cut, &mut self.positions);
+        if !is_few && listed > MOST_COUNTED.max(2 * count) {
             let cut = likely_cut(scores, count).next_up().min(limit);
             listed = positions_below(scores, cut, &mut self.positions);
         }
         self.rank(scores, listed, count)
+    }
+
+    /// Merges the `new` scores that are under `limit` into at most `count` that are `sorted`, and keeps so
+    /// many. Each is numbered by its position in the two lists together. Returns false, with nothing changed,
+    /// if no new one is under the limit.
+    #[inline]
+    pub fn merge(
+        &mut self,
+        sorted: &mut Vec<Ranked>,
+        new: impl ExactSizeIterator<Item = f32>,
+        (count, limit): (usize, f32),
+    ) -> bool {
+        let (known, mut used, all) = (sorted.len(), sorted.len(), sorted.len() + new.len());
+        self.spare.resize(self.spare.len().max(RUNGS).max(all), Ranked(0));
+        let keys = &mut self.spare[..];
+        for (number, score) in (known as u32..).zip(new) {
+            keys[used] = Ranked::new(score, number);
+            used += usize::from(score < limit);
+        }
+        if used == known {
+            return false;
+        }
+        for (number, (key, old)) in keys.iter_mut().zip(&*sorted).enumerate() {
+            *key = Ranked(old.0 >> 32 << 32 | number as u64);
+        }
+        if !keep_lowest(keys, (known, used), count, all) {
+            self.merge_many(known, used, count);
+        }
+        self.spare[..count.min(used)].clone_into(sorted);
+        true
+    }
+
+    /// As [`keep_lowest`], for any number of spare keys.
+    fn merge_many(&mut self, known: usize, used: usize, count: usize) {
+        let keys = &mut self.spare[..];
+        self.ranked.clear();
+        self.ranked.extend_from_slice(&keys[known..used]);
+        if self.ranked.len() > count {
+            self.ranked.select_nth_unstable(count);
+            self.ranked.truncate(count);
+        }
+        sort_ranked(&mut self.ranked);
+        // It merges from the back, where the room is.
+        let (mut old, mut new) = (known, self.ranked.len());
+        while old > 0 && new > 0 {
+            let (a, b) = (keys[old - 1], self.ranked[new - 1]);
+            keys[old + new - 1] = a.max(b);
+            (old, new) = (old - usize::from(a > b), new - usize::from(a <= b));
+        }
+        keys[..new].copy_from_slice(&self.ranked[..new]);
     }
 
     fn rank(&mut self, scores: &[f32], listed: usize, count: usize) -> &[Ranked] {
@@ -70,10 +128,11 @@ impl Lowest {
         self.ranked.extend(
             self.positions[..listed].iter().map(|&at| Ranked::new(scores[at as usize], at)),
         );
-        if self.ranked.len() > 1 {
-            sort_ranked(&mut self.ranked);
+        self.ranked.extend_from_slice(&[Ranked(0); RUNGS]);
+        if !keep_lowest(&mut self.ranked, (0, listed), count, scores.len()) {
+            sort_ranked(&mut self.ranked[..listed]);
         }
-        self.ranked.truncate(count);
+        self.ranked.truncate(count.min(listed));
         &self.ranked
     }
 }
@@ -118,6 +177,31 @@ where
 }
 
 widest! {
+    /// A score that at least `count` of `scores` are at or below, and not many more. It is infinite if
+    /// there are few scores.
+    fn cut_for_few(scores: &[f32], count: usize) -> f32 {
+        let (runs, mut least) = (scores.as_chunks::<FEW_GROUPS>().0, [f32::INFINITY; FEW_GROUPS]);
+        if runs.is_empty() {
+            return f32::INFINITY;
+        }
+        for run in runs {
+            for lane in 0..FEW_GROUPS {
+                least[lane] = if run[lane] < least[lane] { run[lane] } else { least[lane] };
+            }
+        }
+        let (least, mut keys) = (black_box(least), [0; FEW_GROUPS]);
+        for lane in 0..FEW_GROUPS {
+            keys[lane] = ((Ranked::new(least[lane], 0).0 >> 32) as u32 ^ SIGN) as i32;
+        }
+        let (below, mut cut) = (count_below(&keys, FEW_GROUPS), i32::MIN);
+        for lane in 0..FEW_GROUPS {
+            cut = cut.max(if below[lane] < count.max(1) as i32 { keys[lane] } else { i32::MIN });
+        }
+        Ranked(u64::from(cut as u32 ^ SIGN) << 32).score()
+    }
+}
+
+widest! {
     /// A score that more than `count` of `scores` are at or below, and not many more. It is
     /// infinite if there are few scores.
     ///
@@ -138,15 +222,6 @@ widest! {
                 next += groups / 16;
             }
             lowest.extend_from_slice(&least);
-        }
-        if groups <= MOST_COUNTED {
-            let mut keys = [u32::MAX; MOST_COUNTED];
-            for (key, &score) in keys.iter_mut().zip(&lowest) {
-                *key = (Ranked::new(score, 0).0 >> 32) as u32;
-            }
-            let below = count_below(&keys, groups);
-            let low = below.iter().zip(keys).map(|(&below, key)| if below <= count as u32 { key } else { 0 });
-            return Ranked(u64::from(low.fold(0, u32::max)) << 32).score();
         }
         let mut ranked = Vec::from_iter(lowest.into_iter().map(|score| Ranked::new(score, 0)));
         ranked.select_nth_unstable(count).1.score()
@@ -195,6 +270,19 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn merging_gives_the_lowest_of_both_lists(
+            mut old in vec(prop_oneof![-9.0..9f32, Just(0.0), Just(f32::INFINITY)], 0..80),
+            new in vec(prop_oneof![-9.0..9f32, Just(0.0), Just(f32::NEG_INFINITY)], 1..99),
+            count in 1..80usize,
+        ) {
+            old.sort_by(f32::total_cmp);
+            old.truncate(count);
+            let mut found = lowest(&old, count);
+            prop_assert!(Lowest::default().merge(&mut found, new.iter().copied(), (count, 10.0)));
+            prop_assert_eq!(found, lowest(&[old, new].concat(), count));
+        }
+
         #[test]
         fn the_lowest_scores_are_those_that_a_stable_sort_puts_first(
             scores in vec(prop_oneof![-1e3..1e3f32, Just(0.0), Just(-0.0), Just(f32::INFINITY)], 0..600),

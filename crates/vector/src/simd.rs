@@ -74,8 +74,10 @@ pub fn prefetch_beyond<T>(items: &[T], ahead: usize) {
     prefetch_line(items.as_ptr().wrapping_add(ahead).cast());
 }
 
+/// Prefetches the cache line at an address, if anything lies there.
 #[inline(always)]
-fn prefetch_line(_address: *const i8) {
+#[allow(clippy::not_unsafe_ptr_arg_deref)]
+pub fn prefetch_line(_address: *const i8) {
     // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -348,6 +348,6 @@ fn length(vector: &[f32]) -> f64 {
 /// identify one.
 pub fn fingerprint(point: &[f32]) -> u16 {
     // Adding zero turns -0.0 into 0.0.
-    let bytes: Vec<u8> = point.iter().flat_map(|x| (x + 0.0).to_le_bytes()).collect();
-    xxh3_64(&bytes) as u16
+    let bytes = Vec::from_iter(point.iter().map(|x| (x + 0.0).to_le_bytes()));
+    xxh3_64(bytes.as_flattened()) as u16
 }

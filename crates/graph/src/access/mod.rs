@@ -1,7 +1,6 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
-mod partitions;
 mod queue;
 mod scan;
 mod scorers;
@@ -12,16 +11,18 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Estimates, Scoring, dot, prefetch};
+use trellis_vector::{Estimates, RoundedQuery, Scoring, dot, prefetch, prefetch_beyond};
 
-pub use self::partitions::Graphs;
-use self::partitions::{Partitions, Sought};
+pub use self::queue::Graphs;
 use self::queue::RowQueue;
 use self::scorers::Scorers;
+use self::scoring::FineRow;
 use crate::slab::{Row, Slab, SlabId, SlotState, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
+/// A table of owners that is no longer than this is not worth prefetching from.
+const CACHED_OWNERS_BYTES: usize = 4096;
 
 /// What [`Accessor::score`] found, in no particular order.
 #[derive(Clone, Debug, Default)]
@@ -31,18 +32,12 @@ pub struct Scored {
     pub tombstones: Vec<Hit>,
     /// The positions of the addresses whose cells are in no graph that the accessor can see.
     pub elsewhere: Vec<u32>,
-    /// The cell of each slab here that an edge has led into for the first time.
-    pub reached: Vec<CellId>,
+    /// The vertices that scored within reach, whether or not they passed the cut, and how many of them are
+    /// tombstones. They are three times as many as pass, so no more than this is kept of them.
+    pub reachable: Vec<(VertexKey, f32)>,
+    pub reachable_tombstones: usize,
     /// How many codes were scored.
     pub codes: usize,
-}
-
-impl Scored {
-    fn clear(&mut self) {
-        self.live.clear();
-        self.tombstones.clear();
-        self.reached.clear();
-    }
 }
 
 /// A vertex with its estimated score, and one standard deviation of that estimate's error.
@@ -55,16 +50,18 @@ pub struct Hit {
 
 /// Buffers that a thread reuses from one [`Accessor`] to the next. They carry no state over.
 #[derive(Default)]
-pub struct AccessScratch(Buffers<'static>, Box<Estimates>);
+pub struct AccessScratch {
+    buffers: Buffers<'static>,
+    query: RoundedQuery,
+    estimates: Box<Estimates>,
+}
 
 #[derive(Default)]
 struct Buffers<'a> {
-    partitions: Partitions<'a>,
-    scorers: Scorers<'a>,
-    sought: Vec<Sought<'a>>,
     rows: RowQueue<'a>,
-    /// The rows of a batch that are not plain: slab, index, the main anchor's scorer, and position.
-    odd: Vec<(&'a Slab, usize, u32, u32)>,
+    scorers: Scorers<'a>,
+    cardless: Vec<VertexKey>,
+    fine: Vec<FineRow<'a>>,
     keys: Vec<VertexKey>,
     lists: Vec<StoredEdges<'a>>,
     indexes: Vec<u16>,
@@ -73,14 +70,13 @@ struct Buffers<'a> {
 
 impl Buffers<'_> {
     /// Moves the memory to buffers of another lifetime.
-    fn recycled<'b>(&mut self, row_bytes: usize) -> Buffers<'b> {
+    fn recycled<'b>(&mut self, dim: usize) -> Buffers<'b> {
         let old = std::mem::take(self);
         Buffers {
-            partitions: old.partitions.recycled(),
+            rows: old.rows.recycled(dim),
             scorers: old.scorers.recycled(),
-            sought: recycled(old.sought),
-            rows: old.rows.recycled(row_bytes),
-            odd: recycled(old.odd),
+            cardless: old.cardless,
+            fine: recycled(old.fine),
             keys: old.keys,
             lists: recycled(old.lists),
             indexes: old.indexes,
@@ -97,6 +93,7 @@ fn recycled<T, U>(mut vector: Vec<T>) -> Vec<U> {
 
 /// One query's view of the graphs on a server, for as long as they are locked.
 pub struct Accessor<'a> {
+    scoring: Scoring,
     point: &'a [f32],
     graphs: Graphs<'a>,
     buffers: Buffers<'a>,
@@ -105,7 +102,7 @@ pub struct Accessor<'a> {
 
 impl Drop for Accessor<'_> {
     fn drop(&mut self) {
-        self.scratch.0 = self.buffers.recycled(0);
+        self.scratch.buffers = self.buffers.recycled(0);
     }
 }
 
@@ -116,9 +113,8 @@ impl<'a> Accessor<'a> {
         graphs: Graphs<'a>,
         scratch: &'a mut AccessScratch,
     ) -> Self {
-        let mut buffers = scratch.0.recycled(Row::bytes(point.len()));
-        buffers.scorers.set.begin(scoring, point);
-        Self { point, graphs, buffers, scratch }
+        scratch.query.prepare(scoring, point);
+        Self { scoring, point, graphs, buffers: scratch.buffers.recycled(point.len()), scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
@@ -136,15 +132,14 @@ impl<'a> Accessor<'a> {
     }
 
     /// Prefetches the cards and the headers of these cells' first slabs.
-    pub fn prefetch_cells(&mut self, cells: impl Iterator<Item = CellId>) {
-        let Buffers { partitions, sought, keys, .. } = &mut self.buffers;
-        keys.clear();
-        keys.extend(
-            cells.flat_map(|cell| [0, 1].map(|number| VertexKey::new(SlabId { cell, number }, 0))),
-        );
-        let sought =
-            partitions.seek(self.graphs, keys, &mut Vec::from_iter(0..keys.len() as u32), sought);
-        sought.iter().filter_map(|at| at.card.slab(keys[at.position as usize])).for_each(prefetch);
+    pub fn prefetch_cells(&mut self, cells: impl Iterator<Item = CellId> + Clone) {
+        cells.clone().for_each(|cell| self.buffers.rows.open(self.graphs, cell));
+        let mut cards = SmallVec::<[_; 64]>::new();
+        for id in cells.flat_map(|cell| [0, 1].map(|number| SlabId { cell, number })) {
+            self.buffers.rows.card(self.graphs, id).inspect(|&card| cards.push(card));
+        }
+        cards.iter().for_each(|card| card.prefetch(Row::bytes(self.point.len())));
+        cards.iter().filter_map(|card| card.slab()).for_each(prefetch);
     }
 
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.
@@ -189,6 +184,10 @@ impl<'a> Accessor<'a> {
             list.append_targets(edges);
             ends.push(edges.len() as u32);
         }
+        let owners = self.graphs.owners;
+        if size_of_val(owners) > CACHED_OWNERS_BYTES {
+            edges.iter().for_each(|key| prefetch_beyond(owners, key.slab().cell.0 as usize));
+        }
         self.buffers.lists = lists;
     }
 
@@ -201,8 +200,8 @@ impl<'a> Accessor<'a> {
 
     #[inline]
     fn slab_of(&self, address: Address) -> Option<&'a Slab> {
-        match self.buffers.partitions.card(self.graphs, address.into()) {
-            Some(card) => card.slab(address.into()),
+        match self.buffers.rows.card(self.graphs, SlabId::of(address).0) {
+            Some(card) => card.slab(),
             None => (self.graphs.of)(address.cell)?.slab(SlabId::of(address).0),
         }
     }
@@ -214,11 +213,13 @@ impl<'a> Accessor<'a> {
         self.slab_of(address).filter(|slab| slab.has(index)).map(|slab| (slab, index))
     }
 
-    /// Prefetches the radii of these vertices.
+    /// Prefetches the radii of these vertices, and their slabs' headers.
     pub fn prefetch_details(&self, addresses: impl IntoIterator<Item = Address>) {
-        let found = addresses.into_iter().filter_map(|address| self.locate(address));
-        let radii: SmallVec<[_; 32]> = found.map(|(slab, index)| slab.radius_at(index)).collect();
-        radii.iter().for_each(|&radius| prefetch(radius));
+        let slot = |address| Some((self.slab_of(address)?, SlabId::of(address).1));
+        let slots: SmallVec<[_; 32]> = addresses.into_iter().filter_map(slot).collect();
+        slots.iter().for_each(|&(slab, _)| prefetch(slab));
+        let slots = slots.iter().filter(|(slab, index)| *index < slab.slots());
+        slots.for_each(|&(slab, index)| slab.prefetch_details(index));
     }
 
     /// A vertex's [radius](crate::Graph::radius), or zero if there is none.

@@ -1,4 +1,5 @@
-//! Scoring a whole slab, or chosen slots of one. The estimates are exactly those of a batch.
+//! Scoring a whole slab, or chosen slots of one. A scan prepares the query for the exact anchor, so its
+//! estimates may differ a little from those of a batch.
 
 use trellis_vector::{Cut, Estimates, prefetch_all, prefetch_beyond, set_bits};
 
@@ -14,14 +15,14 @@ impl<'a> Accessor<'a> {
     /// Returns how many slots it read.
     pub fn scan(&mut self, id: SlabId, below: f32, z: f32, hits: &mut Vec<Hit>) -> usize {
         let Some((number, slab)) = self.open(id) else { return 0 };
-        if slab.plain_rows().is_empty() {
+        if slab.rows_in_order().is_empty() || slab.has_clumps() {
             self.buffers.indexes.clear();
             self.buffers.indexes.extend(0..slab.slots() as u16);
             return self.scan_indexes(number, slab, Cut::on_floor(below, z), hits);
         }
-        let (scorers, estimates) = (&self.buffers.scorers, &mut *self.scratch.1);
+        let (scorers, estimates) = (&self.buffers.scorers, &mut *self.scratch.estimates);
         for (first, rows) in
-            (0..).step_by(RUN).zip(slab.plain_rows().chunks(RUN * Row::bytes(slab.dim())))
+            (0..).step_by(RUN).zip(slab.rows_in_order().chunks(RUN * Row::bytes(slab.dim())))
         {
             let count = RUN.min(slab.slots() - first);
             let rows = move |first: usize, bytes: usize| {
@@ -58,24 +59,26 @@ impl<'a> Accessor<'a> {
 
     /// The number of a slab's main scorer, and the slab.
     fn open(&mut self, id: SlabId) -> Option<(u32, &'a Slab)> {
-        let (Buffers { partitions, sought, scorers, .. }, key) =
-            (&mut self.buffers, id.address(0).into());
-        let sought = *partitions.seek(self.graphs, &[key], &mut vec![0], sought).first()?;
-        let slab = sought.card.slab(key)?;
-        scorers.allow_for(partitions.cards);
-        let (scorer, _) = scorers.open(sought.number, sought.card, slab, false);
-        scorers.finish();
+        let slab = self.slab_of(id.address(0))?;
+        let scorer = self.buffers.scorers.open(slab, 0);
+        self.buffers.scorers.finish(self.scoring, self.point);
         Some((scorer, slab))
     }
 
-    fn scan_indexes(&mut self, number: u32, slab: &Slab, cut: Cut, hits: &mut Vec<Hit>) -> usize {
+    fn scan_indexes(
+        &mut self,
+        number: u32,
+        slab: &'a Slab,
+        cut: Cut,
+        hits: &mut Vec<Hit>,
+    ) -> usize {
         let mut numbers = [number; 1 << u8::BITS];
         for (anchor, scorer) in (1..=u8::MAX).zip(&mut numbers[1..slab.anchors().len()]) {
-            *scorer = self.buffers.scorers.of_anchor(number, anchor);
+            *scorer = self.buffers.scorers.open(slab, anchor);
         }
         let (Buffers { scorers, indexes, .. }, estimates) =
-            (&mut self.buffers, &mut *self.scratch.1);
-        scorers.finish();
+            (&mut self.buffers, &mut *self.scratch.estimates);
+        scorers.finish(self.scoring, self.point);
         let mut ahead = indexes.chunks(RUN).map(|run| {
             let mut rows = [&[][..]; RUN];
             for (row, &index) in rows.iter_mut().zip(run) {

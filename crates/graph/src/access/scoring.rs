@@ -1,19 +1,25 @@
 //! Scoring a batch of vertices.
 //!
-//! Nearly every row is a cache miss, and so is the card of every new slab. So a batch waits twice: for
-//! its cards, and then for its rows. New slabs' scorers are prepared during the second wait.
-//!
-//! Prefetches are always in loops of their own. One that misses the TLB holds up all that follows it,
-//! so only those that are a few instructions apart overlap.
+//! Rows are scored from their cards, and nothing is kept for the next batch. The few whose codes are too
+//! fine for that are then scored from their exact anchors.
 
 use std::mem::take;
 
+use arrayvec::ArrayVec;
 use trellis_types::Address;
-use trellis_vector::{Cut, Estimates, prefetch_all};
+use trellis_vector::{Cut, Estimates, set_bits};
 
-use super::partitions::Sought;
+use super::scorers::Scorers;
 use super::{Accessor, Buffers, Hit, Scored};
-use crate::slab::{Row, SlotState, VertexKey};
+use crate::slab::{Row, Slab, SlotState, VertexKey};
+
+/// A row that is scored from its exact anchor.
+#[derive(Clone, Copy)]
+pub(super) struct FineRow<'a> {
+    row: Row<'a>,
+    key: VertexKey,
+    scorer: u32,
+}
 
 impl Accessor<'_> {
     /// Estimates the query's score at each address, and gives the vertices that pass `cut`.
@@ -21,81 +27,123 @@ impl Accessor<'_> {
         let mut batch = take(&mut self.buffers.keys);
         batch.clear();
         batch.extend(addresses.iter().map(|&address| VertexKey::from(address)));
-        self.score_batch(&batch, false, cut, scored);
+        self.score_targets(&batch, cut, scored);
         self.buffers.keys = batch;
     }
 
-    /// As [`Self::score`], for the targets of edges. It also tells which cells they have reached.
+    /// As [`Self::score`], for the targets of edges.
     pub fn score_targets(&mut self, batch: &[VertexKey], cut: Cut, scored: &mut Scored) {
-        self.score_batch(batch, true, cut, scored);
+        self.score_within(batch, cut, f32::NEG_INFINITY, scored);
     }
 
-    fn score_batch(&mut self, batch: &[VertexKey], by_edges: bool, cut: Cut, scored: &mut Scored) {
-        scored.clear();
-        self.fetch_rows(batch, by_edges, scored);
-        self.queue_odd_rows();
-        self.buffers.scorers.finish();
-        self.estimate(batch, cut, scored);
-    }
-
-    #[inline(never)]
-    fn fetch_rows(&mut self, batch: &[VertexKey], by_edges: bool, scored: &mut Scored) {
-        let Buffers { partitions, sought, scorers, rows, odd, .. } = &mut self.buffers;
-        rows.fill(batch, &mut scored.elsewhere);
-        let sought = partitions.seek(self.graphs, batch, &mut scored.elsewhere, sought);
-        let row_bytes = Row::bytes(self.point.len());
-        scorers.allow_for(partitions.cards);
-        for &Sought { card, number, position } in sought {
-            let key = batch[position as usize];
-            let Some(slab) = card.slab(key) else { continue };
-            let ((scorer, was_reached), plain) =
-                (scorers.open(number, card, slab, by_edges), card.plain_rows());
-            // A slab is remembered only once an edge has led into it, so that this loop sees that edge.
-            if by_edges {
-                rows.remember(key, plain, scorer);
-                scored.reached.extend((!was_reached).then_some(key.slab().cell));
-            }
-            match key.index() < plain.1 {
-                true => rows.push(Row(&plain.0[key.index() * row_bytes..]), scorer, position),
-                false => odd.push((slab, key.index(), scorer, position)),
-            }
+    /// As [`Self::score_targets`], and also gives the vertices that score under `reach`.
+    pub fn score_within(&mut self, batch: &[VertexKey], cut: Cut, reach: f32, scored: &mut Scored) {
+        (self.scratch.estimates.reach, scored.reachable_tombstones) = (reach, 0);
+        scored.reachable.clear();
+        scored.live.clear();
+        scored.tombstones.clear();
+        let Buffers { rows, cardless, .. } = &mut self.buffers;
+        rows.fill(self.graphs, batch, &mut scored.elsewhere, cardless);
+        while let Some(key) = self.buffers.cardless.pop() {
+            let Some((slab, index)) = self.locate(key.address()) else { continue };
+            self.buffers.fine.push(self.buffers.scorers.fine_row(key, slab, slab.row(index)));
         }
-        rows.prefetch();
-    }
-
-    /// Queues the rows that are not plain. Only their slabs know where they are, and only they know
-    /// their anchors.
-    #[inline(never)]
-    fn queue_odd_rows(&mut self) {
-        let Buffers { scorers, rows, odd, .. } = &mut self.buffers;
-        odd.retain(|&(slab, index, ..)| index < slab.slots());
-        odd.iter().for_each(|&(slab, index, ..)| prefetch_all(slab.row(index).0));
-        for (slab, index, main, position) in odd.drain(..) {
-            let row = slab.row(index);
-            rows.push(row, scorers.of_anchor(main, row.anchor_number()), position);
+        scored.codes = self.buffers.rows.len() + self.buffers.fine.len();
+        self.estimate(cut, scored);
+        if !self.buffers.fine.is_empty() {
+            self.estimate_fine_rows(cut, scored);
         }
     }
 
     #[inline(never)]
-    fn estimate(&mut self, batch: &[VertexKey], cut: Cut, scored: &mut Scored) {
-        let (Buffers { rows, scorers, .. }, estimates) = (&mut self.buffers, &mut *self.scratch.1);
-        scored.codes = rows.len();
-        rows.pad();
-        for first in (0..scored.codes).step_by(Estimates::RUN) {
-            rows.estimate(
-                first..scored.codes.min(first + Estimates::RUN),
-                &scorers.set,
+    fn estimate(&mut self, cut: Cut, scored: &mut Scored) {
+        let (query, estimates) = (&self.scratch.query, &mut *self.scratch.estimates);
+        for first in (0..self.buffers.rows.len()).step_by(Estimates::RUN) {
+            let Buffers { ref rows, ref mut scorers, ref mut fine, .. } = self.buffers;
+            let unscored = query.estimate(
+                Estimates::RUN.min(rows.len() - first),
+                #[inline(always)]
+                move |at, row_bytes| rows.group(first + at, row_bytes),
                 cut,
                 estimates,
             );
-            for (at, score, sigma) in estimates.passed() {
-                let (row, queued) = rows.get(first + at);
-                let hit = Hit { address: batch[queued.position as usize].address(), score, sigma };
-                match row.state() {
-                    SlotState::Fresh | SlotState::Linked => scored.live.push(hit),
-                    SlotState::Tombstone => scored.tombstones.push(hit),
-                    SlotState::Free => {}
+            let run = rows.run(first);
+            scored.add_reachable(estimates, |at| (run(at).0, run(at).2));
+            scored.add_passed(estimates, |at| {
+                let (key, card, row) = run(at);
+                // The vertex may well be expanded next.
+                card.slab().inspect(|slab| slab.prefetch_for_edges());
+                (key, row)
+            });
+            for at in set_bits(unscored) {
+                let (key, card, row) = run(at);
+                fine.push(scorers.fine_row(key, card.slab().expect("it has a row"), row));
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn estimate_fine_rows(&mut self, cut: Cut, scored: &mut Scored) {
+        let (Buffers { scorers, fine, .. }, estimates) =
+            (&mut self.buffers, &mut *self.scratch.estimates);
+        scorers.finish(self.scoring, self.point);
+        for run in fine.chunks(Estimates::RUN) {
+            let rows = |first: usize, _| {
+                move |nth: usize| {
+                    let one = &run[(first + nth).min(run.len() - 1)];
+                    (one.scorer, one.row.0)
                 }
+            };
+            scorers.set.estimate(run.len(), rows, cut, estimates);
+            scored.add_reachable(estimates, |at| (run[at].key, run[at].row));
+            scored.add_passed(estimates, |at| (run[at].key, run[at].row));
+        }
+        fine.clear();
+    }
+}
+
+impl<'a> Scorers<'a> {
+    #[inline]
+    fn fine_row(&mut self, key: VertexKey, slab: &'a Slab, row: Row<'a>) -> FineRow<'a> {
+        FineRow { row, key, scorer: self.open(slab, row.anchor_number()) }
+    }
+}
+
+impl Scored {
+    #[inline(always)]
+    fn add_reachable<'a>(
+        &mut self,
+        estimates: &Estimates,
+        vertex: impl Fn(usize) -> (VertexKey, Row<'a>),
+    ) {
+        // Pushing each might call the allocator, which would keep the loop's values out of registers.
+        let mut run = ArrayVec::<_, { Estimates::RUN }>::new();
+        for (at, score) in estimates.within_reach() {
+            let (key, row) = vertex(at);
+            if !row.state().is_live() {
+                if row.state() == SlotState::Free {
+                    continue;
+                }
+                self.reachable_tombstones += 1;
+            }
+            run.push((key, score));
+        }
+        self.reachable.extend_from_slice(&run);
+    }
+
+    #[inline(always)]
+    fn add_passed<'a>(
+        &mut self,
+        estimates: &Estimates,
+        vertex: impl Fn(usize) -> (VertexKey, Row<'a>),
+    ) {
+        for (at, score, sigma) in estimates.passed() {
+            let (key, row) = vertex(at);
+            let hit = Hit { address: key.address(), score, sigma };
+            if row.state().is_live() {
+                self.live.push(hit);
+            } else if row.state() == SlotState::Tombstone {
+                self.tombstones.push(hit);
             }
         }
     }

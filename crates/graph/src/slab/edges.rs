@@ -113,6 +113,7 @@ impl StoredEdges<'_> {
     #[inline]
     pub fn prefetch(&self) {
         prefetch(self.list);
+        prefetch_beyond(self.dictionary, 0);
     }
 
     #[inline]
@@ -129,10 +130,7 @@ impl StoredEdges<'_> {
         let key = move |edge: Edge| VertexKey::new(self.dictionary[edge.entry()], edge.0 as usize);
         let Some(line) = self.line() else { return targets.extend(self.each().map(key)) };
         let known = targets.len();
-        targets.resize(known + LINE_EDGES, VertexKey(0));
-        for (at, target) in targets[known..known + LINE_EDGES].iter_mut().enumerate() {
-            *target = key(Edge::read(line, NARROW_BITS, at));
-        }
+        targets.extend((0..LINE_EDGES).map(|at| key(Edge::read(line, NARROW_BITS, at))));
         targets.truncate(known + usize::from(line[0]));
     }
 }

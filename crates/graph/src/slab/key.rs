@@ -5,7 +5,6 @@ use trellis_types::{Address, CellId};
 use super::{INDEX_BITS, SlabId};
 
 const INDEX_AT: u32 = u64::BITS - INDEX_BITS;
-const GOLDEN: u64 = 0x9_e377_9b97_f4a7;
 
 /// A slab's id as a dictionary holds it, with an index in the top bits. One instruction makes it from
 /// the two.
@@ -21,7 +20,7 @@ impl VertexKey {
     }
 
     #[inline]
-    pub(crate) fn slab(self) -> SlabId {
+    pub fn slab(self) -> SlabId {
         SlabId {
             cell: CellId(self.0 as u32),
             number: (self.0 << INDEX_BITS >> (32 + INDEX_BITS)) as u32,
@@ -31,18 +30,6 @@ impl VertexKey {
     #[inline]
     pub(crate) fn index(self) -> usize {
         (self.0 >> INDEX_AT) as usize
-    }
-
-    /// Its index if it is on the slab that begins at `first`, and otherwise more than any index.
-    #[inline]
-    pub(crate) fn index_from(self, first: Self) -> u64 {
-        (self.0 ^ first.0).rotate_left(INDEX_BITS)
-    }
-
-    /// A hash that no other slab has. Its high bits are the good ones.
-    #[inline]
-    pub(crate) fn slab_hash(self) -> u64 {
-        self.0.wrapping_mul(GOLDEN << INDEX_BITS)
     }
 
     #[inline]

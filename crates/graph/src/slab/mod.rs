@@ -131,47 +131,47 @@ pub(crate) struct CacheLine(pub [u8; 64]);
 
 /// A vector that is aligned to a cache line, as is every part of a slab that a walk reads. A
 /// server's allocator also takes that alignment as the signal to put an allocation on huge pages.
-type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
+pub(crate) type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
 const LINE_BYTES: usize = size_of::<CacheLine>();
 
 pub(crate) fn lines_for(bytes: usize) -> usize {
     bytes.div_ceil(LINE_BYTES)
 }
 
-/// The order of the fields matters. A walk scores vertices on hundreds of slabs and expands
-/// vertices on few. So the fields that scoring needs fill the first cache line, and those that
-/// expanding needs fill the second.
+/// The order of the fields matters. The first cache line has all that expanding a vertex needs, the
+/// second all that finding its row and its anchor needs besides, and the third what a walk asks of
+/// each cell around the query.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub struct Slab {
-    /// The main anchor, followed by those of any clumps.
-    anchors: Aligned<f32>,
-    rows: Vec<CacheLine>,
-    row_bytes: u32,
-    dim: u32,
-    slots: u32,
-    is_packed: bool,
-    /// Whether any vertex has been given a radius. Until then the slab is as formats 3 to 6 have it.
-    has_radii: bool,
-    edge_bits: u8,
     /// For each slot, its degree in one byte and then room for `max_degree` edges.
     lists: Vec<CacheLine>,
     max_degree: usize,
     /// The slabs that edges point into.
     dictionary: Aligned<SlabId>,
+    slots: u32,
+    is_packed: bool,
+    /// Whether any vertex has been given a radius. Until then the slab is as formats 3 to 6 have it.
+    has_radii: bool,
+    edge_bits: u8,
+    /// The main anchor, followed by those of any clumps.
+    anchors: Aligned<f32>,
+    rows: Vec<CacheLine>,
+    row_bytes: u32,
+    dim: u32,
     id: SlabId,
-    fingerprints: Vec<u16>,
+    // These four are derived from the rows. The three lists of indexes are sorted.
+    counts: SlotCounts,
+    fresh: Vec<u16>,
+    free: Vec<u16>,
+    tombstones: Vec<u16>,
     radii: Vec<Radius>,
+    fingerprints: Vec<u16>,
     /// How many rows there are, and as many lists and radii.
     /// Unless the slab is packed, each slot has one.
     stored: usize,
     /// In a packed slab, where each slot's row and list are.
     positions: Vec<u16>,
-    // The remaining fields are derived from the rows. The three lists of indexes are sorted.
-    fresh: Vec<u16>,
-    free: Vec<u16>,
-    tombstones: Vec<u16>,
-    counts: SlotCounts,
 }
 
 impl Slab {
@@ -265,8 +265,13 @@ impl Slab {
     /// Prefetches the fields that finding a vertex's row and its edges reads.
     #[inline]
     pub(crate) fn prefetch_header(&self) {
+        self.prefetch_for_edges();
+        prefetch(&self.dim);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_for_edges(&self) {
         prefetch(&self.slots);
-        prefetch(&self.max_degree);
     }
 
     /// Prefetches the vertex's code, state and place.
@@ -277,12 +282,7 @@ impl Slab {
 
     #[inline]
     pub(crate) fn prefetch_details(&self, index: usize) {
-        prefetch(self.radius_at(index));
-    }
-
-    #[inline]
-    pub(crate) fn radius_at(&self, index: usize) -> &Radius {
-        &self.radii[self.position(index)]
+        prefetch(&self.radii[self.position(index)]);
     }
 
     /// The estimated scores of these slots, whatever their states. An erased slot's is infinite.
@@ -487,10 +487,10 @@ impl Slab {
         Row(&self.rows.as_bytes()[start..start + self.row_bytes()])
     }
 
-    /// All rows, if each is at its slot's index and has the main anchor. Otherwise none.
+    /// All rows, if each is at its slot's index. Otherwise none.
     #[inline]
-    pub(crate) fn plain_rows(&self) -> &[u8] {
-        let slots = if self.is_packed || self.has_clumps() { 0 } else { self.slots() };
+    pub(crate) fn rows_in_order(&self) -> &[u8] {
+        let slots = if self.is_packed { 0 } else { self.slots() };
         &self.rows.as_bytes()[..slots * self.row_bytes()]
     }
 

@@ -13,6 +13,7 @@ pub(super) const CODE_AT: usize = ROW_PREFIX_BYTES;
 pub(crate) struct Row<'a>(pub &'a [u8]);
 
 impl<'a> Row<'a> {
+    #[inline]
     pub fn bytes(dim: usize) -> usize {
         CODE_AT + code_bytes(dim)
     }

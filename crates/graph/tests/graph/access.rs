@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use trellis_graph::{AccessScratch, Accessor, Graph, Graphs, Scored, SlotState};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Cut, RoundedAnchor, Scorer, Scoring, dot};
+use trellis_vector::{Cut, Scorer, Scoring, dot};
 
 use crate::{link, near, reclaim};
 
@@ -64,23 +64,20 @@ fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut
     }
 }
 
-/// Checks an estimate, to the bit, against that of a scorer that was prepared for the vertex's own
-/// anchor. That may have been rounded, if the code's error is well beyond the rounding.
+/// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor. The two
+/// agree to the bit, unless points were rounded, which may add a little to the code's error.
 #[track_caller]
 fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]), got: [f32; 2]) {
     let (slab, index) = graph.find(at).unwrap();
-    let (code, exact) = (slab.code(index), slab.anchor(slab.anchor_number(index)));
-    let mut bytes = vec![0; exact.len().next_multiple_of(32)];
-    let unit = RoundedAnchor::round(exact, &mut bytes);
-    let rounded = Vec::from_iter(bytes.into_iter().map(|byte| unit * f32::from(byte as i8)));
-    let by = |anchor: &[f32]| {
-        let padded = [query, &vec![0.0; anchor.len() - query.len()]].concat();
-        let score = Scorer::new(scoring, &padded, anchor).score(code);
-        (score, Scorer::new(scoring, query, &anchor[..query.len()]).sigma(code, score))
-    };
-    let may_round = RoundedAnchor::suits(unit, query.len(), code);
-    let (score, sigma) =
-        Some(by(&rounded)).filter(|own| may_round && own.0 == got[0]).unwrap_or_else(|| by(exact));
+    let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
+    let score = scorer.score(slab.code(index));
+    let sigma = scorer.sigma(slab.code(index), got[0]);
+    // Close to the point, most of the scorer's own error is from its weights.
+    let is_at_point = scoring == Scoring::L2 && got[0] < scorer.anchor_score() / 4.0;
+    let least = if is_at_point { 0.0 } else { 0.9 * sigma };
+    if (got[0] - score).abs() < 3.0 * sigma && (least..1.17 * sigma).contains(&got[1]) {
+        return;
+    }
     // Sigmas are in single precision. Under the dot product two errors are added, and not their squares.
     let most = if scoring == Scoring::Dot { 1.42 } else { 1.01 };
     let is_close = (0.99 * sigma - f32::MIN_POSITIVE..=most * sigma + f32::MIN_POSITIVE)
@@ -97,9 +94,6 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
 fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
     let mut scored = Scored::default();
     for_each_case(|graph, all, scoring, query, accessor| {
-        let mut reached = Vec::new();
-        accessor.score(&all[..9], Cut::NONE, &mut scored);
-        assert_eq!(scored.reached, []);
         for batch in [&all[..0], &all[..1], &all[1..18], &all[18..], all] {
             let keys = Vec::from_iter(batch.iter().map(|&address| address.into()));
             accessor.score_targets(&keys, Cut::NONE, &mut scored);
@@ -117,16 +111,24 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
             for hit in live.iter().chain(tombstones) {
                 assert_precise(graph, hit.address, (scoring, query), [hit.score, hit.sigma]);
             }
-            reached.extend(scored.reached.iter().map(|cell| cell.0));
         }
-        reached.sort_unstable();
-        assert_eq!(reached, [0, 0, 1, 1, 2, 2]);
 
         let mut wanted = scored.live.clone();
         let cut = Cut { score: wanted[3].score, floor: wanted[4].score, sigmas: 2.0 };
         wanted.retain(|hit| hit.score < cut.score || hit.score - 2.0 * hit.sigma < cut.floor);
         accessor.score(all, cut, &mut scored);
         assert_eq!(scored.live, wanted);
+
+        accessor.score(all, Cut { floor: f32::NEG_INFINITY, ..cut }, &mut scored);
+        let (live, tombstones) = (scored.live.clone(), scored.tombstones.clone());
+        let keys = Vec::from_iter(all.iter().map(|&address| address.into()));
+        accessor.score_within(&keys, Cut::on_floor(f32::NEG_INFINITY, 0.0), cut.score, &mut scored);
+        let mut under = live.iter().chain(&tombstones);
+        assert!(under.all(|hit| scored.reachable.contains(&(hit.address.into(), hit.score))));
+        assert_eq!(
+            (scored.live.len(), scored.reachable.len(), scored.reachable_tombstones),
+            (0, live.len() + tombstones.len(), tombstones.len())
+        );
     });
 }
 
@@ -170,6 +172,20 @@ fn every_slab_is_found_as_cells_come_and_go_and_clones_diverge() {
     check(&clone, &all);
     drop(clone);
     check(&graph, &all);
+}
+
+#[test]
+fn a_slab_that_is_too_late_for_a_card_is_scored_all_the_same() {
+    let (rng, scratch) = (&mut StdRng::seed_from_u64(3), &mut AccessScratch::default());
+    let (mut graph, mut scored) = (Graph::new(4, 2), Scored::default());
+    let cells = [7, 1 << 23, 3].map(CellId);
+    let all = cells.map(|cell| graph.insert(cell, &near(&[0.0; 4], 1.0, rng), 0));
+    let graphs = Graphs { owners: &vec![0; 1 << 24], of: &|_| Some(&graph) };
+    Accessor::new(Scoring::L2, &[1.0; 4], graphs, scratch).score(&all, Cut::NONE, &mut scored);
+    assert_eq!(scored.live.len(), all.len());
+    for hit in scored.live {
+        assert_precise(&graph, hit.address, (Scoring::L2, &[1.0; 4]), [hit.score, hit.sigma]);
+    }
 }
 
 #[test]

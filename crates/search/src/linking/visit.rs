@@ -210,6 +210,7 @@ impl LinkWalk {
         for slab in access.slabs(cell).iter().rev().filter(|slab| slab.counts().live() > 0) {
             if self.scanned < MOST_SCANNED {
                 self.scanned += access.scan(slab.id(), self.worst(), 0.0, &mut self.scored.live);
+                self.scored.live.retain(|hit| self.visited.insert(hit.address, 0));
                 self.admit_scored(vertex);
             }
         }
@@ -227,8 +228,7 @@ impl LinkWalk {
         self.guides.extend(tombstones.drain(..).map(&mut admit));
         let known = self.best.len();
         self.best.extend(live.drain(..).map(admit));
-        // A stable sort merges two sorted runs. Of equal scores the earliest stays, so a vertex that a
-        // scan finds again is not expanded again.
+        // A stable sort merges two sorted runs. Of equal scores the earliest stays.
         sort_ranked(&mut self.best[known..]);
         self.best.sort();
         self.best.dedup_by_key(|found| found.score().to_bits());

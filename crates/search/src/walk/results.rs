@@ -65,8 +65,14 @@ impl Walk<'_, '_> {
     pub(super) fn thin_contenders(&mut self) {
         let (ceiling, beam) = (self.ceiling(), &mut self.notes.beam);
         let (last_listed, sigmas) = (beam.score_at(self.baton.ranks_to_list()), beam.sigmas);
-        beam.contenders
-            .retain(|hit| hit.score <= last_listed || hit.score - sigmas * hit.sigma < ceiling);
+        // Which are kept is too random for the branch in `retain`.
+        let (all, mut kept) = (&mut beam.contenders[..], 0);
+        for at in 0..all.len() {
+            let Hit { score, sigma, .. } = all[at];
+            all[kept] = all[at];
+            kept += usize::from((score <= last_listed) | (score - sigmas * sigma < ceiling));
+        }
+        beam.contenders.truncate(kept);
     }
 
     /// Shortlists a vertex whatever its score, if it is live.
@@ -128,6 +134,8 @@ impl Walk<'_, '_> {
         }
         wanted.truncate(length);
         self.notes.counts.shortlist.is_read_at_once = self.baton.progress.walk.filtering.spare > 0;
+        self.notes.counts.shortlist.reserve(wanted.len());
+        self.baton.progress.results.ranked.reserve(wanted.len().min(usual));
         wanted.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
         self.notes.beam.contenders = wanted;
     }

@@ -1,7 +1,7 @@
 //! The walk's inner loop: choose the best vertices, follow their edges, and score what is new.
 
 use smallvec::SmallVec;
-use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, VertexKey};
 use trellis_vector::{Cut, Ranked};
 
 use super::state::Candidate;
@@ -51,29 +51,31 @@ impl Walk<'_, '_> {
 
     /// Scores the new neighbours of the vertices that have just been taken from the frontier.
     fn follow_edges(&mut self, stride: &[Ranked], reach: f32) {
-        let (cut, first) = (self.cut(reach), self.steps() - stride.len());
-        let Notes { visited, reached, remote, ends, batch, scored, .. } = &mut *self.notes;
+        let (cut, first) = (self.cut(), self.steps() - stride.len());
+        let Notes { visited, reached, remote, ends, sources, batch, scored, .. } = &mut *self.notes;
         self.baton.progress.results.trace.steps += stride.len() as u32;
         self.graph.access.expand(&self.baton.progress.walk.expanded[first..], batch, ends);
         self.slice_edges = self.slice_edges.saturating_sub(batch.len().max(1));
         visited.sift(batch, ends);
-        self.graph.access.score_targets(batch, cut, scored);
-        let known = remote.len();
-        remote.extend(scored.elsewhere.iter().map(|&at| {
-            let source = stride[ends.partition_point(|&end| end <= at)];
-            Candidate { address: batch[at as usize].address(), score: source.score(), sightings: 1 }
-        }));
-        let leaving = remote[known..].iter().map(|candidate| candidate.address);
-        reached.extend(scored.reached.iter().copied());
-        reached.extend(leaving.clone().map(|vertex| vertex.cell));
-        visited.keep(leaving);
+        self.graph.access.score_within(batch, cut, reach, scored);
+        reached.extend(batch.iter().map(|key| key.slab().cell));
+        if !scored.elsewhere.is_empty() {
+            let sources = number_sources(ends, sources);
+            remote.extend(scored.elsewhere.iter().map(|&at| Candidate {
+                address: batch[at as usize].address(),
+                score: stride[usize::from(sources[at as usize])].score(),
+                sightings: 1,
+            }));
+            visited.keep(scored.elsewhere.iter().map(|&at| batch[at as usize]));
+        }
         let has_revoked = self.graph.replicas.has_revoked_edges() && self.drop_revoked(first);
         let Notes { visited, scored, .. } = &mut *self.notes;
-        visited.keep(scored.live.iter().chain(&scored.tombstones).map(|hit| hit.address));
+        visited.keep(scored.live.iter().map(|hit| hit.address));
+        visited.keep(scored.reachable.iter().map(|&(key, _)| key));
         if has_revoked {
             visited.forget_all_but_kept();
         }
-        self.admit_scored(reach);
+        self.admit_scored();
     }
 
     /// Drops the vertices to which revoked edges have led since step `first`. Returns whether any has.
@@ -92,9 +94,8 @@ impl Walk<'_, '_> {
             }
         }
         counts.revoked += revoked.len();
-        for hits in [&mut scored.live, &mut scored.tombstones] {
-            hits.retain(|hit| !revoked.contains(&hit.address));
-        }
+        scored.live.retain(|hit| !revoked.contains(&hit.address));
+        scored.reachable.retain(|(key, _)| !revoked.contains(&key.address()));
         !revoked.is_empty()
     }
 
@@ -103,33 +104,47 @@ impl Walk<'_, '_> {
         while !self.notes.seeds.is_empty() {
             self.check_slice()?;
             let reach = self.reach();
-            let (cut, Notes { seeds, scored, .. }) = (self.cut(reach), &mut *self.notes);
+            let (cut, Notes { seeds, batch, scored, .. }) = (self.cut(), &mut *self.notes);
             let first = seeds.len().saturating_sub(SEEDS_AT_ONCE);
             self.slice_edges = self.slice_edges.saturating_sub(seeds.len() - first);
-            self.graph.access.score(&seeds[first..], cut, scored);
-            seeds.truncate(first);
-            self.admit_scored(reach);
+            batch.clear();
+            batch.extend(seeds.drain(first..).map(VertexKey::from));
+            self.graph.access.score_within(batch, cut, reach, scored);
+            self.admit_scored();
         }
         Ok(())
     }
 
-    /// Lets those vertices pass that may be expanded, be among the best, or be results.
-    fn cut(&self, reach: f32) -> Cut {
+    /// Lets those vertices pass that may be among the best, or be results.
+    fn cut(&self) -> Cut {
         let beam = &self.notes.beam;
-        Cut { score: reach.max(beam.worst()), floor: self.ceiling(), sigmas: beam.sigmas }
+        Cut { score: beam.worst(), floor: self.ceiling(), sigmas: beam.sigmas }
     }
 
-    /// Moves the vertices that have passed the cut into the beam.
-    fn admit_scored(&mut self, reach: f32) {
+    /// Moves the vertices that are within reach or have passed the cut into the beam.
+    fn admit_scored(&mut self) {
         self.prefetch_verdicts();
         let Notes { beam, scored, counts, .. } = &mut *self.notes;
         counts.codes += scored.codes;
-        counts.tombstones += scored.tombstones.iter().filter(|hit| hit.score < reach).count();
-        let barred =
-            scored.live.extract_if(.., |hit| !may_return(self.baton, &self.graph, hit.address));
-        scored.tombstones.extend(barred);
-        beam.admit_all(&scored.live, true, reach);
-        beam.admit_all(&scored.tombstones, false, reach);
+        counts.tombstones += scored.reachable_tombstones;
+        if self.baton.query.filter.is_some() {
+            scored.live.retain(|hit| may_return(self.baton, &self.graph, hit.address));
+        }
+        beam.open(&scored.reachable);
+        beam.contend(&scored.live);
         beam.merge();
     }
+}
+
+/// For each edge of a batch, the position of its source, given where each source's edges end.
+fn number_sources<'a>(ends: &[u32], sources: &'a mut Vec<u8>) -> &'a [u8] {
+    const MOST_EDGES: usize = *Graph::DEGREES.end();
+    sources.resize(sources.len().max(ends.len() * MOST_EDGES), 0);
+    let mut start = 0;
+    for (position, &end) in (0..=u8::MAX).zip(ends) {
+        // A fixed length takes no branch, and the next source overwrites the surplus.
+        sources[start..start + MOST_EDGES].fill(position);
+        start = end as usize;
+    }
+    sources
 }

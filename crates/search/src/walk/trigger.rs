@@ -45,12 +45,19 @@ pub(super) struct ReachedCells {
 }
 
 impl ReachedCells {
-    pub fn extend(&mut self, cells: impl Iterator<Item = CellId>) {
-        for cell in cells {
-            self.first[self.count % FEW_CELLS] = cell.0;
-            self.count += usize::from(!self.contains(cell));
-            self.flags[cell.0 as usize / 32 % 32][cell.0 as usize % 32] = true;
+    #[inline]
+    pub fn extend(&mut self, mut cells: impl Iterator<Item = CellId>) {
+        let (flags, mut count) = (self.flags.as_flattened_mut(), self.count);
+        // They are counted only while they are few.
+        while count < FEW_CELLS
+            && let Some(cell) = cells.next()
+        {
+            self.first[count] = cell.0;
+            count +=
+                usize::from(!std::mem::replace(&mut flags[cell.0 as usize % flags.len()], true));
         }
+        cells.for_each(|cell| flags[cell.0 as usize % flags.len()] = true);
+        self.count = count;
     }
 
     /// All of the cells, if they are so few that a scan of them costs less than the walk's `steps` have.

@@ -1,21 +1,15 @@
-//! Prepares a scorer under L2 in one function. A walk prepares some two hundred, and at a hundred
-//! dimensions the general functions spend most of their instructions on calls and loops.
+//! Prepares a scorer under L2 in one function. A walk among fine codes prepares hundreds, and at a
+//! hundred dimensions the general functions spend most of their instructions on calls and loops.
 
 #![allow(unsafe_code)]
 
-use super::{AnchorTerms, RoundedAnchor};
-
-#[derive(Clone, Copy)]
-pub(super) enum Anchor<'a> {
-    Exact(&'a [f32]),
-    Rounded(RoundedAnchor<'a>),
-}
+use super::AnchorTerms;
 
 /// Sets the weights and returns the terms, the same to the bit as the general functions' are. Returns
 /// `None` if the CPU lacks the instructions. All three must have one length, a multiple of 32.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub(super) fn prepare_l2(query: &[f32], anchor: Anchor, weights: &mut [i8]) -> Option<AnchorTerms> {
+pub(super) fn prepare_l2(query: &[f32], anchor: &[f32], weights: &mut [i8]) -> Option<AnchorTerms> {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature.
@@ -33,36 +27,13 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{Anchor, AnchorTerms, RoundedAnchor};
+    use super::AnchorTerms;
     use crate::code::MIDDLE;
 
     #[target_feature(enable = "avx512f")]
-    pub fn avx512(query: &[f32], anchor: Anchor, weights: &mut [i8]) -> AnchorTerms {
-        let query = query.as_chunks::<16>().0.iter();
-        match anchor {
-            Anchor::Exact(anchor) => {
-                let both = query.zip(anchor.as_chunks::<16>().0);
-                round_avx512(
-                    both.map(|(&q, &a)| _mm512_sub_ps(transmute!(q), transmute!(a))),
-                    weights,
-                )
-            }
-            Anchor::Rounded(RoundedAnchor { unit, bytes }) => {
-                let offsets = query.zip(bytes.as_chunks::<16>().0).map(move |(&q, &bytes)| {
-                    let units = _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(transmute!(bytes)));
-                    _mm512_sub_ps(transmute!(q), _mm512_mul_ps(units, _mm512_set1_ps(unit)))
-                });
-                round_avx512(offsets, weights)
-            }
-        }
-    }
-
-    #[target_feature(enable = "avx512f")]
-    #[inline]
-    fn round_avx512(
-        offsets: impl Iterator<Item = __m512> + Clone,
-        weights: &mut [i8],
-    ) -> AnchorTerms {
+    pub fn avx512(query: &[f32], anchor: &[f32], weights: &mut [i8]) -> AnchorTerms {
+        let both = query.as_chunks::<16>().0.iter().zip(anchor.as_chunks::<16>().0);
+        let offsets = both.map(|(&q, &a)| _mm512_sub_ps(transmute!(q), transmute!(a)));
         let (mut sizes, mut squares) = (_mm512_setzero_si512(), _mm512_setzero_ps());
         for offset in offsets.clone() {
             sizes = _mm512_max_epu32(sizes, _mm512_castps_si512(_mm512_abs_ps(offset)));
@@ -79,37 +50,13 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx2")]
-    pub fn avx2(query: &[f32], anchor: Anchor, weights: &mut [i8]) -> AnchorTerms {
+    pub fn avx2(query: &[f32], anchor: &[f32], weights: &mut [i8]) -> AnchorTerms {
         let less = |query: [f32; 16], anchor: [__m256; 2]| {
             let query: [__m256; 2] = transmute!(query);
             [_mm256_sub_ps(query[0], anchor[0]), _mm256_sub_ps(query[1], anchor[1])]
         };
-        let query = query.as_chunks::<16>().0.iter();
-        match anchor {
-            Anchor::Exact(anchor) => {
-                let both = query.zip(anchor.as_chunks::<16>().0);
-                round_avx2(both.map(|(&q, &a)| less(q, transmute!(a))), weights)
-            }
-            Anchor::Rounded(RoundedAnchor { unit, bytes }) => {
-                let widen = move |bytes: i64| {
-                    let units = _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(bytes));
-                    _mm256_mul_ps(_mm256_cvtepi32_ps(units), _mm256_set1_ps(unit))
-                };
-                let offsets = query.zip(bytes.as_chunks::<16>().0).map(move |(&q, &bytes)| {
-                    let [low, high]: [i64; 2] = transmute!(bytes);
-                    less(q, [widen(low), widen(high)])
-                });
-                round_avx2(offsets, weights)
-            }
-        }
-    }
-
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn round_avx2(
-        offsets: impl Iterator<Item = [__m256; 2]> + Clone,
-        weights: &mut [i8],
-    ) -> AnchorTerms {
+        let both = query.as_chunks::<16>().0.iter().zip(anchor.as_chunks::<16>().0);
+        let offsets = both.map(|(&q, &a)| less(q, transmute!(a)));
         let (mut sizes, mut squares) = (_mm256_setzero_si256(), [_mm256_setzero_ps(); 2]);
         for halves in offsets.clone() {
             for (square, offset) in squares.iter_mut().zip(halves) {
@@ -157,7 +104,7 @@ mod x86 {
 
 #[cfg(test)]
 mod tests {
-    use zerocopy::{FromBytes, IntoBytes};
+    use zerocopy::IntoBytes;
 
     use super::*;
     use crate::{Scorer, Scoring};
@@ -165,13 +112,9 @@ mod tests {
     #[test]
     fn every_kernel_prepares_a_scorer_alike() {
         for (dim, scale) in [(32, 1.0), (96, 1e17), (96, 1e-21), (160, 0.0), (768, 3.0)] {
-            let mut all =
-                Vec::from_iter(trellis_golden::floats(1).take(2 * dim).map(|x| x * scale));
-            let ((query, exact), mut bytes) = (all.split_at_mut(dim), vec![0; dim]);
-            let unit = RoundedAnchor::round(exact, &mut bytes);
-            let rounded = RoundedAnchor { unit, bytes: <[i8]>::ref_from_bytes(&bytes).unwrap() };
-            super::super::rounded::widen(rounded, exact);
-            let general = Scorer::new(Scoring::L2, query, exact);
+            let all = Vec::from_iter(trellis_golden::floats(1).take(2 * dim).map(|x| x * scale));
+            let (query, anchor) = all.split_at(dim);
+            let general = Scorer::new(Scoring::L2, query, anchor);
             let check = |prepare: &dyn Fn(&mut [i8]) -> Option<AnchorTerms>| {
                 let mut weights = vec![0; dim];
                 if let Some(terms) = prepare(&mut weights) {
@@ -181,13 +124,11 @@ mod tests {
                     );
                 }
             };
-            for anchor in [Anchor::Exact(exact), Anchor::Rounded(rounded)] {
-                check(&|weights| prepare_l2(query, anchor, weights));
-                #[cfg(target_arch = "x86_64")]
-                if is_x86_feature_detected!("avx2") {
-                    // SAFETY: the CPU has the feature.
-                    check(&|weights| Some(unsafe { x86::avx2(query, anchor, weights) }));
-                }
+            check(&|weights| prepare_l2(query, anchor, weights));
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the CPU has the feature.
+                check(&|weights| Some(unsafe { x86::avx2(query, anchor, weights) }));
             }
         }
     }

@@ -11,8 +11,8 @@ mod sigma;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use self::rounded::RoundedAnchor;
-pub use self::set::{Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, ScorerSet};
+pub use self::rounded::{ROUNDED_TERMS_BYTES, RoundedQuery, round_point};
+pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};

@@ -5,23 +5,20 @@
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
-use super::at_once::{Anchor, prepare_l2};
-use super::rounded::{RoundedAnchor, widen};
+use super::at_once::prepare_l2;
 use super::sigma::QuickSigma;
 use super::{AnchorTerms, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
-use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, unrolled, with_kernel};
+use crate::kernel::{HEAD_BYTES, Kernel, LANES, TOGETHER, unrolled, with_kernel};
 use crate::select::set_bits;
 
 /// How many bytes of a row come before its code. They are the caller's.
 pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
-/// How many come before its levels.
-pub const ROW_HEAD_BYTES: usize = HEAD_BYTES;
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
-struct CacheLine([u8; 64]);
+pub(super) struct CacheLine([u8; 64]);
 
 /// Which estimates are wanted: those under `score`, and those whose true scores may be under `floor`,
 /// being within so many `sigmas` of it.
@@ -45,13 +42,16 @@ impl Cut {
 #[derive(FromZeros)]
 #[repr(C, align(64))]
 pub struct Estimates {
-    /// The heads of the rows and of their scorers, and their products.
-    codes: [[u8; HEAD_BYTES]; Self::RUN],
-    anchors: [[u8; HEAD_BYTES]; Self::RUN],
-    sums: [i32; Self::RUN],
+    /// The heads of the rows and of their anchors, and their products.
+    pub(super) codes: [[u8; HEAD_BYTES]; Self::RUN],
+    pub(super) anchors: [[u8; HEAD_BYTES]; Self::RUN],
+    pub(super) sums: [[i32; Self::RUN]; 3],
     scores: [f32; Self::RUN],
     sigmas: [f32; Self::RUN],
-    passed: u64,
+    pub(super) passed: u64,
+    /// Rows that score under this are *within reach*, whether or not they pass the cut.
+    pub reach: f32,
+    pub(super) reached: u64,
 }
 
 impl Default for Estimates {
@@ -75,6 +75,32 @@ impl Estimates {
         }
     }
 
+    /// Stores a group's scores and sigmas. Returns the bits of those that pass, and of those within reach.
+    #[inline(always)]
+    pub(super) fn set_group(
+        &mut self,
+        kernel: Kernel,
+        group: usize,
+        (scores, sigmas): ([f32; LANES], [f32; LANES]),
+        cut: Cut,
+    ) -> [u64; 2] {
+        self.scores.as_chunks_mut().0[group] = scores;
+        self.sigmas.as_chunks_mut().0[group] = sigmas;
+        let mut floors = scores;
+        for (floor, sigma) in floors.iter_mut().zip(sigmas) {
+            *floor -= cut.sigmas * sigma;
+        }
+        let bits = kernel.below(scores, cut.score) | kernel.below(floors, cut.floor);
+        let reached = kernel.below(scores, self.reach);
+        [u64::from(bits) << (group * LANES), u64::from(reached) << (group * LANES)]
+    }
+
+    /// The position and the score of each row that is within reach.
+    #[inline]
+    pub fn within_reach(&self) -> impl Iterator<Item = (usize, f32)> {
+        set_bits(self.reached).map(|at| (at, self.scores[at]))
+    }
+
     /// The position, score and sigma of each row that passed the cut.
     #[inline]
     pub fn passed(&self) -> impl Iterator<Item = (usize, f32, f32)> {
@@ -91,9 +117,7 @@ pub struct ScorerSet {
     blocks: Vec<CacheLine>,
     block_lines: usize,
     sigma: QuickSigma,
-    /// The query, with a zero for each spare level of a code.
-    padded: Vec<f32>,
-    widened: Vec<f32>,
+    query: Vec<f32>,
 }
 
 impl ScorerSet {
@@ -101,45 +125,25 @@ impl ScorerSet {
     pub fn begin(&mut self, scoring: Scoring, query: &[f32]) {
         self.any.prepare(scoring, query, query);
         self.block_lines = (HEAD_BYTES + self.any.weights.len()).div_ceil(size_of::<CacheLine>());
-        self.sigma = QuickSigma::new(&self.any);
-        query.clone_into(&mut self.padded);
-        self.padded.resize(self.any.weights.len(), 0.0);
+        self.sigma = QuickSigma::new(scoring, query.len(), self.any.query_length);
+        query.clone_into(&mut self.query);
     }
 
     /// Prepares the scorer with this number. Numbers should be small.
     pub fn prepare(&mut self, number: u32, anchor: &[f32]) {
-        self.prepare_for(number, Anchor::Exact(anchor));
-    }
-
-    #[inline]
-    pub fn prepare_rounded(&mut self, number: u32, anchor: RoundedAnchor) {
-        self.prepare_for(number, Anchor::Rounded(anchor));
-    }
-
-    #[inline(always)]
-    fn prepare_for(&mut self, number: u32, anchor: Anchor) {
         let (any, start) = (&self.any, number as usize * self.block_lines);
         if self.blocks.len() < start + self.block_lines {
             self.blocks.resize(start + self.block_lines, CacheLine([0; _]));
         }
         let (head, rest) = self.blocks[start..].as_mut_bytes().split_at_mut(HEAD_BYTES);
         let weights = <[i8]>::mut_from_bytes(&mut rest[..any.weights.len()]).expect("any bytes");
-        let is_whole = any.dim == weights.len() || matches!(anchor, Anchor::Rounded(_));
+        let query = &self.query[..];
         if any.scoring == Scoring::L2
-            && is_whole
-            && let Some(terms) = prepare_l2(&self.padded, anchor, weights)
+            && any.dim == weights.len()
+            && let Some(terms) = prepare_l2(query, anchor, weights)
         {
             return head.copy_from_slice(terms.as_bytes());
         }
-        let anchor = match anchor {
-            Anchor::Exact(anchor) => anchor,
-            Anchor::Rounded(anchor) => {
-                self.widened.resize(weights.len(), 0.0);
-                widen(anchor, &mut self.widened);
-                &self.widened
-            }
-        };
-        let query = &self.padded[..anchor.len()];
         let terms = match any.scoring {
             Scoring::L2 => any.measure(any.round(query, anchor, weights), query, anchor),
             Scoring::Dot => {
@@ -161,7 +165,7 @@ impl ScorerSet {
         count: usize,
         rows: impl Fn(usize, usize) -> Group,
         cut: Cut,
-        Estimates { scores, sigmas, passed, codes, anchors, sums }: &mut Estimates,
+        out: &mut Estimates,
     ) {
         assert!((1..=Estimates::RUN).contains(&count));
         // A closure that is not inlined would be compiled without the kernel's CPU features.
@@ -182,32 +186,28 @@ impl ScorerSet {
                             let start = number as usize * block_bytes;
                             let block = &blocks[start..start + HEAD_BYTES + 2 * bytes];
                             let (anchor, weights) = block.split_at(HEAD_BYTES);
-                            codes[at].copy_from_slice(code);
-                            anchors[at].copy_from_slice(anchor);
+                            out.codes[at].copy_from_slice(code);
+                            out.anchors[at].copy_from_slice(anchor);
                             (levels, <[i8]>::ref_from_bytes(weights).expect("any bytes"))
                         },
                     );
-                    sums.as_chunks_mut().0[batch] = kernel.weigh(pairs);
+                    out.sums[0].as_chunks_mut().0[batch] = kernel.weigh(pairs);
                 }
-                let mut bits = 0;
+                let mut bits = [0; 2];
                 // A group's square roots take a hundred cycles, which overlap only in a loop apart.
                 for group in 0..count.div_ceil(LANES) {
-                    let codes = kernel.transpose(&codes.as_chunks().0[group]);
-                    let anchors = kernel.transpose(&anchors.as_chunks().0[group]);
-                    let sums = &sums.as_chunks().0[group];
+                    let codes = kernel.transpose(&out.codes.as_chunks().0[group]);
+                    let anchors = kernel.transpose(&out.anchors.as_chunks().0[group]);
+                    let sums = &out.sums[0].as_chunks().0[group];
                     let both = match self.any.scoring {
                         Scoring::L2 => self.finish_lanes(Scoring::L2, &codes, &anchors, sums),
                         Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, sums),
                     };
-                    (scores.as_chunks_mut().0[group], sigmas.as_chunks_mut().0[group]) = both;
-                    let mut floors = both.0;
-                    for (floor, sigma) in floors.iter_mut().zip(both.1) {
-                        *floor -= cut.sigmas * sigma;
-                    }
-                    let own = kernel.below(both.0, cut.score) | kernel.below(floors, cut.floor);
-                    bits |= u64::from(own) << (group * LANES);
+                    let own = out.set_group(kernel, group, both, cut);
+                    bits = [bits[0] | own[0], bits[1] | own[1]];
                 }
-                *passed = bits & u64::MAX >> (Estimates::RUN - count);
+                let all = u64::MAX >> (Estimates::RUN - count);
+                (out.passed, out.reached) = (bits[0] & all, bits[1] & all);
             },
         );
     }

@@ -93,10 +93,9 @@ pub(super) struct QuickSigma {
 }
 
 impl QuickSigma {
-    pub fn new(scorer: &Scorer) -> Self {
-        let &Scorer { inverse_root_dim, query_length, .. } = scorer;
-        let factor =
-            inverse_root_dim * if scorer.scoring == Scoring::L2 { 2.0 } else { query_length };
+    pub fn new(scoring: Scoring, dim: usize, query_length: f32) -> Self {
+        let inverse_root_dim = (dim as f32).sqrt().recip();
+        let factor = inverse_root_dim * if scoring == Scoring::L2 { 2.0 } else { query_length };
         let per_unit = (12f32.sqrt() * factor).max(f32::MIN_POSITIVE).recip();
         Self { factor, inverse_root_dim, per_unit, query_length }
     }
@@ -105,6 +104,17 @@ impl QuickSigma {
     #[inline]
     pub fn of_points(&self, anchor_square: f32) -> f32 {
         self.query_length * (DOT_ROUNDING as f32 * anchor_square.sqrt()).max(LOST_RESIDUAL as f32)
+    }
+
+    /// For a code of ordinary size, whose point has also been moved by the root of `moved`.
+    #[inline(always)]
+    pub fn of_moved(&self, scoring: Scoring, code: Scalars, moved: f32, estimate: f32) -> f32 {
+        let missed = code.error * code.error;
+        let least = missed * self.inverse_root_dim;
+        let is_clipped = missed > CLIPPED * code.squared_length;
+        let missed = moved + if is_clipped { CLIPPED_FACTOR.powi(2) * missed } else { missed };
+        let lever = if estimate > least { estimate } else { least };
+        self.factor * if scoring == Scoring::L2 { missed * lever } else { missed }.sqrt()
     }
 
     #[inline(always)]

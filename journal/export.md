@@ -60,3 +60,7 @@ erasing it and copying from its peers. An upgrade of all servers could have eras
 version, which is checked before anything is read. It is in the *name* of a file, so that damage cannot change it and
 keep a server from repairing itself. At first nothing was converted, and no test noticed a change to a format whose version was
 not raised. [upgrades.md](upgrades.md) has what replaced that.
+
+## In parts
+With its servers' files in RAM, one export wrote 250,000 rows a second, and took 2.4 µs of its own CPU for each. So one machine needs over an hour for 2B, however many disks
+serve it. Ranges of ids would have to be agreed among the machines, so each part lists all ids and gets those of its hash. The part is named in the footer, and `import` wants them all.

@@ -14,7 +14,8 @@ use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, StoredPoint};
+use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, Part, StoredPoint};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::output::print;
 
@@ -38,6 +39,9 @@ pub struct Args {
     /// How many batches to read at once; fewer leave more of the cluster to searches
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = 1..=256)]
     parallel: i64,
+    /// Write only the Kth of N shares of the ids, so that N machines can export at once
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    part: Part,
     /// How long to wait for a partition that is down, before failing
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience_s: u64,
@@ -119,6 +123,7 @@ async fn copy(
     // rows came from the new one.
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
+    export.mark_part(args.part);
     if is_partial.get() {
         export.mark_partial();
     }
@@ -181,9 +186,16 @@ fn ids(
         let Some(from) = from else { return Ok::<_, Error>(None) };
         let page = list(client, args, from, is_partial).await?;
         let next = page.next_from();
-        Ok(Some((stream::iter(page.into_ids().into_iter().map(Ok)), next)))
+        let own = page.into_ids().into_iter().filter(|id| is_in(args.part, id));
+        Ok(Some((stream::iter(own.map(Ok)), next)))
     });
     pages.try_flatten()
+}
+
+/// Parts may be written by different builds, so this must never change.
+fn is_in(part: Part, id: &Id) -> bool {
+    part.count == 1
+        || xxh3_64(id.to_string().as_bytes()) % u64::from(part.count) == u64::from(part.index)
 }
 
 async fn list(

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
@@ -160,6 +160,9 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     let (began, stages) = (Instant::now(), Stages::default());
     let listed = list(&files, downloads, &stages).await?;
     let inputs = Inputs::open(listed, &reading)?;
+    if let Some(part) = inputs.missing_part(sender).filter(|_| !reading.allow_partial) {
+        bail!("part {part} of the export is missing; add its file, or give --allow-partial");
+    }
     let has_ids = inputs.id_type.is_some() || reading.first_id.is_some();
     ensure!(
         has_ids || sender.index == 0,

@@ -9,7 +9,7 @@ use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use trellis_client::{CollectionSettings, IdType, StoredPoint};
+use trellis_client::{CollectionSettings, IdType, Part, StoredPoint};
 
 use super::ReadOptions;
 use super::checksum::{self, ChecksumWriter};
@@ -27,6 +27,8 @@ const CHECKSUM_KEY: &str = "trellis.checksum";
 /// Comes before the settings if the collection had lost a partition, so that the file is not a whole
 /// backup. An older build would overlook a key of its own, but refuses settings that it cannot read.
 const PARTIAL_MARK: &str = "partial:";
+/// Comes between the part that a file is, such as `2/8`, and the settings. It too makes an older build refuse.
+const PART_MARK: &str = " of ";
 /// A row group waits in RAM until it has this many bytes.
 const GROUP_BYTES: usize = 32 << 20;
 
@@ -79,6 +81,13 @@ impl Export {
     /// Records that the collection has lost vectors, which the file therefore lacks.
     pub fn mark_partial(&mut self) {
         self.settings.insert_str(0, PARTIAL_MARK);
+    }
+
+    /// Records that the file has only this part of the ids. Call it before [`Self::mark_partial`].
+    pub fn mark_part(&mut self, part: Part) {
+        if part.count > 1 {
+            self.settings.insert_str(0, &format!("{part}{PART_MARK}"));
+        }
     }
 
     /// Returns once the file is on disk.
@@ -173,9 +182,21 @@ fn is_partial(footer: &FileMetaData) -> bool {
 
 /// The settings of the collection that a file was exported from, if it was.
 pub fn settings(footer: &FileMetaData) -> Result<Option<CollectionSettings>> {
-    let unmarked = value_of(footer, SETTINGS_KEY).map(|text| text.trim_start_matches(PARTIAL_MARK));
-    let settings = unmarked.map(serde_json::from_str).transpose();
+    let settings =
+        part_and_settings(footer).map(|(_, text)| serde_json::from_str(text)).transpose();
     settings.context("its settings are damaged, or another version of Trellis exported it")
+}
+
+/// Which part of a collection a file is. Any file but one of `export --part` is the whole.
+pub fn part(footer: &FileMetaData) -> Part {
+    part_and_settings(footer).unwrap_or_default().0
+}
+
+fn part_and_settings(footer: &FileMetaData) -> Option<(Part, &str)> {
+    let text = value_of(footer, SETTINGS_KEY)?.trim_start_matches(PARTIAL_MARK);
+    let marked =
+        text.split_once(PART_MARK).and_then(|(part, rest)| Some((part.parse().ok()?, rest)));
+    marked.or(Some((Part::default(), text)))
 }
 
 fn value_of<'a>(footer: &'a FileMetaData, key: &str) -> Option<&'a str> {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde_json::{Map, Value};
 use trellis_api::limits::MAX_DIM;
-use trellis_client::{CollectionSettings, FieldType, IdType, Point};
+use trellis_client::{CollectionSettings, FieldType, IdType, Part, Point};
 
 use super::ReadOptions;
 use super::listing::Listed;
@@ -141,6 +141,20 @@ impl Inputs {
         let (id_type, defaults) =
             (self.id_type.unwrap_or_default(), CollectionSettings::new(self.dim as u32));
         self.exported.clone().unwrap_or(CollectionSettings { id_type, ..defaults })
+    }
+
+    /// A part of an export that is not among the files, though another is. Senders take the parts in turn.
+    pub fn missing_part(&self, sender: Part) -> Option<Part> {
+        let given = BTreeSet::from_iter(self.files.iter().filter_map(|file| match &file.format {
+            Format::Parquet(parquet) => Some(parquet.part),
+            Format::Matrix(_) => None,
+        }));
+        let own = |&Part { count, .. }: &Part| {
+            (sender.index..count)
+                .step_by(sender.count as usize)
+                .map(move |index| Part { index, count })
+        };
+        given.iter().flat_map(own).find(|part| !given.contains(part))
     }
 
     pub(super) fn row_count(&self) -> u64 {

@@ -34,9 +34,9 @@ pub struct ReadOptions {
     /// Import an export without verifying it: one that another tool rewrote, or an older one with no checksum
     #[arg(long)]
     skip_checksum: bool,
-    /// Import an export of a collection that had lost a partition, which is not a whole backup
+    /// Import an export of a collection that had lost a partition, or only some parts of one
     #[arg(long)]
-    allow_partial: bool,
+    pub allow_partial: bool,
     /// The id of the first row, if the files have no ids [default: 0]
     #[arg(long, value_name = "ID")]
     pub first_id: Option<u64>,

@@ -13,7 +13,7 @@ use parquet::file::serialized_reader::SerializedRowGroupReader;
 use parquet::record::reader::{ReaderIter, TreeBuilder};
 use parquet::schema::types::{SchemaDescriptor, Type};
 use serde_json::{Map, Value};
-use trellis_client::{CollectionSettings, IdType, Point};
+use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::columns::Columns;
 use super::inputs::{Batches, Row};
@@ -27,6 +27,7 @@ const BATCH_ROWS: u64 = 256;
 pub struct Parquet {
     /// Present if the file is an export.
     pub settings: Option<CollectionSettings>,
+    pub part: Part,
     /// The rows of each row group.
     pub groups: Vec<Range<u64>>,
     /// `None` if no row has a vector.
@@ -65,8 +66,15 @@ impl Parquet {
             let start = groups.last().map_or(0, |last| last.end);
             groups.push(start..start.saturating_add(group.num_rows().try_into()?));
         }
-        let parquet =
-            Self { settings, groups, dim: None, path: path.to_owned(), metadata, columns };
+        let parquet = Self {
+            settings,
+            part: export::part(footer),
+            groups,
+            dim: None,
+            path: path.to_owned(),
+            metadata,
+            columns,
+        };
         let dim = parquet
             .usual_dim()?
             .or(parquet.settings.as_ref().map(|settings| settings.dim as usize));

@@ -57,6 +57,27 @@ fn an_export_restores_the_same_ids_vectors_and_settings() {
 }
 
 #[test]
+fn the_parts_of_an_export_are_restored_by_a_sender_each_and_none_may_be_missing() {
+    let cluster = Cluster::up(3);
+    cluster.import("c", &Vectors::base(3000, 8), &[]);
+    let parts = [("1/2", cluster.path("first")), ("2/2", cluster.path("second"))];
+    for (part, file) in &parts {
+        succeed(cluster.command("export", "c").arg(file).args(["--part", part]));
+        assert!((1300..1700).contains(&contents(file).len()));
+    }
+    fail(cluster.command("import", "copy").arg(&parts[0].1), "part 2/2 of the export is missing");
+    let senders = parts.map(|(part, file)| {
+        cluster.command("import", "copy").arg(file).args(["--sender", part]).spawn().unwrap()
+    });
+    assert_eq!(senders.map(|mut sender| sender.wait().unwrap().success()), [true; 2]);
+    let [original, copy] = ["c", "copy"].map(|name| {
+        succeed(cluster.command("export", name).arg(cluster.path("whole")));
+        contents(&cluster.path("whole"))
+    });
+    assert!(original.len() == 3000 && original == copy);
+}
+
+#[test]
 fn what_is_left_after_the_loss_of_a_partition_never_passes_for_a_whole_backup() {
     let mut cluster = Cluster::up(4);
     let vectors = Vectors::base(8000, 8);

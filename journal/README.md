@@ -43,6 +43,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Building and placing the graph
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [import-speed.md](import-speed.md): fewer and cheaper comparisons in an import, and why it does not demote hubs.
+- [check-beside-writes.md](check-beside-writes.md): auditing partitions at different moments, without pausing writes.
 - [import-for-billions.md](import-for-billions.md): many senders, a plan made beforehand, resuming, and numbers of 40 bits.
 - [loading.md](loading.md): files as users have them, bad rows, and payloads in the bulk builder.
 - [partitioning.md](partitioning.md): grouping cells into partitions, and placing their replicas.

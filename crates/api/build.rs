@@ -65,6 +65,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .field_attribute(".trellis.v1.SearchRequest.filter", as_object)
         .field_attribute(".trellis.v1.SearchRequest.id", as_id)
         .field_attribute("SearchReply.trace", omit_if_none)
+        .field_attribute("CheckReport.awaiting_adoption", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)

@@ -59,7 +59,8 @@ pub use crate::import::*;
 use crate::routes::Routes;
 pub use crate::slow_log::SlowSearch;
 
-const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A server ends a check that makes no progress, so this is never meant to pass.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const HEDGE_BURST: u32 = 256;
 
 /// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime

@@ -36,6 +36,7 @@ pub enum Lane {
 }
 
 /// The check that an audit is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Asker {
     pub server: ServerId,
     pub attempt: u64,

@@ -6,12 +6,12 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use trellis_consensus::Groups;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
+use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_store::{Located, SharedIndex};
 use trellis_types::format::Unreadable;
 use trellis_types::{Address, Moment, PartitionId};
 
-use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
+use crate::check::{Auditor, CheckRequest};
 use crate::checkpoint::{Saver, Stored};
 use crate::context::WriteContext;
 use crate::fetch::Fetch;
@@ -19,7 +19,7 @@ use crate::job::{Asker, Lane, Product};
 use crate::leader::{Custodian, Leader, RevivalMessage};
 use crate::long_vectors::LongVectorTracker;
 use crate::memory_gauge::MemoryGauge;
-use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+use crate::message::{ItemResponse, ItemTicket};
 use crate::salvage::Salvage;
 use crate::state::{PartitionState, StateEvent};
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
@@ -45,7 +45,7 @@ pub(crate) struct Replica {
     /// searches wait. It is cleared once the Raft group has been asked to announce when that entry settles.
     last_removal: Option<u64>,
     fetches: usize,
-    auditing: bool,
+    auditor: Auditor,
     /// The number of the build of columns that is under way.
     column_build: Option<u64>,
     /// Whether the columns may be for other fields than the layout's.
@@ -99,7 +99,7 @@ impl Replica {
             in_doubt: BTreeMap::new(),
             last_removal: None,
             fetches: 0,
-            auditing: false,
+            auditor: Auditor::default(),
             column_build: None,
             are_fields_new: true,
             revivals: 0,
@@ -125,6 +125,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(cx, &self.state);
         }
+        self.auditor.handle_applied(cx, &self.state);
         let leads = self.leader.is_some() || self.custodian.is_some();
         for event in std::mem::take(&mut self.state.events) {
             match event {
@@ -260,49 +261,7 @@ impl Replica {
 
     /// Does this replica's part in a `check`.
     pub fn handle_check(&mut self, cx: &mut WriteContext, asker: Asker, request: CheckRequest) {
-        let entries = self.state.protocol.totals.entries;
-        let answer = match request {
-            _ if self.state.is_sealed() => CheckResult::Sealed,
-            CheckRequest::Drain(version) => {
-                let is_stable = version.is_stable() && version == self.state.layout_version();
-                let leader = self.leader.as_mut().filter(|_| is_stable);
-                let drained = leader.is_some_and(|l| l.drain(&self.state, cx.now));
-                if drained { CheckResult::Drained } else { CheckResult::Busy }
-            }
-            CheckRequest::Inventory { entries: wanted, .. } if entries != wanted => {
-                CheckResult::Busy
-            }
-            _ if self.auditing => return,
-            CheckRequest::Inventory { with_census, .. } => {
-                let rest = self.state.beside_index();
-                let directory = with_census.then_some(self.state.directory.summary());
-                let records = self.state.index.read().records.clone();
-                let inventory = move |graph: &_| check::inventory(graph, &rest, directory, records);
-                return self.audit(cx, asker, inventory);
-            }
-            CheckRequest::Tally { targets } => {
-                let tally =
-                    move |graph: &_| Ok(CheckResult::Tallied(check::tally(graph, &targets)));
-                return self.audit(cx, asker, tally);
-            }
-        };
-        self.answer(cx, &asker, CheckResponse { entries, answer });
-    }
-
-    /// Starts a job that runs `audit` on a clone of the graph.
-    fn audit(
-        &mut self,
-        cx: &mut WriteContext,
-        asker: Asker,
-        audit: impl FnOnce(&Graph) -> trellis_store::Result<CheckResult> + Send + 'static,
-    ) {
-        self.auditing = true;
-        let entries = self.state.protocol.totals.entries;
-        let graph = self.state.index.read().graph.clone();
-        let run = move || {
-            Product::Audited(asker, audit(&graph).map(|answer| CheckResponse { entries, answer }))
-        };
-        cx.spawn(self.state.partition, Lane::Slow, run);
+        self.auditor.handle_request(cx, &self.state, self.leader.as_mut(), asker, request);
     }
 
     pub fn handle_done(&mut self, cx: &mut WriteContext, product: Product) {
@@ -324,12 +283,7 @@ impl Replica {
                 }
             }
             Product::Audited(asker, response) => {
-                self.auditing = false;
-                // The check asks again, and is answered once the damage has been repaired.
-                match response {
-                    Ok(response) => self.answer(cx, &asker, response),
-                    Err(error) => cx.output(Output::Damaged { partition, error }),
-                }
+                self.auditor.handle_audited(cx, &self.state, asker, response)
             }
             Product::Surveyed(number, survey) => {
                 if let Some(salvage) = &mut self.salvage {
@@ -392,10 +346,5 @@ impl Replica {
         if std::mem::replace(&mut self.turn_at, now) < now {
             self.state.index.forwarding_pointers.date(now);
         }
-    }
-
-    fn answer(&self, cx: &mut WriteContext, asker: &Asker, response: CheckResponse) {
-        let (partition, attempt) = (self.state.partition, asker.attempt);
-        cx.send(asker.server, ReplicaMessage::CheckResponse { partition, attempt, response });
     }
 }

@@ -162,6 +162,8 @@ pub struct CheckSummary {
     pub diverged_replicas: u64,
     /// The difference between the number of ids in the directories and of live vertices.
     pub unlisted: u64,
+    /// Set, in place of `unreachable`, if clients kept writing. Leaders adopt such vertices in time.
+    pub awaiting_adoption: Option<u64>,
 }
 
 /// The reply to a request that has not failed.

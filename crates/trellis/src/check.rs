@@ -35,5 +35,8 @@ fn describe(report: &CheckReport) -> String {
         (report.diverged_replicas, "diverged replicas"),
         (report.unlisted, "ids that the directory lacks, has wrong, or has left over"),
     ];
-    lines.map(|(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string())).join("\n")
+    let awaiting = "vectors await an edge; writes went on, so none was judged unreachable";
+    let lines = lines.into_iter().chain(report.awaiting_adoption.map(|count| (count, awaiting)));
+    let line = |(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string());
+    Vec::from_iter(lines.map(line)).join("\n")
 }

@@ -1,113 +1,143 @@
 //! One replica's part in a check. Each function here reads a clone of the graph, in a background
 //! job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
-use trellis_store::{Located, Record, RecordHandle, Records};
+use trellis_store::{Located, Record, RecordHandle, Records, directory_share};
 use trellis_types::Address;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::CheckResult;
 use crate::state::{DirectoryEntry, DirectorySummary};
 
+/// Far more slots than are filled near one partition during a check.
+const MOST_VACANT: usize = 1 << 20;
+
 /// What a leader reports about its vertices. A slab is identified by the address of its first slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Census {
     pub live: u64,
-    /// How many ids the partition's directory lists.
-    pub listed: u64,
+    pub directory: DirectorySummary,
     pub unreachable: u64,
-    pub slabs: Vec<(Address, Occupancy)>,
+    pub slabs: Vec<SlabCensus>,
     /// The slabs that the partition's edges point into.
     pub targets: Vec<Address>,
-    /// The checksum of the partition's directory, exclusive-ored with that of the entries that its
-    /// live records call for. Over all partitions these cancel.
-    pub imbalance: Option<u64>,
+    /// The checksum of the directory entries that its live records call for, up to the marks.
+    pub checksum: u64,
 }
 
-/// A bit for each slot of a slab, set if the slot stores a vertex or a tombstone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SlabCensus {
+    pub first: Address,
+    /// The slots that store a vertex or a tombstone.
+    pub occupied: Occupancy,
+    /// If there are marks, the slots whose records are in the checksum.
+    pub marked: Occupancy,
+}
+
+/// A bit for each slot of a slab.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Occupancy(Vec<u8>);
 
 impl Occupancy {
     fn of(slab: &Slab) -> Self {
-        let mut bits = vec![0; slab.slots().div_ceil(8)];
-        for index in (0..slab.slots()).filter(|&index| slab.state(index) != Slot::Free) {
-            bits[index / 8] |= 1 << (index % 8);
-        }
-        Self(bits)
+        let mut bits = Self(vec![0; slab.slots().div_ceil(8)]);
+        (0..slab.slots())
+            .filter(|&index| slab.state(index) != Slot::Free)
+            .for_each(|it| bits.set(it));
+        bits
     }
 
-    fn holds(&self, index: usize) -> bool {
+    fn set(&mut self, index: usize) {
+        self.0.resize(self.0.len().max(index / 8 + 1), 0);
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
+    pub fn holds(&self, index: usize) -> bool {
         self.0.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 }
 
+/// The mark of each directory's watch, in the layout's order. A check at rest has none.
+pub(super) struct Marks(pub Vec<u64>);
+
 /// What a leader reports about its edges.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EdgeTally {
     pub edges: u64,
     pub cross_edges: u64,
     pub dangling: u64,
+    /// The targets of dangling edges, and how many each has. Some may have been filled since their census.
+    pub vacant: BTreeMap<Address, u32>,
 }
 
-/// `rest` is the encoded state apart from the graph. `directory` is set only if a census is wanted.
-pub(crate) fn inventory(
-    graph: &Graph,
+/// `rest` is the encoded state apart from the graph. `wanted` is set only if a census is.
+pub(super) fn inventory(
+    graph: Graph,
     rest: &[u8],
-    directory: Option<DirectorySummary>,
+    wanted: Option<(Marks, DirectorySummary)>,
     records: Records,
 ) -> trellis_store::Result<CheckResult> {
-    let payloads = if records.are_extended() { records.payload_digest(graph)? } else { 0 };
+    let payloads = if records.are_extended() { records.payload_digest(&graph)? } else { 0 };
     let digest = xxh3_64_with_seed(rest, graph.digest() ^ payloads);
-    let Some(directory) = directory else {
+    let Some((Marks(marks), directory)) = wanted else {
         return Ok(CheckResult::Inventoried { digest, census: None });
     };
-    let imbalance = Some(stored_checksum(graph, &records)? ^ directory.checksum());
-    let census = Some(Census { imbalance, ..census(graph, directory.count) });
-    Ok(CheckResult::Inventoried { digest, census })
-}
-
-/// The checksum that a directory of just this graph's live records would have. It reads them all.
-fn stored_checksum(graph: &Graph, records: &Records) -> trellis_store::Result<u64> {
-    let mut checksum = 0;
-    let mut add = |&address: &Address, Record { id, revision: version, .. }: Record<'_>| {
-        checksum ^= DirectorySummary::checksum_of(id, DirectoryEntry { address, version });
-    };
-    for slab in graph.all_slabs() {
+    let mut census = census(&graph, directory);
+    let places = Vec::from_iter(graph.all_slabs().map(|slab| {
+        let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
+        Box::<[_]>::from_iter(live.map(|index| (index as u32, slab.place(index))))
+    }));
+    // While the clone lives, a write copies each slab that it changes.
+    drop(graph);
+    for (slab, places) in census.slabs.iter_mut().zip(places) {
+        let mut add = |&index: &u32, Record { id, revision: version, .. }: Record<'_>| {
+            if !marks.is_empty() {
+                if version > marks[directory_share(id, marks.len())] {
+                    return;
+                }
+                slab.marked.set(index as usize);
+            }
+            let address = Address { slot: slab.first.slot + index, ..slab.first };
+            census.checksum ^=
+                DirectorySummary::checksum_of(id, DirectoryEntry { address, version });
+        };
         let mut on_disk = Vec::new();
-        for index in (0..slab.slots()).filter(|&index| slab.state(index).is_live()) {
-            let address = slab.id().address(index);
-            match records.locate(slab.place(index)) {
-                Some(Located::Memory(record)) => add(&address, record),
-                Some(Located::Disk(handle)) => on_disk.push((address, handle)),
+        for (index, place) in places {
+            match records.locate(place) {
+                Some(Located::Memory(record)) => add(&index, record),
+                Some(Located::Disk(handle)) => on_disk.push((index, handle)),
                 None => {}
             }
         }
         RecordHandle::read_all(on_disk, &mut add)?;
     }
-    Ok(checksum)
+    Ok(CheckResult::Inventoried { digest, census: Some(census) })
 }
 
-fn census(graph: &Graph, listed: u64) -> Census {
+fn census(graph: &Graph, directory: DirectorySummary) -> Census {
     let targets: BTreeSet<_> = graph.all_slabs().flat_map(|slab| slab.dictionary()).collect();
-    let occupancy = |slab: &Slab| (slab.id().address(0), Occupancy::of(slab));
+    let count = |slab: &Slab| SlabCensus {
+        first: slab.id().address(0),
+        occupied: Occupancy::of(slab),
+        marked: Occupancy::default(),
+    };
     Census {
         live: graph.counts().live() as u64,
-        listed,
+        directory,
         unreachable: graph.orphans().len() as u64,
-        slabs: graph.all_slabs().map(|slab| occupancy(slab)).collect(),
+        slabs: graph.all_slabs().map(|slab| count(slab)).collect(),
         targets: targets.into_iter().map(|slab| slab.address(0)).collect(),
-        imbalance: None,
+        checksum: 0,
     }
 }
 
-/// Counts the graph's edges. `targets` has the occupancy of each slab in [`Census::targets`] that
-/// exists. An edge to any other slab is dangling.
-pub(crate) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTally {
+/// Counts the graph's edges. `targets` has the occupancy of each slab in [`Census::targets`]. An edge
+/// to any other slab was made after the census, and is not judged.
+pub(super) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTally {
     let targets: FxHashMap<_, _> =
         targets.iter().map(|(first, occupancy)| (SlabId::of(*first).0, occupancy)).collect();
     let mut tally = EdgeTally::default();
@@ -118,7 +148,13 @@ pub(crate) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTall
             let (crosses, occupancy) = dictionary[edge.entry()];
             tally.edges += 1;
             tally.cross_edges += u64::from(crosses);
-            tally.dangling += u64::from(!occupancy.is_some_and(|slots| slots.holds(edge.index())));
+            if occupancy.is_some_and(|slots| !slots.holds(edge.index())) {
+                tally.dangling += 1;
+                if tally.vacant.len() < MOST_VACANT {
+                    let target = slab.dictionary()[edge.entry()].address(edge.index());
+                    *tally.vacant.entry(target).or_default() += 1;
+                }
+            }
         }
     }
     tally
@@ -138,11 +174,16 @@ mod tests {
         let source = here.insert(CellId(0), &[0.0, 0.0], 0);
         let target = there.insert(CellId(1), &[1.0, 1.0], 0);
         here.link(source, &[Neighbour { address: target, distance: 2.0 }]);
-        let count = |there: &Graph| tally(&here, &census(there, 0).slabs);
+        let count = |there: &Graph| {
+            let slabs = census(there, DirectorySummary::default()).slabs.into_iter();
+            let tally =
+                tally(&here, &Vec::from_iter(slabs.map(|slab| (slab.first, slab.occupied))));
+            (tally.edges, tally.cross_edges, tally.dangling)
+        };
 
         there.tombstone(target);
-        assert_eq!(count(&there), EdgeTally { edges: 1, cross_edges: 1, dangling: 0 });
+        assert_eq!(count(&there), (1, 1, 0));
         there.free(target);
-        assert_eq!(count(&there), EdgeTally { edges: 1, cross_edges: 1, dangling: 1 });
+        assert_eq!(count(&there), (1, 1, 1));
     }
 }

@@ -161,7 +161,7 @@ impl Leader {
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
                 StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
-                StateEvent::Compared { .. } => {}
+                StateEvent::Compared { .. } | StateEvent::Relisted { .. } => {}
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What clients ask of the write path. Each request gets exactly one
-//! [`Output::Reply`](crate::Output::Reply), by the end of its time-out.
+//! [`Output::Reply`](crate::Output::Reply), by the end of its time-out. A check's begins anew
+//! whenever it makes progress.
 
 use std::time::Duration;
 

@@ -73,7 +73,7 @@ pub(crate) struct ProtocolState {
     /// The writes that have begun and not finished, by id.
     pub intents: BTreeMap<PointKey, Intent>,
     /// The highest version that this directory has given to a record, of any id.
-    last_version: u64,
+    pub last_version: u64,
     /// This partition's provisional vertices, by id. Searches read a copy of this in the index.
     pub provisional: BTreeMap<PointKey, Provisional>,
     pub mailboxes: Mailboxes,
@@ -121,6 +121,8 @@ pub(crate) struct Totals {
 
 /// Something that a command did, and that a leader must follow up.
 pub(crate) enum StateEvent {
+    /// A write has changed its id's directory entry.
+    Relisted { id: PointKey, old: Option<DirectoryEntry>, new: Option<DirectoryEntry> },
     /// A write of the id has begun, so it is certain to finish.
     Intended { ticket: ItemTicket, id: PointKey },
     /// The id's write has finished, so its next write may begin.

@@ -36,7 +36,7 @@ pub(crate) struct Intent {
     pub layout_version: LayoutVersion,
     /// The id's directory entry before the write. `new` is its entry afterwards, and is set once
     /// the ack of the `Put` has been recorded.
-    old: Option<DirectoryEntry>,
+    pub old: Option<DirectoryEntry>,
     new: Option<DirectoryEntry>,
     /// The old vertex's partition, if it differs from the new vertex's and so needs a message of
     /// its own. This and `coalesced_in` are cleared when only the `Confirm` is left.
@@ -213,6 +213,7 @@ impl PartitionState {
             intent.unacked -= 1;
             if intent.is_last_step(&message) {
                 self.directory.replace(id, intent.old, intent.new);
+                self.events.push(StateEvent::Relisted { id, old: intent.old, new: intent.new });
                 self.protocol.intents.remove(&id);
                 self.events.push(StateEvent::Finished { id });
             } else if intent.unacked == 0 {

@@ -243,10 +243,15 @@ impl Cluster {
         }
     }
 
-    pub fn try_check(&mut self) -> Result<WritePathReply, Error> {
+    pub fn begin_check(&mut self) -> RequestId {
         let (request, via) = (self.request(), self.any_server());
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
         partitions.handle_request(request, COLLECTION, Operation::Check, 20 * TIMEOUT, self.now);
+        request
+    }
+
+    pub fn try_check(&mut self) -> Result<WritePathReply, Error> {
+        let request = self.begin_check();
         self.wait(request)
     }
 

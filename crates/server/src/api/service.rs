@@ -43,6 +43,7 @@ impl Service {
             unreachable: report.unreachable,
             diverged_replicas: report.diverged_replicas,
             unlisted: report.unlisted,
+            awaiting_adoption: report.awaiting_adoption,
         })
     }
 }

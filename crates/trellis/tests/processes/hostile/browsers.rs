@@ -45,7 +45,7 @@ fn programs_may_use_any_name_and_the_status_page_any_known_one() {
         page("localhost:7700", "http://localhost:7700"),
         page("[::1]:7700", "http://[::1]:7700"),
         page("10.1.2.3:7700", "http://10.1.2.3:7700"),
-        page("node3:7700", "http://node3:7700"),
+        page("host3:7700", "http://host3:7700"),
         // Behind a proxy that keeps `Host`, and behind two that rewrite it.
         page("trellis.example", "https://trellis.example"),
         page("127.0.0.1:7700", "http://trellis.example:8080"),

@@ -1,0 +1,142 @@
+//! A replica's answers to the requests of checks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_graph::Graph;
+use trellis_store::Result;
+use trellis_types::Moment;
+
+use super::audit::{Marks, inventory, tally};
+use super::watch::Watch;
+use super::{CheckRequest, CheckResponse, CheckResult};
+use crate::Output;
+use crate::context::WriteContext;
+use crate::job::{Asker, Lane, Product};
+use crate::leader::Leader;
+use crate::message::ReplicaMessage;
+use crate::state::PartitionState;
+
+/// A watch ends if its check is silent for this long.
+const WATCH_LEASE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    /// How many entries had been applied when the running job began.
+    auditing: Option<u64>,
+    /// A request for an inventory, and the entry that it waits for.
+    waiting: Option<(u64, Asker, CheckRequest)>,
+    /// Each check's watch, with the epoch of its leader and the time at which it lapses.
+    watches: BTreeMap<Asker, (Watch, u64, Moment)>,
+}
+
+impl Auditor {
+    pub fn handle_request(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        leader: Option<&mut Leader>,
+        asker: Asker,
+        request: CheckRequest,
+    ) {
+        let mut entries = state.protocol.totals.entries;
+        let is_at =
+            |version| version == state.layout_version() && state.layout_version().is_stable();
+        let answer = match request {
+            _ if state.is_sealed() => CheckResult::Sealed,
+            CheckRequest::Drain(version) => {
+                let drained = leader.is_some_and(|it| is_at(version) && it.drain(state, cx.now));
+                if drained { CheckResult::Drained } else { CheckResult::Busy }
+            }
+            CheckRequest::Watch(version) => {
+                let mark = leader.filter(|_| is_at(version)).and_then(|leader| {
+                    self.watches.retain(|_, (_, epoch, _)| *epoch == leader.epoch);
+                    let begin = || (Watch::new(state), leader.epoch, cx.now);
+                    let (watch, _, lapses) = self.watches.entry(asker).or_insert_with(begin);
+                    *lapses = cx.now + WATCH_LEASE;
+                    watch.mark()
+                });
+                mark.map_or(CheckResult::Busy, CheckResult::Watching)
+            }
+            CheckRequest::KeepWatching { wants_changes } => match self.watches.get_mut(&asker) {
+                Some((watch, epoch, lapses)) if leader.is_some_and(|it| it.epoch == *epoch) => {
+                    *lapses = cx.now + WATCH_LEASE;
+                    if !wants_changes {
+                        return;
+                    }
+                    CheckResult::Changed(watch.changes(state))
+                }
+                _ => CheckResult::Interrupted,
+            },
+            CheckRequest::Inventory { entries: wanted, .. }
+                if entries != wanted || self.auditing.is_some() =>
+            {
+                self.waiting = Some((wanted, asker, request));
+                entries = self.auditing.unwrap_or(entries);
+                CheckResult::Busy
+            }
+            CheckRequest::Inventory { census, .. } => {
+                let (rest, records) = (state.beside_index(), state.index.read().records.clone());
+                let marks = census.map(|marks| (Marks(marks), state.directory.summary()));
+                return self
+                    .audit(cx, state, asker, move |graph| inventory(graph, &rest, marks, records));
+            }
+            CheckRequest::Tally { .. } if self.auditing.is_some() => return,
+            CheckRequest::Tally { targets } => {
+                let tally = move |graph| Ok(CheckResult::Tallied(tally(&graph, &targets)));
+                return self.audit(cx, state, asker, tally);
+            }
+        };
+        let writes = state.protocol.totals.writes;
+        respond(cx, state, asker, CheckResponse { entries, writes, answer });
+    }
+
+    /// Call this after each entry, while the state still has its events.
+    pub fn handle_applied(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        self.watches.retain(|_, (watch, _, lapses)| {
+            state.events.iter().for_each(|event| watch.handle(event));
+            cx.now < *lapses
+        });
+        let entries = state.protocol.totals.entries;
+        if let Some((_, asker, request)) = self.waiting.take_if(|waiting| waiting.0 == entries) {
+            self.handle_request(cx, state, None, asker, request);
+        }
+    }
+
+    pub fn handle_audited(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        asker: Asker,
+        response: Result<CheckResponse>,
+    ) {
+        self.auditing = None;
+        // The check asks again, and is answered once the damage has been repaired.
+        match response {
+            Ok(response) => respond(cx, state, asker, response),
+            Err(error) => cx.output(Output::Damaged { partition: state.partition, error }),
+        }
+    }
+
+    /// Starts a job that runs `audit` on a clone of the graph.
+    fn audit(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        asker: Asker,
+        audit: impl FnOnce(Graph) -> Result<CheckResult> + Send + 'static,
+    ) {
+        let (entries, writes) = (state.protocol.totals.entries, state.protocol.totals.writes);
+        self.auditing = Some(entries);
+        let graph = state.index.read().graph.clone();
+        let respond = move |answer| CheckResponse { entries, writes, answer };
+        cx.spawn(state.partition, Lane::Slow, move || {
+            Product::Audited(asker, audit(graph).map(respond))
+        });
+    }
+}
+
+fn respond(cx: &mut WriteContext, state: &PartitionState, asker: Asker, response: CheckResponse) {
+    let (partition, attempt) = (state.partition, asker.attempt);
+    cx.send(asker.server, ReplicaMessage::CheckResponse { partition, attempt, response });
+}

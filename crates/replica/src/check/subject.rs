@@ -1,0 +1,104 @@
+//! What a check has gathered about each partition, and the report that it makes of that.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use trellis_graph::SlabId;
+use trellis_types::{Address, Moment, PartitionId, ServerId};
+
+use super::audit::{Census, EdgeTally, SlabCensus};
+use super::watch::Changes;
+use crate::{CheckSummary, WriteLayout};
+
+/// A log that has not grown for this long is audited where it stands.
+const STANDSTILL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Subject {
+    pub leader: ServerId,
+    /// The entry after which its replicas are compared.
+    pub entries: u64,
+    pub digests: BTreeMap<ServerId, u64>,
+    pub census: Option<Census>,
+    pub tally: Option<EdgeTally>,
+    /// When its tally was last asked for.
+    pub asked: Option<Moment>,
+
+    // The rest is for a check beside writes.
+    pub mark: u64,
+    pub changes: Option<Changes>,
+    /// Whether its turn for an inventory has come.
+    pub is_open: bool,
+    /// The most entries that a replica has reported, and when.
+    pub seen: (u64, Moment),
+    /// How far beyond that `entries` was last set.
+    pub lead: u64,
+}
+
+impl Subject {
+    /// Aims at a later entry if a replica has passed the present one without an inventory.
+    pub fn follow(&mut self, replica: ServerId, entries: u64, now: Moment) {
+        if entries > self.seen.0 {
+            self.seen = (entries, now);
+        }
+        if self.digests.contains_key(&replica) {
+            return;
+        }
+        if entries > self.entries {
+            self.lead = self.lead.saturating_mul(2).max(16);
+            self.entries = self.seen.0.saturating_add(self.lead);
+            self.digests.clear();
+        } else if self.digests.is_empty() && now >= self.seen.1 + STANDSTILL {
+            self.entries = self.entries.min(self.seen.0);
+        }
+    }
+}
+
+pub(super) struct Findings<'a> {
+    pub layout: &'a WriteLayout,
+    pub subjects: &'a BTreeMap<PartitionId, Subject>,
+}
+
+impl Findings<'_> {
+    /// The census of the slab that begins at this address.
+    pub fn slab(&self, first: Address) -> Option<&SlabCensus> {
+        let owner = self.layout.owners.get(first.cell.0 as usize)?;
+        let slabs = &self.subjects.get(owner)?.census.as_ref()?.slabs;
+        slabs.get(slabs.binary_search_by_key(&first, |slab| slab.first).ok()?)
+    }
+
+    pub fn report(&self, beside_writes: bool) -> CheckSummary {
+        let changes = || self.subjects.values().filter_map(|subject| subject.changes.as_ref());
+        let filled = FxHashSet::from_iter(changes().flat_map(|changes| &changes.filled));
+        let (mut report, mut listed, mut imbalance) = (CheckSummary::default(), 0, 0);
+        for Subject { leader, digests, census, tally, changes, .. } in self.subjects.values() {
+            let diverged = digests.values().filter(|&digest| *digest != digests[leader]);
+            report.diverged_replicas += diverged.count() as u64;
+            if let (Some(census), Some(tally)) = (census, tally) {
+                listed += census.directory.count;
+                imbalance ^= census.checksum;
+                imbalance ^= changes.as_ref().map_or(census.directory.checksum(), |it| it.checksum);
+                report.live += census.live;
+                report.unreachable += census.unreachable;
+                report.edges += tally.edges;
+                report.cross_edges += tally.cross_edges;
+                let excused = tally.vacant.iter().filter(|(target, _)| filled.contains(target));
+                let excused = excused.map(|(_, &edges)| u64::from(edges)).sum();
+                report.dangling += tally.dangling.saturating_sub(excused);
+            }
+        }
+        for &(address, checksum) in changes().flat_map(|changes| &changes.removed) {
+            let (slab, index) = SlabId::of(address);
+            if self.slab(slab.address(0)).is_some_and(|slab| slab.marked.holds(index)) {
+                imbalance ^= checksum;
+            }
+        }
+        report.unlisted = (imbalance != 0).into();
+        match beside_writes {
+            true => report.awaiting_adoption = Some(std::mem::take(&mut report.unreachable)),
+            false => report.unlisted = report.unlisted.max(report.live.abs_diff(listed)),
+        }
+        report
+    }
+}

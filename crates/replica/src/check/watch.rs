@@ -1,0 +1,77 @@
+//! What a leader notes during a check, so that partitions can be compared although each is audited
+//! at another moment.
+//!
+//! The directory's last version at the start is its *mark*. Entries and records up to the mark can
+//! only disappear afterwards, and the watch lists those that may have.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{Address, PointKey};
+
+use crate::state::{DirectoryEntry, DirectorySummary, PartitionState, StateEvent};
+
+pub(super) struct Watch {
+    mark: u64,
+    /// The writes that were under way at the start, and still are.
+    unfinished: BTreeSet<PointKey>,
+    changes: Changes,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    /// The checksum of the directory's entries up to the mark, without those in `removed`.
+    pub checksum: u64,
+    /// Entries up to the mark whose records a census may or may not have seen, with their checksums.
+    pub removed: Vec<(Address, u64)>,
+    /// The partition's slots that have been given a vertex.
+    pub filled: Vec<Address>,
+}
+
+impl Watch {
+    pub fn new(state: &PartitionState) -> Self {
+        Self {
+            mark: state.protocol.last_version,
+            unfinished: state.protocol.intents.keys().copied().collect(),
+            changes: Changes {
+                checksum: state.directory.summary().checksum(),
+                ..Changes::default()
+            },
+        }
+    }
+
+    /// The mark, once every version up to it has been stored.
+    pub fn mark(&self) -> Option<u64> {
+        self.unfinished.is_empty().then_some(self.mark)
+    }
+
+    pub fn handle(&mut self, event: &StateEvent) {
+        match *event {
+            StateEvent::Inserted(address) => self.changes.filled.push(address),
+            StateEvent::Relisted { id, old, new } => {
+                let [old, new] = [old, new].map(|entry| self.marked(id, entry));
+                old.iter().chain(&new).for_each(|(_, checksum)| self.changes.checksum ^= checksum);
+                if !self.unfinished.remove(&id) {
+                    self.changes.removed.extend(old);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn changes(&self, state: &PartitionState) -> Changes {
+        let mut changes = self.changes.clone();
+        for (&id, intent) in &state.protocol.intents {
+            if let Some((address, checksum)) = self.marked(id, intent.old) {
+                changes.checksum ^= checksum;
+                changes.removed.push((address, checksum));
+            }
+        }
+        changes
+    }
+
+    fn marked(&self, id: PointKey, entry: Option<DirectoryEntry>) -> Option<(Address, u64)> {
+        let entry = entry.filter(|entry| entry.version <= self.mark)?;
+        Some((entry.address, DirectorySummary::checksum_of(id, entry)))
+    }
+}

@@ -1,0 +1,78 @@
+//! Checks of a collection whose clients never stop writing.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use trellis_graph::{Graph, SlotState};
+use trellis_replica::{CheckSummary, WritePathReply};
+use trellis_types::{Address, PartitionId};
+
+use crate::cluster::Cluster;
+use crate::{deletes, insert, upserts};
+
+const DAMAGED: PartitionId = PartitionId(1);
+
+/// Returns the counts of dangling edges, diverged replicas and unlisted ids, after `damage` to two
+/// vertices that are never written again, on some of one partition's replicas.
+fn check(seed: u64, replicas: usize, damage: impl Fn(&mut Graph, [Address; 2])) -> [u64; 3] {
+    let mut cluster = Cluster::new(seed);
+    insert(&mut cluster, 1000..1200);
+    cluster.check();
+    for server in cluster.placement[&DAMAGED].clone() {
+        cluster.servers.get_mut(&server).unwrap().checkpoint(DAMAGED);
+    }
+    let mut request = None;
+    for round in 0..10_000 {
+        let [first, second] = [0; 2].map(|_| cluster.rng.random_range(0..300));
+        let mut writes = upserts(&mut cluster, [first, 300 + second]);
+        writes.extend(deletes(Some(second).filter(|&id| id != first)));
+        let via = cluster.any_server();
+        cluster.begin_write(via, writes);
+        cluster.run_for(Duration::from_millis(10));
+        if round == 50 {
+            for index in cluster.searchable(DAMAGED).take(replicas) {
+                let graph = &mut index.write().graph;
+                let vertices = [0, 1].map(|n| graph.addresses(SlotState::Linked).nth(n).unwrap());
+                damage(graph, vertices);
+            }
+            request = Some(cluster.begin_check());
+        }
+        if let Some(reply) = request.and_then(|request| cluster.replies.remove(&request)) {
+            let Ok(WritePathReply::Report(report)) = reply else { panic!("it ended in {reply:?}") };
+            let CheckSummary { dangling, diverged_replicas, unlisted, .. } = report;
+            assert!(report.awaiting_adoption.is_some() && report.edges > 2000, "{report:?}");
+            return [dangling, diverged_replicas, unlisted];
+        }
+    }
+    panic!("the check did not end");
+}
+
+#[test]
+fn inserts_overwrites_and_deletes_are_not_taken_for_damage() {
+    for seed in 0..6 {
+        assert_eq!(check(seed, 0, |_, _| ()), [0; 3], "seed {seed}");
+    }
+}
+
+#[test]
+fn records_at_each_others_addresses_are_found() {
+    let swap = |graph: &mut Graph, [a, b]: [Address; 2]| {
+        let [place_of_a, place_of_b] = [a, b].map(|address| graph.place(address).unwrap());
+        graph.set_place(a, place_of_b);
+        graph.set_place(b, place_of_a);
+    };
+    assert_eq!(check(1, 3, swap), [0, 0, 1]);
+}
+
+#[test]
+fn a_replica_that_differs_is_found() {
+    assert!(check(2, 1, |graph, [vertex, _]| assert!(graph.tombstone(vertex)))[1] > 0);
+}
+
+#[test]
+fn an_edge_to_an_empty_slot_is_found() {
+    let misdirect = |graph: &mut Graph, [vertex, _]: [Address; 2]| {
+        graph.set_neighbours(vertex, &[Address { slot: 4000, ..vertex }]);
+    };
+    assert_eq!(check(3, 3, misdirect)[0], 1);
+}

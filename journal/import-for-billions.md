@@ -36,3 +36,6 @@ Numbering the vertices of each batch afresh would cost two searches for every ca
 codes. It now has 24, and the number 40. Spooled edges take 21 more bytes a row, and an offer is no larger. Numbers begin just under 2^32, so every test crosses it.
 
 The halo's bitmaps covered the whole collection, which would have been 750 MB for each group of vertices at 2B. They now have pages only where there are members.
+
+## On real processes
+1.5M rows on five servers of a busy host, once: a builder was killed 5 s into linking, and the import was linking again 6 s later and ended after 31 s. `check` found no damage.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use trellis_graph::{Graph, SlotState};
+use trellis_graph::{Adoption, Graph, SlotState};
 use trellis_replica::{CheckSummary, WritePathReply};
 use trellis_types::{Address, PartitionId};
 
@@ -72,7 +72,17 @@ fn a_replica_that_differs_is_found() {
 #[test]
 fn an_edge_to_an_empty_slot_is_found() {
     let misdirect = |graph: &mut Graph, [vertex, _]: [Address; 2]| {
-        graph.set_neighbours(vertex, &[Address { slot: 4000, ..vertex }]);
+        // So many slots are freed that the writes do not get to fill the middle one.
+        let point = vec![0.0; graph.dim()];
+        let added = Vec::from_iter((0..3000).map(|_| graph.insert(vertex.cell, &point, 0)));
+        // Back-edges evict most of the edges to it.
+        for parent in Vec::from_iter(graph.addresses(SlotState::Linked)) {
+            graph.adopt(Adoption { parent, orphan: added[1500] });
+        }
+        for address in added {
+            graph.tombstone(address);
+            graph.free(address);
+        }
     };
-    assert_eq!(check(3, 3, misdirect)[0], 1);
+    assert!(check(3, 3, misdirect)[0] > 0);
 }

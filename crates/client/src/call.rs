@@ -13,7 +13,6 @@ use crate::server::{Server, Stub};
 /// The most servers that one call tries. A partition has three replicas, so a fourth try would
 /// rarely succeed where three had failed.
 pub const MAX_TRIES: usize = 3;
-const NEEDS_HTTP_2: &str = "this client uses gRPC, so any proxy must pass on HTTP/2";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retry {
@@ -38,11 +37,6 @@ impl From<Status> for Failure {
         match Error::sent_by_server(&status) {
             Some(error) if may_take_effect(error.code) => Self::InDoubt(error),
             Some(error) => Self::NotTaken(error),
-            None if is_not_grpc(&status) => {
-                let Error { code, message } = status.clone().into();
-                let error = Error::new(code, format!("{message}; {NEEDS_HTTP_2}"));
-                if never_connected(&status) { Self::NotTaken(error) } else { Self::InDoubt(error) }
-            }
             None if never_connected(&status) => Self::NotTaken(status.into()),
             None => Self::InDoubt(status.into()),
         }
@@ -68,15 +62,6 @@ impl From<Failure> for Error {
 fn never_connected(status: &Status) -> bool {
     let mut causes = std::iter::successors(std::error::Error::source(status), |c| c.source());
     causes.any(|cause| cause.is::<tonic::ConnectError>())
-}
-
-/// Whether the other end speaks only HTTP/1, or has passed the call on that way. The libraries say so
-/// only in their messages.
-fn is_not_grpc(status: &Status) -> bool {
-    let signs =
-        ["frame with invalid size", "HTTP/2 was not negotiated", "grpc-status", "compression flag"];
-    let Error { message, .. } = status.clone().into();
-    signs.iter().any(|sign| message.contains(sign))
 }
 
 /// Calls a method of the gRPC stub by way of [`Routes::call`], and awaits its reply.

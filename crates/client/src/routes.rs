@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
-use trellis_api::{Error, Result, proto};
+use trellis_api::{Error, ErrorCode, Result, proto};
 use trellis_routing::LoadBiases;
 use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
 use trellis_types::{Moment, ServerId};
@@ -66,6 +66,11 @@ impl Routes {
                     return Self::start(dialer, url, pinned, layouts, &reply);
                 }
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
+                // Something took the connection, and gave no answer in gRPC.
+                Err(Failure::InDoubt(error)) if error.code == ErrorCode::Unavailable => {
+                    let advice = "this client uses gRPC, so any proxy must pass on HTTP/2";
+                    failures.push(format!("{url} ({error}; {advice})"))
+                }
                 Err(failure) => failures.push(format!("{url} ({})", Error::from(failure))),
             }
         }

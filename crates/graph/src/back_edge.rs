@@ -165,6 +165,9 @@ struct MeasuredEdges<'p> {
     dim: usize,
     /// The numbers of those that may cover or be evicted, the best first.
     ranked: Overfull<Ranked>,
+    /// A bit for each of those that is live, and their points in the same order.
+    live_ranks: u64,
+    covering: Overfull<&'p [f32]>,
 }
 
 struct Measured {
@@ -212,7 +215,27 @@ impl<'p> MeasuredEdges<'p> {
         }
         sort_ranked(&mut ranked);
         let from = own.id().address(own_index);
-        Self { from, to, targets, max_degree, rules, edges, lengths, points: ends, dim, ranked }
+        let (mut live_ranks, mut covering) = (0, Overfull::new());
+        for (rank, number) in ranked.iter().map(|edge| edge.number() as usize).enumerate() {
+            if edges[number].is_live {
+                live_ranks |= 1 << rank;
+                covering.push(&ends[number * dim..][..dim]);
+            }
+        }
+        Self {
+            from,
+            to,
+            targets,
+            max_degree,
+            rules,
+            edges,
+            lengths,
+            points: ends,
+            dim,
+            ranked,
+            live_ranks,
+            covering,
+        }
     }
 
     fn plan(&self, is_remote: impl Fn(&Address) -> bool) -> Option<Splice> {
@@ -281,17 +304,17 @@ impl<'p> MeasuredEdges<'p> {
     /// when a vector is overwritten with a nearly equal one, edges to the old vertex would cover
     /// every edge to the new vertex, and none would be added.
     fn is_covered_at(&self, rank: usize, factor: f32) -> bool {
-        let point = |number: usize| &self.points[number * self.dim..][..self.dim];
         let own = self.number(rank);
-        let mut better =
-            (0..rank).map(|rank| self.number(rank)).filter(|&at| self.edges[at].is_live);
-        (0..rank.div_ceil(COMPARED_AT_ONCE)).any(|_| {
-            let some = better.by_ref().take(COMPARED_AT_ONCE).map(point);
-            let some = ArrayVec::<_, COMPARED_AT_ONCE>::from_iter(some);
+        let better = (self.live_ranks & ((1 << rank) - 1)).count_ones() as usize;
+        self.covering[..better].chunks(COMPARED_AT_ONCE).any(|some| {
             let mut gaps = [f32::INFINITY; COMPARED_AT_ONCE];
-            squared_distances(point(own), &some, &mut gaps[..some.len()]);
+            squared_distances(self.point(own), some, &mut gaps[..some.len()]);
             gaps.iter().fold(false, |any, gap| any | (factor * gap <= self.lengths[own]))
         })
+    }
+
+    fn point(&self, number: usize) -> &'p [f32] {
+        &self.points[number * self.dim..][..self.dim]
     }
 
     fn number(&self, rank: usize) -> usize {

@@ -252,7 +252,7 @@ impl Replica {
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
                 let read = move || Product::Record(wanted, record.read_whole());
-                cx.spawn(self.state.partition, Lane::Quick, read);
+                cx.read(self.state.partition, read);
             }
             Some(Located::Disk(_)) => wanted.decline(cx),
             None => wanted.answer(cx, None),

@@ -38,6 +38,8 @@ struct GateState {
     /// How long the gate last took to close.
     delay: Duration,
     waiting: usize,
+    /// The linking walks that wait too.
+    unhurried: usize,
     /// The threads that are walking, in two groups. New walks join `walks[shift]`. When the gate
     /// reopens behind stragglers, `shift` flips, so that the control thread can wait for the
     /// stragglers alone.
@@ -117,7 +119,7 @@ impl WalkGate {
             state.begin_activity(activity);
             (state.last_closed_for, state.activity_since) = (take(&mut state.longest).1, None);
         }
-        let is_awaited = state.closed_since.take().is_some() && state.waiting > 0;
+        let is_awaited = state.closed_since.take().is_some() && state.waiting + state.unhurried > 0;
         drop(state);
         if is_awaited {
             self.opened.notify_all();
@@ -171,6 +173,12 @@ impl Gate for WalkGate {
     }
 
     fn walk(&self, walk: &mut dyn FnMut()) {
+        // Nobody waits for this walk, so it is no reason to pause a run of changes.
+        let mut state = self.lock();
+        state.unhurried += 1;
+        state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
+        state.unhurried -= 1;
+        drop(state);
         let _pass = self.enter();
         walk()
     }

@@ -268,8 +268,10 @@ fn twins_among(slab: &Slab, vertices: &[usize]) -> Vec<usize> {
     let describe = |&at: &usize| (code_signs(slab.code(at)), squared_offset(slab.code(at)), at);
     let (mut vertices, mut twins) =
         (Vec::from_iter(vertices.iter().map(describe)), BTreeSet::new());
-    for half in [0xffff, 0xffff << 16] {
-        vertices.sort_by_key(|&(signs, offset, at)| (signs & half, offset.to_bits(), at));
+    for shift in [0, 16] {
+        vertices.sort_unstable_by_key(|&(signs, offset, at)| {
+            u64::from(signs >> shift) << 48 | u64::from(offset.to_bits()) << 16 | at as u64
+        });
         for pair in vertices.windows(2) {
             let [(signs, offset, at), (its_signs, _, other)] = [pair[0], pair[1]];
             if (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS

@@ -44,7 +44,9 @@ impl ServerHealth {
     /// The server's load raised by its backlog, or `None` if it should be avoided.
     pub fn load_score(&self, now: Moment) -> Option<f32> {
         let (load, detector) = (f32::from_bits(self.load.load(Relaxed)), self.detector.lock());
-        let is_avoided = self.is_reported_down() || detector.is_ejected(self.server, now);
+        let is_avoided = self.is_reported_down()
+            || detector.is_ejected(self.server, now)
+            || detector.stalls.has(self.server);
         (!is_avoided).then(|| detector.load_score(self.server, load, now))
     }
 

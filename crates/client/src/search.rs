@@ -1,9 +1,9 @@
 //! One search, as the client sees it: exactly one outcome, within the deadline.
 //!
 //! The search goes to the best server for its vector. It is also sent to another if the first is
-//! lost, overdue, overloaded or cut off from its peers, and the first full reply wins. If the first
-//! server is gone, the retry is always allowed. Otherwise the [`Hedger`](trellis_routing::Hedger)
-//! decides, as it does for a coordinator's batons.
+//! lost, stalled, overdue, overloaded or cut off from its peers, and the first full reply wins. If the
+//! first server is gone or [stalled](trellis_routing::Stalls), the retry is always allowed. Otherwise the
+//! [`Hedger`](trellis_routing::Hedger) decides, as it does for a coordinator's batons.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -31,6 +31,10 @@ use crate::stream::Asked;
 
 /// How many of a batch's searches are in flight at once.
 const BATCH_WINDOW: usize = 256;
+/// The time until a search is overdue has this many steps. From the end of step `FIRST_LOOK` on, the
+/// search looks after each whether its server has stalled.
+const STEPS: u32 = 10;
+const FIRST_LOOK: u32 = 3;
 
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
@@ -75,7 +79,7 @@ impl Client {
         let give_up_at = answer_by + (start + deadline - answer_by) / 4;
         // The hedge is late enough for the coordinator to have tried its own, and early enough to
         // leave another server time for a whole search.
-        let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
+        let hedge_after = (deadline * 2 / 5).min(Duration::from_secs(1));
         let SearchRequest { vector, k, beam, trace, exact, with_payload, filter, .. } = request;
         let search = TaggedSearch {
             vector: pack_vector(&vector),
@@ -97,7 +101,7 @@ impl Client {
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };
         // Tokio would let one task take only 128 answers in a turn. A caller with thousands ready in a
         // `FuturesUnordered` then polls them all in every turn, just when it has fallen behind.
-        coop::unconstrained(search.run(hedge_at, give_up_at)).await
+        coop::unconstrained(search.run(start, hedge_after, give_up_at)).await
     }
 }
 
@@ -118,10 +122,16 @@ enum Event {
 }
 
 impl ClientSearch<'_> {
-    async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply> {
-        let mut timer = pin!(sleep_until(hedge_at));
-        // The timer first fires at `hedge_at`, when the search becomes overdue, and then at
-        // `give_up_at`.
+    async fn run(
+        mut self,
+        start: Instant,
+        hedge_after: Duration,
+        give_up_at: Instant,
+    ) -> Result<SearchReply> {
+        let (hedge_at, step) = (start + hedge_after, hedge_after / STEPS);
+        // The timer fires for each look, then at `hedge_at`, when the search becomes overdue, and
+        // then at `give_up_at`.
+        let mut timer = pin!(sleep_until(start + FIRST_LOOK * step));
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         let sent = health::now();
@@ -138,6 +148,12 @@ impl ClientSearch<'_> {
                 }
                 Event::Ended(server, ending) => self.handle_setback(&server, ending),
                 Event::Timer if overdue => break,
+                Event::Timer if timer.deadline() < hedge_at => {
+                    if self.open.iter().all(|(server, _)| server.has_stalled()) {
+                        self.ask_another();
+                    }
+                    timer.as_mut().reset((Instant::now() + step).min(hedge_at));
+                }
                 // The timer fired late, so this process was itself paused and the reply may be
                 // unread in its socket. Wait a little longer, once, before blaming the server.
                 Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
@@ -199,7 +215,7 @@ impl ClientSearch<'_> {
             return;
         };
         let diagnosis = server.record_overdue(sent, self.client.routes.server_count());
-        if self.client.hedger.lock().try_hedge(diagnosis) {
+        if self.open.len() == 1 && self.client.hedger.lock().try_hedge(diagnosis) {
             self.ask_another();
         }
     }
@@ -214,6 +230,7 @@ impl ClientSearch<'_> {
         if let Some((server, route)) = routes.first_server(collection, &self.vector, &self.tried) {
             let mut query = self.query.clone();
             query.search.route = route.into();
+            server.record_search();
             let asked = server.streams.ask(query, now);
             self.tried.push(server.id);
             self.open.push((server, asked));

@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use trellis_api::Result;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Routes, RoutesRequest};
-use trellis_routing::Diagnosis;
+use trellis_routing::{Diagnosis, Stalls};
 use trellis_types::timing::ROUTES_TIMEOUT;
 use trellis_types::{Moment, ServerId};
 
@@ -23,6 +24,8 @@ pub type Stub = TrellisClient<GrpcChannel>;
 const MAX_CONNECTIONS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Most stalls end sooner than this, with an answer to a search, and so need no probe.
+const PROBE_STALL_AFTER: Duration = Duration::from_millis(25);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Server {
@@ -31,6 +34,8 @@ pub struct Server {
     pub health: Arc<ServerHealth>,
     pub streams: SearchStreams,
     turn: AtomicUsize,
+    /// Probes run where the connections do, since the runtime of a search may not last.
+    runtime: Handle,
 }
 
 impl Server {
@@ -45,7 +50,8 @@ impl Server {
         let health = Arc::new(ServerHealth::new(id, detector.clone()));
         let stubs = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(|_| dial(dialer, url));
         let streams = SearchStreams::new(stubs.collect::<Result<_>>()?, health.clone());
-        Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
+        let (turn, runtime) = (0.into(), Handle::current());
+        Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn, runtime }))
     }
 
     /// One of the connections, round robin.
@@ -89,7 +95,32 @@ impl Server {
     /// Avoids this server, at least until it answers a probe.
     pub fn eject(self: &Arc<Self>) {
         if self.health.detector.lock().eject(self.id, now()) {
-            tokio::spawn(probe(Arc::downgrade(self)));
+            self.runtime.spawn(probe(Arc::downgrade(self)));
+        }
+    }
+
+    pub fn record_search(self: &Arc<Self>) {
+        let stalls = &mut self.health.detector.lock().stalls;
+        stalls.record_request(self.id);
+        self.review(stalls);
+    }
+
+    /// Whether the server has fallen silent while others answer. It is then avoided until it is heard.
+    pub fn has_stalled(self: &Arc<Self>) -> bool {
+        let stalls = &mut self.health.detector.lock().stalls;
+        self.review(stalls);
+        stalls.has(self.id)
+    }
+
+    fn review(self: &Arc<Self>, stalls: &mut Stalls) {
+        if stalls.review(self.id) {
+            let server = Arc::downgrade(self);
+            self.runtime.spawn(async move {
+                sleep(PROBE_STALL_AFTER).await;
+                if server.upgrade().is_some_and(|it| it.health.detector.lock().stalls.has(it.id)) {
+                    probe(server).await;
+                }
+            });
         }
     }
 
@@ -99,7 +130,7 @@ impl Server {
         let (mut detector, now) = (self.health.detector.lock(), now());
         let diagnosis = detector.diagnose(self.id, sent, servers, now);
         if detector.record_overdue(self.id, diagnosis, now) {
-            tokio::spawn(probe(Arc::downgrade(self)));
+            self.runtime.spawn(probe(Arc::downgrade(self)));
         }
         diagnosis
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use trellis_types::{Moment, ServerId};
 
+use crate::Stalls;
 use crate::server_gains::load_score;
 
 /// How many overdue requests in a row eject a server.
@@ -35,6 +36,8 @@ pub struct FailureDetector {
     calm_at: Moment,
     /// When any server was last heard from.
     heard: Moment,
+    /// Only a client has any, since a baton is not answered by the server that it is sent to.
+    pub stalls: Stalls,
 }
 
 #[derive(Default)]
@@ -66,13 +69,14 @@ impl FailureDetector {
     /// server. A caller that probes ejected servers passes `Duration::MAX`. A caller that does not
     /// must pass a finite time, after which it retries the server with real requests.
     pub fn new(silence_extends_by: Duration) -> Self {
-        let (servers, calm_at, heard) = Default::default();
-        Self { servers, silence_extends_by, calm_at, heard }
+        let (servers, calm_at, heard, stalls) = Default::default();
+        Self { servers, silence_extends_by, calm_at, heard, stalls }
     }
 
     /// Records a message from a server, with the backlog that it reports. Every baton and every
     /// batch of answers carries one.
     pub fn hear(&mut self, server: ServerId, backlog: u32, now: Moment) {
+        self.stalls.hear(server, now);
         let record = self.servers.entry(server).or_default();
         (record.heard, record.backlog, self.heard) = (now, backlog, now);
         if take(&mut record.is_silent_since_ejection) {
@@ -136,6 +140,7 @@ impl FailureDetector {
     /// Drops what is known of a server that has left the cluster or changed its address.
     pub fn forget(&mut self, server: ServerId) {
         self.servers.remove(&server);
+        self.stalls.forget(server);
     }
 
     pub fn is_ejected(&self, server: ServerId, now: Moment) -> bool {

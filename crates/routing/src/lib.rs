@@ -3,14 +3,15 @@
 //!
 //! A [`RoutingLayout`] says which partitions hold a query's nearest cells. [`ServerGains`] then
 //! chooses among their replicas, by how much each server holds and by its load score. The
-//! [`FailureDetector`] works out that load score and ejects servers that are late, and the [`Hedger`]
-//! says when to ask a second one.
+//! [`FailureDetector`] works out that load score and ejects servers that are late, [`Stalls`] finds
+//! those that have fallen silent for a moment, and the [`Hedger`] says when to ask a second one.
 
 mod detector;
 mod hedge;
 mod layout;
 mod load_biases;
 mod server_gains;
+mod stalls;
 
 pub use detector::{Diagnosis, FailureDetector};
 pub use hedge::{Hedger, OWN_PAUSE};
@@ -19,3 +20,4 @@ pub use layout::{
 };
 pub use load_biases::LoadBiases;
 pub use server_gains::{ServerGains, add, preference};
+pub use stalls::Stalls;

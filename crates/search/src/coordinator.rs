@@ -273,7 +273,8 @@ impl Coordinator {
         } else {
             self.detector.diagnose(search.holder, search.started, view.loads.len(), now)
         };
-        if search.baton.progress.report_hand_offs {
+        // A server that ejected itself would hand off every search, and so add to whatever held it up.
+        if search.baton.progress.report_hand_offs && search.holder != self.me {
             self.detector.record_overdue(search.holder, diagnosis, now);
         }
         if !self.hedger.try_hedge(diagnosis) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use trellis_node::WriteOutcome;
+use trellis_types::Metric;
 
 use crate::checks;
 use crate::history::{ClientCall, Operation, Response, Time};
@@ -31,6 +32,8 @@ const STALL: Duration = Duration::from_millis(500);
 struct Trial {
     servers: usize,
     zones: Option<usize>,
+    /// If it is set, [`tally`] takes only the seeds that draw this metric.
+    metric: Option<Metric>,
     /// Whether some seeds run builds from before the last format version.
     has_old_builds: bool,
     seeds: u64,
@@ -43,7 +46,15 @@ struct Trial {
 impl Trial {
     fn of(fault: fn(&mut World, usize) -> Vec<usize>) -> Self {
         let run = |world: &mut World, _| world.run_for(FAULT_LASTS);
-        Self { servers: SERVERS, zones: None, has_old_builds: true, seeds: SEEDS, fault, run }
+        Self {
+            servers: SERVERS,
+            zones: None,
+            metric: None,
+            has_old_builds: true,
+            seeds: SEEDS,
+            fault,
+            run,
+        }
     }
 }
 
@@ -126,8 +137,10 @@ fn record(
 
 /// The searches and the written items of all seeds.
 fn tally(trial: Trial) -> (Tally, Tally) {
-    let operations: Vec<_> =
-        (0..trial.seeds).into_par_iter().flat_map(|s| hold(s, trial)).collect();
+    let metric_of = |seed| Scenario::draw(seed, &mut SeededRng::new(seed)).schema.metric;
+    let seeds = (0..).filter(|&seed| trial.metric.is_none_or(|wanted| wanted == metric_of(seed)));
+    let seeds = Vec::from_iter(seeds.take(trial.seeds as usize));
+    let operations: Vec<_> = seeds.into_par_iter().flat_map(|s| hold(s, trial)).collect();
     let (mut searches, mut writes) = (Tally::default(), Tally::default());
     for operation in &operations {
         let (answered, response) = operation.response().expect("every request is answered");
@@ -254,6 +267,15 @@ fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_pac
     assert_served(lossy_zone());
 }
 
+#[test]
+fn a_lossy_zone_holds_up_no_long_vector_after_the_grace_period() {
+    let run = |world: &mut World, _| world.run_for(3 * GRACE);
+    let (searches, writes) =
+        tally(Trial { metric: Some(Metric::Dot), seeds: 4, run, ..lossy_zone() });
+    assert!(writes.sent > 500);
+    assert_eq!((searches.failed, writes.failed, writes.stalled), (0, 0, 0));
+}
+
 /// For how long a fault disturbs writes in each seed. As in the audit, a write shows
 /// that until it is saved if it stalls, and when it is sent if it fails.
 fn disturbances(trial: Trial) -> Vec<Duration> {
@@ -327,6 +349,19 @@ fn move_the_relay_away(world: &mut World, victim: usize) -> Vec<usize> {
     world.network.slow = Some((relay, Duration::from_millis(20)));
     world.run_for(GRACE);
     vec![relay]
+}
+
+/// A round trip to the relay takes most of the deadline, so only the searches that meet no overwrite can
+/// be full. They all wait long for their probes, which must not make their server hand them off.
+#[test]
+fn most_searches_are_full_though_the_only_way_round_a_broken_link_is_far_away() {
+    let run = |world: &mut World, victim: usize| {
+        world.network.cuts.extend([(victim, (victim + 1) % 3), ((victim + 1) % 3, victim)]);
+        world.run_for(3 * GRACE);
+    };
+    let trial = Trial { servers: 3, seeds: 4, run, ..Trial::of(move_the_relay_away) };
+    let (searches, _) = tally(Trial { has_old_builds: false, ..trial });
+    assert!(searches.sent > 1000 && 5 * searches.failed < searches.sent, "{searches:?}");
 }
 
 /// Many writes miss their deadlines through such a relay too, so a broken link is the measure.

@@ -147,6 +147,11 @@ impl PeerLatency {
         latest.min(earlier) > limit || latest > limit + SPIKE
     }
 
+    /// How much longer than the shortest recent trip both of the last two took.
+    pub fn queueing_delay(&self) -> Duration {
+        self.on_network[0].min(self.on_network[1]).saturating_sub(self.best().unwrap_or_default())
+    }
+
     pub fn keeps_spiking(&self, now: Moment) -> bool {
         now < self.steady_at
     }

@@ -306,6 +306,17 @@ impl Peers {
         self.peers.iter().filter(move |(_, peer)| is_delayed(peer)).map(|(&server, _)| server)
     }
 
+    pub fn queueing_delay(&self) -> Duration {
+        let neighbours = self.peers.values().filter(|peer| peer.shares_group && peer.is_up());
+        let mut delays = Vec::from_iter(neighbours.map(|peer| peer.latency.queueing_delay()));
+        delays.sort_unstable();
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
+    pub fn keeps_spiking(&self, server: ServerId) -> bool {
+        self.known_spiking_peers.contains(&server)
+    }
+
     /// How long each live peer's log had been waiting for its disk, at its latest heartbeat.
     pub fn disk_waits(&self) -> impl Iterator<Item = (ServerId, Duration)> {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))

@@ -9,7 +9,7 @@ use trellis_cluster::{Endpoint, Metadata};
 use trellis_replica::{Beat, RequestId, WriteLayout};
 use trellis_search::View;
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, ServerId};
+use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use crate::{Done, Job, Reply, Request};
 
@@ -26,12 +26,21 @@ pub enum Input {
     Load(f32),
     /// The part of that load which is for clients' searches, and not for the recall monitor.
     SearchLoad(f32),
+    Vitals(Vitals),
     /// The beat on which to propose log entries, so that writes share them. There is none at first.
     Beat(Option<Beat>),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
+}
+
+/// What the host has seen of its threads and its cache.
+pub struct Vitals {
+    /// How near the server is to its tightest limit, from 0 to 1. Upkeep yields to this as to the load.
+    pub strain: f32,
+    /// The replicas whose records are still on their way into the cache.
+    pub cold: Vec<PartitionId>,
 }
 
 pub enum Output {

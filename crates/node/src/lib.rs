@@ -23,7 +23,7 @@ mod wire;
 pub use config::{Config, Growth};
 pub use enrolment::OpenError;
 pub use founding::{InitError, init};
-pub use io::{ApiView, Channel, Input, Output};
+pub use io::{ApiView, Channel, Input, Output, Vitals};
 pub use job::{Done, Job};
 pub use migration::{Incompatible, UntrustedLog};
 pub use node::{Failure, Node};

@@ -309,6 +309,8 @@ pub struct GrowthReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeartbeatPayload {
     pub load_percent: u8,
+    /// See [`Vitals`](crate::Vitals).
+    pub strain_percent: u8,
     /// The newest format that the server's build reads. The metadata records this too, but is
     /// briefly out of date after a roll-back.
     pub newest_format: FormatVersion,
@@ -337,6 +339,8 @@ pub struct Condition {
     pub non_voting: Vec<PartitionId>,
     /// Replicas with a blob that cannot be read.
     pub damaged: Vec<PartitionId>,
+    /// Replicas whose records are still on their way into the cache.
+    pub cold: Vec<PartitionId>,
     /// Replicas whose history has forked from their leaders'.
     pub forked: Vec<PartitionId>,
     /// More of these servers must vouch for the server's disk before it takes part.

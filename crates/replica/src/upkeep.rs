@@ -5,15 +5,15 @@
 //! turns, and their number does not matter.
 //!
 //! A chore is paid at its *floor*, which lets it finish however busy the server is, plus an equal part
-//! of the *spare* cores. Those are found by feedback: they grow while chores wait and the search
-//! threads are under [`TARGET_LOAD`], and shrink while they are over it. So the estimates need only be
+//! of the *spare* cores. Those are found by feedback: they grow while chores wait and the server's
+//! load is under [`TARGET_LOAD`], and shrink while it is over that. So the estimates need only be
 //! right relative to each other. See journal/upkeep-budget.md.
 
 use std::time::Duration;
 
 use trellis_types::Moment;
 
-/// Upkeep raises the search threads' load no further than this, since their queues would grow.
+/// Upkeep raises a server's load no further than this, since its queues would grow.
 const TARGET_LOAD: f32 = 0.5;
 /// How fast the logarithm of the spare cores follows the load's distance from its target, in each
 /// second. The load is known half a second late, so a faster rise would overshoot.
@@ -65,7 +65,7 @@ const LIMITS: [(Chore, f32, f32); 10] = [
     (Chore::Backup, 0.03, 0.15),
 ];
 
-/// How busy search threads are, each from 0 to 1.
+/// How busy servers are, each from 0 to 1 by its tightest limit.
 #[derive(Clone, Copy, Default)]
 pub struct Loads {
     /// This server's, or the cluster's mean if that is higher.
@@ -73,6 +73,8 @@ pub struct Loads {
     pub busiest: f32,
     /// The part of this server's that is for clients' searches.
     pub searches: f32,
+    /// How full this server's link is.
+    pub network: f32,
 }
 
 /// When a booked slice may run. It is empty between slices.
@@ -121,7 +123,8 @@ impl UpkeepBudget {
         let has_waited = |chore: Chore| self.paid_until(chore) > since;
         // The reassignments of all servers may be linked by the same few.
         let load = if has_waited(Chore::Reassign) { loads.busiest } else { loads.usual };
-        let room = TARGET_LOAD - load;
+        let is_copying = has_waited(Chore::Move) || has_waited(Chore::Repair);
+        let room = TARGET_LOAD - if is_copying { load.max(loads.network) } else { load };
         let wants_more = |&(chore, ..): &(Chore, _, _)| {
             has_waited(chore) && self.cores(chore, now) < self.accounts[chore as usize].ceiling
         };
@@ -211,7 +214,7 @@ mod tests {
     }
 
     fn everywhere(load: f32) -> Loads {
-        Loads { usual: load, busiest: load, searches: load }
+        Loads { usual: load, busiest: load, searches: load, network: 0.0 }
     }
 
     #[track_caller]
@@ -240,9 +243,16 @@ mod tests {
 
     #[test]
     fn reassignments_yield_to_the_busiest_server_and_copies_do_not() {
-        let one_is_hot = |_| Loads { usual: 0.1, busiest: 0.9, searches: 0.1 };
+        let one_is_hot = |_| Loads { busiest: 0.9, ..everywhere(0.1) };
         assert_near(cores_of([Chore::Reassign], one_is_hot), [0.08]);
         assert_near(cores_of([Chore::Move], one_is_hot), [16.0]);
+    }
+
+    #[test]
+    fn only_copies_yield_to_a_full_link() {
+        let link_is_full = |_| Loads { network: 1.0, ..everywhere(0.0) };
+        assert_near(cores_of([Chore::Move], link_is_full), [0.064]);
+        assert_near(cores_of([Chore::Sweep], link_is_full), [0.3]);
     }
 
     #[test]

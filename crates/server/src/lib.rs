@@ -40,7 +40,9 @@ mod signals;
 mod slow_log;
 #[allow(unsafe_code)]
 mod steering;
+mod strain;
 mod transport;
+mod vitals;
 
 use std::sync::Arc;
 
@@ -96,8 +98,8 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     }
     let memory = handle.memory.clone();
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
-    let (thread, its) = (std::thread::Builder::new().name("segments".into()), handle.clone());
-    thread.spawn(move || memory::expect_segments(&its))?;
+    let (thread, its) = (std::thread::Builder::new().name("vitals".into()), handle.clone());
+    thread.spawn(move || vitals::keep_watch(&its))?;
     loop {
         tokio::select! {
             signal = stop_signals.next() => tracing::info!(signal, "shutting down"),

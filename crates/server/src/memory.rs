@@ -13,16 +13,10 @@ use trellis_allocator::{grow_ahead, release_free_pages, release_holes};
 use trellis_cluster::memory::LEAST_KEPT_BYTES;
 use trellis_store::BlockCache;
 
-use crate::Handle;
-
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// How much of each measuring period may be spent preloading the block cache, which keeps one long
 /// read in flight.
 const PRELOAD_FOR: Duration = Duration::from_millis(40);
-/// How often new segments are looked for. They are preloaded unasked while all of a server's records
-/// fit in this share of the cache's budget.
-const EXPECT_EVERY: Duration = Duration::from_millis(100);
-const EXPECTED_SHARE: f64 = 0.5;
 /// Releasing the allocator's free pages locks its arenas in turn, so it is done seldom, and only
 /// while memory is short.
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
@@ -174,18 +168,6 @@ impl Drop for MemoryLoan {
     fn drop(&mut self) {
         self.memory.remove_lent(self.bytes);
         release_free_pages();
-    }
-}
-
-/// The loop of the thread that tells the cache of new segments, so that the first searches after a load
-/// or a restart do not find it cold. The memory thread cannot, since it must not wait for a replica.
-pub fn expect_segments(handle: &Handle) {
-    loop {
-        std::thread::sleep(EXPECT_EVERY);
-        let view = handle.view();
-        let replicas = view.collections.values().flat_map(|collection| collection.local.values());
-        let records = Vec::from_iter(replicas.map(|replica| replica.read().records.clone()));
-        handle.memory.cache.expect(&records, EXPECTED_SHARE);
     }
 }
 

@@ -554,6 +554,16 @@ impl Groups {
         self.peers.delayed_links()
     }
 
+    /// How long messages queue just now on the way to and from most neighbours.
+    pub fn queueing_delay(&self) -> Duration {
+        self.peers.queueing_delay()
+    }
+
+    /// Whether several servers find that a peer keeps stalling, as it does if it loses packets.
+    pub fn keeps_spiking(&self, server: ServerId) -> bool {
+        self.peers.keeps_spiking(server)
+    }
+
     /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks.
     pub fn hung_disks(&self, span: Duration, now: Moment) -> impl Iterator<Item = ServerId> {
         let own = (self.config.server, self.effects.log.disk_wait(now));

@@ -30,6 +30,7 @@ impl Member {
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),
+            Input::Vitals(vitals) => cx.liveness.set_vitals(vitals),
             Input::DateJumped => cx.groups.renew_leases(),
             Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::Beat(beat) => cx.partitions.set_beat(beat),

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use trellis_cluster::Metadata;
 use trellis_consensus::Groups;
 use trellis_types::format::{self, FormatVersion, Unreadable};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
+use crate::Vitals;
 use crate::wire::{self, Condition, HeartbeatPayload};
 
 pub struct LivenessTable {
@@ -14,6 +15,8 @@ pub struct LivenessTable {
     started: Moment,
     /// What this server tells the others.
     own: HeartbeatPayload,
+    /// The replicas that the host last called cold.
+    pub cold: Vec<PartitionId>,
     up: BTreeMap<ServerId, Present>,
     /// Rises when a server comes or goes, or its condition changes.
     version: u64,
@@ -27,12 +30,16 @@ struct Present {
 impl LivenessTable {
     pub fn new(me: ServerId, newest_format: FormatVersion, now: Moment) -> Self {
         let own = HeartbeatPayload { newest_format, ..HeartbeatPayload::default() };
-        Self { me, started: now, own, up: BTreeMap::new(), version: 0 }
+        Self { me, started: now, own, cold: Vec::new(), up: BTreeMap::new(), version: 0 }
     }
 
     pub fn set_load(&mut self, load: f32) {
         // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
+    }
+
+    pub fn set_vitals(&mut self, Vitals { strain, cold }: Vitals) {
+        (self.own.strain_percent, self.cold) = ((100.0 * strain.clamp(0.0, 1.0)) as u8, cold);
     }
 
     pub fn set_hints(&mut self, digest: u64) {

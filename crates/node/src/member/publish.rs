@@ -169,7 +169,8 @@ fn listed_until(
 }
 
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a
-/// last resort. A lost partition has none.
+/// last resort. So is a cold one, unless that would leave all to a single replica. A lost partition
+/// has none.
 fn searchers_of(cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
     if cx.metadata.losses(partition) > 0 {
         return Vec::new();
@@ -179,7 +180,13 @@ fn searchers_of(cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
     };
     let read_replicas = cx.metadata.read_replicas(partition).iter().copied();
     let read_replicas = read_replicas.filter(|&server| cx.serves(server, partition));
-    let (fit, unfit): (Vec<_>, _) =
+    let (mut fit, unfit): (Vec<_>, _) =
         cx.servers_serving(partition).chain(read_replicas).partition(is_fit);
+    let is_warm = |&server: &ServerId| {
+        cx.liveness.condition(server).is_some_and(|c| !c.cold.contains(&partition))
+    };
+    if fit.iter().copied().filter(is_warm).count() > 1 {
+        fit.retain(is_warm);
+    }
     if fit.is_empty() { unfit } else { fit }
 }

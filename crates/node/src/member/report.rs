@@ -24,6 +24,7 @@ impl Member {
             empty: self.replicas.all().is_empty(),
             unloaded: self.replicas.those(|replica| !replica.is_current()),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
+            cold: self.cx.liveness.cold.clone(),
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
             awaited_witnesses: self.cx.groups.awaited_witnesses(),

@@ -8,6 +8,9 @@ use super::MemberContext;
 
 /// No setting slows reassignments below this, so that a generation ends.
 const MIN_REASSIGNMENTS_PER_S: u32 = 20;
+/// A server's link counts as full if its heartbeats queue for this long. That is well above what they
+/// wait for a turn of the control thread.
+const FULL_NETWORK_DELAY: Duration = Duration::from_millis(12);
 
 pub fn open_budget(cx: &mut MemberContext) {
     let mut budget = UpkeepBudget::new(cx.config.server.threads);
@@ -22,12 +25,13 @@ pub fn open_budget(cx: &mut MemberContext) {
 pub fn follow_load(cx: &mut MemberContext, searches: f32) {
     let (mut own, mut sum, mut count, mut busiest) = (0.0, 0.0, 0.0, 0.0);
     for (server, heartbeat) in cx.liveness.heartbeats() {
-        let load = f32::from(heartbeat.load_percent) / 100.0;
+        let load = f32::from(heartbeat.load_percent.max(heartbeat.strain_percent)) / 100.0;
         own = if server == cx.me { load } else { own };
         (sum, count, busiest) = (sum + load, count + 1.0, load.max(busiest));
     }
     let usual = f32::max(own, sum / f32::max(count, 1.0));
-    cx.partitions.upkeep().adjust(Loads { usual, busiest, searches }, cx.now);
+    let network = cx.groups.queueing_delay().div_duration_f32(FULL_NETWORK_DELAY).min(1.0);
+    cx.partitions.upkeep().adjust(Loads { usual, busiest, searches, network }, cx.now);
 }
 
 pub fn cost_of_copying(bytes: u64) -> Duration {

@@ -33,6 +33,8 @@ use crate::{PAGE_BYTES, PayloadWish, Record, RecordHandle};
 const MISSES_PER_COOLING: usize = 4;
 /// Segments are preloaded if the budget has room for at least one of their pages in this many.
 const PRELOAD_IF_ONE_IN: usize = 2;
+/// Fewer pages are preloaded before searches could be told to keep away.
+const MIN_WARMING_PAGES: usize = (4 << 20) / PAGE_BYTES;
 
 pub struct BlockCache {
     arena: Arena,
@@ -57,6 +59,12 @@ struct Known {
     segment: Weak<Segment>,
     slots: Arc<Slots>,
     unloaded_blocks: Range<usize>,
+}
+
+impl Known {
+    fn unloaded_pages(&self) -> usize {
+        self.slots.record_pages * self.unloaded_blocks.len() / self.unloaded_blocks.end.max(1)
+    }
 }
 
 impl CacheState {
@@ -169,6 +177,22 @@ impl BlockCache {
         if (state.known_pages() + new_pages) as f64 <= share * state.budget_frames as f64 {
             new.for_each(|segment| state.note(segment));
         }
+    }
+
+    /// Whether over a quarter of these records wait to be preloaded, and there is room for all that do.
+    pub fn is_warming(&self, records: &Records) -> bool {
+        let state = self.state.lock();
+        let waiting = state.known.iter().filter(|known| !known.unloaded_blocks.is_empty());
+        let is_own = |known: &&Known| {
+            records.segments().iter().any(|it| Arc::ptr_eq(&it.slots, &known.slots))
+        };
+        let own: usize = waiting.clone().filter(is_own).map(Known::unloaded_pages).sum();
+        let pages: usize =
+            records.segments().iter().map(|segment| segment.slots.record_pages).sum();
+        let room = state.budget_frames.saturating_sub(state.frames.len()) + state.frames.free();
+        own >= MIN_WARMING_PAGES.max(pages / 4)
+            && waiting.map(Known::unloaded_pages).sum::<usize>() <= room
+            && state.known_pages() <= PRELOAD_IF_ONE_IN * state.budget_frames
     }
 
     /// The memory that the cache takes now, all of which is resident.

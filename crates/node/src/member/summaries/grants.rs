@@ -169,7 +169,9 @@ impl SummaryGrants {
         let to = asked.server;
         let led = self.led.get_mut(&id).filter(|_| cx.has_lease(id))?;
         let was_late = led.late_at.get(&to).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
-        if was_late && cx.messenger.relay_routes.delayed.contains(&to) {
+        let is_delayed = cx.messenger.relay_routes.delayed.contains(&to);
+        // A server that loses packets is seldom delayed, but its receipts keep stalling.
+        if cx.groups.keeps_spiking(to) || was_late && is_delayed {
             return None;
         }
         let summary = cx.partitions.summary(id)?;

@@ -1,0 +1,89 @@
+//! Measures what the search threads' own load leaves out, so that upkeep yields to that too.
+//!
+//! Upkeep hardly runs on search threads. It takes the control thread, the link threads, and cores
+//! that search threads then have to wait for, as they do beside other servers on the same host.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+/// Search threads that wait for a core for this share of the time that they run are fully strained.
+const MOST_WAITING: f32 = 0.6;
+/// They count as running for at least this share of a core, so that a few late wake-ups are no strain.
+const LEAST_RUNNING: f32 = 0.2;
+
+/// What a server's threads have taken since they began.
+#[derive(Clone, Copy, Default)]
+struct Taken {
+    control: Duration,
+    linking: Duration,
+    searching: Duration,
+    searches_waiting: Duration,
+}
+
+pub struct StrainMeter {
+    search_threads: usize,
+    last: (Instant, Taken),
+}
+
+impl StrainMeter {
+    pub fn new(search_threads: usize) -> Self {
+        Self { search_threads, last: (Instant::now(), Taken::read()) }
+    }
+
+    /// How near the server has been to its tightest limit since the last call, from 0 to 1. This reads
+    /// two files for each thread.
+    pub fn measure(&mut self) -> f32 {
+        let (since, before) = std::mem::replace(&mut self.last, (Instant::now(), Taken::read()));
+        self.last.1.strain_since(&before, since.elapsed(), self.search_threads)
+    }
+}
+
+impl Taken {
+    fn read() -> Self {
+        let mut taken = Self::default();
+        for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+            let sums = match read("comm").trim_end() {
+                "control" => [Some(&mut taken.control), None],
+                "link" => [Some(&mut taken.linking), None],
+                name if name.starts_with("search-") => {
+                    [Some(&mut taken.searching), Some(&mut taken.searches_waiting)]
+                }
+                _ => continue,
+            };
+            // The file begins with the nanoseconds that the thread has run, and has waited to.
+            for (sum, nanos) in sums.into_iter().flatten().zip(read("schedstat").split(' ')) {
+                *sum += Duration::from_nanos(nanos.parse().unwrap_or(0));
+            }
+        }
+        taken
+    }
+
+    fn strain_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {
+        let cores = |part: fn(&Self) -> Duration| {
+            part(self).saturating_sub(part(before)).div_duration_f32(span)
+        };
+        let searching = cores(|it| it.searching);
+        let walking = (searching + cores(|it| it.linking)) / search_threads as f32;
+        let waiting = cores(|it| it.searches_waiting) / searching.max(LEAST_RUNNING);
+        cores(|it| it.control).max(walking).max(waiting / MOST_WAITING).min(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_strain_is_that_of_the_tightest_limit() {
+        let percent = |ms: [u64; 4]| {
+            let [control, linking, searching, searches_waiting] = ms.map(Duration::from_millis);
+            let taken = Taken { control, linking, searching, searches_waiting };
+            (100.0 * taken.strain_since(&Taken::default(), Duration::from_secs(1), 4)).round()
+        };
+        assert_eq!(percent([700, 0, 400, 0]), 70.0, "the control thread");
+        assert_eq!(percent([100, 2000, 400, 0]), 60.0, "linking");
+        assert_eq!(percent([100, 0, 400, 180]), 75.0, "too few cores");
+        assert_eq!(percent([10, 0, 2, 6]), 5.0, "late wake-ups of an idle server");
+    }
+}

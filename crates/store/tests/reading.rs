@@ -263,6 +263,21 @@ fn expected_records_are_preloaded_only_if_they_fit_in_their_share() {
 }
 
 #[test]
+fn records_count_as_warming_only_while_a_preload_that_fits_is_under_way() {
+    let (_directory, records, _) = records_of(96, 3 * SMALL_CACHE_BLOCKS * BLOCK_ROWS);
+    let warming_with = |budget_bytes| {
+        let cache = cache_of(budget_bytes);
+        let unasked = cache.is_warming(&records);
+        cache.expect(std::slice::from_ref(&records), 2.0);
+        let expected = cache.is_warming(&records);
+        while cache.preload() {}
+        [unasked, expected, cache.is_warming(&records)]
+    };
+    assert_eq!(warming_with(4 * SMALL_CACHE_BYTES), [false, true, false]);
+    assert_eq!(warming_with(2 * SMALL_CACHE_BYTES), [false; 3]);
+}
+
+#[test]
 fn expected_records_that_were_evicted_are_preloaded_again_for_their_first_search() {
     let (_directory, records, handles) = records_of(96, ROWS);
     let cache = cache_of(SMALL_CACHE_BYTES);

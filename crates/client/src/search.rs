@@ -31,10 +31,9 @@ use crate::stream::Asked;
 
 /// How many of a batch's searches are in flight at once.
 const BATCH_WINDOW: usize = 256;
-/// The time until a search is overdue has this many steps. From the end of step `FIRST_LOOK` on, the
-/// search looks after each whether its server has stalled.
-const STEPS: u32 = 10;
-const FIRST_LOOK: u32 = 3;
+/// A search first looks whether its server has stalled after this share of the time until it is
+/// overdue, and then whenever it has waited half as long again.
+const FIRST_LOOK: f32 = 0.3;
 
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
@@ -128,10 +127,10 @@ impl ClientSearch<'_> {
         hedge_after: Duration,
         give_up_at: Instant,
     ) -> Result<SearchReply> {
-        let (hedge_at, step) = (start + hedge_after, hedge_after / STEPS);
+        let hedge_at = start + hedge_after;
         // The timer fires for each look, then at `hedge_at`, when the search becomes overdue, and
         // then at `give_up_at`.
-        let mut timer = pin!(sleep_until(start + FIRST_LOOK * step));
+        let mut timer = pin!(sleep_until(start + hedge_after.mul_f32(FIRST_LOOK)));
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         let sent = health::now();
@@ -152,7 +151,7 @@ impl ClientSearch<'_> {
                     if self.open.iter().all(|(server, _)| server.has_stalled()) {
                         self.ask_another();
                     }
-                    timer.as_mut().reset((Instant::now() + step).min(hedge_at));
+                    timer.as_mut().reset((start + start.elapsed() * 3 / 2).min(hedge_at));
                 }
                 // The timer fired late, so this process was itself paused and the reply may be
                 // unread in its socket. Wait a little longer, once, before blaming the server.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use trellis_node::WriteOutcome;
 use trellis_types::Metric;
+use trellis_types::timing::SUMMARY_GRANT;
 
 use crate::checks;
 use crate::history::{ClientCall, Operation, Response, Time};
@@ -267,11 +268,17 @@ fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_pac
     assert_served(lossy_zone());
 }
 
+/// A leader that takes over from that zone first waits out the summaries that its predecessor leased.
 #[test]
-fn a_lossy_zone_holds_up_no_long_vector_after_the_grace_period() {
+fn a_lossy_zone_holds_up_no_long_vector_once_its_leases_have_run_out() {
+    let fault = |world: &mut World, victim| {
+        let inside = (lossy_zone().fault)(world, victim);
+        world.run_for(SUMMARY_GRANT);
+        inside
+    };
     let run = |world: &mut World, _| world.run_for(3 * GRACE);
     let (searches, writes) =
-        tally(Trial { metric: Some(Metric::Dot), seeds: 4, run, ..lossy_zone() });
+        tally(Trial { metric: Some(Metric::Dot), seeds: 4, fault, run, ..lossy_zone() });
     assert!(writes.sent > 500);
     assert_eq!((searches.failed, writes.failed, writes.stalled), (0, 0, 0));
 }
@@ -382,10 +389,7 @@ fn known_issue_a1_a_lossy_link_is_no_worse_than_a_broken_one_if_the_only_relay_i
         world.network.cuts.extend([(victim, (victim + 1) % 3), ((victim + 1) % 3, victim)]);
         world.run_for(FAULT_LASTS);
     });
-    assert!(
-        lossy <= broken + 10,
-        "known issue A1: {lossy}% of written items failed, not {broken}%"
-    );
+    assert!(lossy <= broken, "known issue A1: {lossy}% of written items failed, not {broken}%");
 }
 
 #[test]

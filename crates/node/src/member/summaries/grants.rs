@@ -169,10 +169,10 @@ impl SummaryGrants {
         let to = asked.server;
         let led = self.led.get_mut(&id).filter(|_| cx.has_lease(id))?;
         let was_late = led.late_at.get(&to).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
-        let routes = &cx.messenger.relay_routes;
-        // A server that loses packets is seldom delayed, but its receipts keep stalling, unless a relay helps.
-        let is_lossy = cx.groups.keeps_spiking(to) && (was_late || routes.relay_for(to).is_none());
-        if is_lossy || was_late && routes.delayed.contains(&to) {
+        // A server that loses packets is seldom delayed, but its receipts keep stalling. If it has
+        // replicas, their groups are about to do without it, so no write need be late first.
+        let is_lossy = cx.groups.keeps_spiking(to) && (was_late || cx.metadata.replicas_on(to) > 0);
+        if is_lossy || was_late && cx.messenger.relay_routes.delayed.contains(&to) {
             return None;
         }
         let summary = cx.partitions.summary(id)?;

@@ -14,7 +14,7 @@ pub(crate) const FEWEST_JUDGED: usize = 10;
 pub(crate) const CHEAP_CELLS: usize = 1024;
 const STEPS_BY_CELLS: f32 = 0.3;
 /// Fewer queries are near a border between servers there. So a hand-off takes more votes too, up to this factor.
-const MOST_VOTES_BY_CELLS: f32 = 1.5;
+const MOST_VOTES_BY_CELLS: f32 = 2.7;
 /// The share of misses that the default target permits.
 const USUAL_MISSES: f32 = 0.05;
 /// No search is more rigorous than this, or less so than its negative.
@@ -61,12 +61,13 @@ impl Effort {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
         Rules {
-            slack: scaled(0.38, -0.25, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
+            slack: scaled(0.34, -0.25, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
+            open_sightings: scaled(16.0 * few, 0.0, -0.3),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(10.0 * growth.min(MOST_VOTES_BY_CELLS) * few, 0.8, -0.7),
+            votes: scaled(24.0 * (growth * growth).min(MOST_VOTES_BY_CELLS) * few, 0.8, -0.7),
         }
     }
 
@@ -74,6 +75,13 @@ impl Effort {
     /// results. One miss costs more among few results.
     pub fn sigmas(&self, k: usize) -> f32 {
         3.2 * (k as f32).powf(-0.2) * self.caution()
+    }
+
+    /// The share of that margin within which a record is worth a read from disk. At the default target that
+    /// leaves at least one standard deviation, where about one read in ten adds a result.
+    pub fn thrift(&self, k: usize) -> f32 {
+        let least = self.caution() / self.sigmas(k);
+        if self.is_fixed { 1.0 } else { (k as f32).powf(-0.3).max(least).min(1.0) }
     }
 
     /// The factor on a margin that is counted in standard deviations.
@@ -89,6 +97,8 @@ pub(crate) struct Rules {
     pub most_steps: usize,
     /// A query is far from its results if the scale is this many times their radius.
     pub far: f32,
+    /// So many sightings make an island even of a walk that has reached all of its near cells.
+    pub open_sightings: f32,
     /// The fallback scans so many cells, and so many more for each up to the last useful one.
     pub patience: usize,
     pub patience_per_cell: f32,

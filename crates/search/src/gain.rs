@@ -1,8 +1,8 @@
 //! The *gain* of each partition: how much a search wants to go there, where 1 is worth a hand-off.
 //!
 //! A server stores nothing about a remote vertex but its address. Its score is guessed from that of
-//! the vertex whose edge led to it, and from how much farther its cell is than the results' cells. Each
-//! edge to such a candidate has up to one vote, the less the worse that guess is than the last result.
+//! the vertex whose edge led to it, and from how much farther its cell is than the results' cells. Such a
+//! candidate has the more votes the better that guess is, and the more edges have led to it.
 
 use std::mem::take;
 
@@ -26,15 +26,18 @@ const CENTROID_WEIGHT: f32 = 0.5;
 const FORGIVEN: f32 = 0.5;
 /// A vote falls by a factor of e for each such share of the walk's scale. That of a long vector falls
 /// faster, since its code has been scored.
-const VOTE_DECAY: f32 = 0.15;
+const VOTE_DECAY: f32 = 0.2;
 const LONG_DECAY: f32 = 0.05;
-/// A candidate is dropped if its guess is this share of the scale worse than the last result.
-const KEPT_SCALES: f32 = 0.6;
+/// A candidate is dropped if its guess is this share of the scale worse than the last result: the first if
+/// one edge has led to it, and the second if more have.
+const KEPT_SCALES: [f32; 2] = [0.55, 0.8];
+/// Further edges to a candidate add no votes.
+const MOST_SIGHTINGS: u8 = 8;
 /// A cell in which a walk should have begun votes as this many candidates do.
-const ENTRY_VOTES: f32 = 16.0;
+const ENTRY_VOTES: f32 = 40.0;
 /// Votes count for more after so many steps.
 const USUAL_STEPS: f32 = 64.0;
-/// How many cells' penalties a [`Ballot`] remembers.
+/// How many centroids' scores a [`Ballot`] remembers.
 const CELLS_REMEMBERED: usize = 1024;
 
 /// Where a search stands after a walk.
@@ -50,8 +53,8 @@ pub(crate) struct Standing {
 /// Buffers for counting votes, which a thread reuses.
 #[derive(Default)]
 pub(crate) struct Ballot {
-    /// A direct-mapped cache of what each cell adds to its candidates' scores.
-    penalties: Vec<(CellId, f32)>,
+    /// A direct-mapped cache of centroids' scores, which are NaN while they are being fetched.
+    centroids: Vec<(CellId, f32)>,
     /// By the partition's position in the layout. All are zero between two counts.
     votes: Vec<f32>,
     /// The positions that have votes.
@@ -66,61 +69,67 @@ pub(crate) fn estimate(
     point: &[f32],
     Standing { last, scale, ceiling, rules }: Standing,
     (remote, visited): (&[Candidate], &Visited),
-    Ballot { penalties, votes, voted }: &mut Ballot,
+    Ballot { centroids, votes, voted }: &mut Ballot,
 ) {
     let scoring = baton.scoring(layout);
     // A second try needs more than k vertices, because the first found some that gave no hit.
     let fewest = if baton.progress.is_second_try { baton.ranks_to_list() } else { baton.query.k };
     let walk = &mut baton.progress.walk;
     let WalkState { best, candidates, expanded, cells, searched, gains, .. } = walk;
+    let cuts = KEPT_SCALES.map(|kept| last + kept * scale);
+    let cut = |candidate: &Candidate| cuts[usize::from(candidate.sightings > 1)];
+    let sighted = |candidate: Candidate| Candidate {
+        sightings: visited.sightings(candidate.address).max(1),
+        ..candidate
+    };
+    keep_from(candidates, 0, |known| (sighted(known), known.score <= cut(&sighted(known))));
 
-    // In few dimensions, centroids differ by far more than the scores of neighbours do.
-    let weight = CENTROID_WEIGHT * (scale / cells.spread).min(1.0);
+    centroids.clear();
+    centroids.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
+    cells.near.iter().for_each(|near| centroids[line(near.cell)] = (near.cell, near.score));
     let is_known = |cell: CellId| (cell.0 as usize) < layout.router.cell_count();
+    let centroid = |cached: &mut (CellId, f32), cell| {
+        if cached.0 != cell || cached.1.is_nan() {
+            *cached = (cell, scoring.score(point, layout.router.centroid(cell)));
+        }
+        cached.1
+    };
     let found = best.iter().take(FEWEST_JUDGED).map(|found| found.address.cell);
     let found = found.filter(|&cell| is_known(cell) && !remote.is_empty());
-    let centroid = |cell| scoring.score(point, layout.router.centroid(cell));
-    let excess: f32 = found.map(|cell| centroid(cell) - cells.home_score).sum();
-    let usual = cells.home_score + FORGIVEN * excess / FEWEST_JUDGED as f32;
+    let excess = found.map(|cell| centroid(&mut centroids[line(cell)], cell) - cells.home_score);
+    let usual = cells.home_score + FORGIVEN * excess.sum::<f32>() / FEWEST_JUDGED as f32;
+    // In few dimensions, centroids differ by far more than the scores of neighbours do.
+    let weight = CENTROID_WEIGHT * (scale / cells.spread).min(1.0);
     let penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
-    let cut = last + KEPT_SCALES * scale;
-    penalties.clear();
-    penalties.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
+
     // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
-    let mut is_near = [false; CELLS_REMEMBERED];
-    cells.near.iter().for_each(|near| is_near[near.cell.0 as usize % CELLS_REMEMBERED] = true);
-    let far_cut = cut - penalty(cells.home_score + cells.spread).min(f32::MAX);
-    let carried = candidates.len();
-    candidates.extend(remote.iter().filter(|Candidate { address, score, .. }| {
-        (is_near[address.cell.0 as usize % CELLS_REMEMBERED] | (*score <= far_cut))
-            & is_known(address.cell)
-    }));
-    for cell in candidates[carried..].iter().map(|edge| edge.address.cell) {
-        if std::mem::replace(&mut penalties[cell.0 as usize % CELLS_REMEMBERED], (cell, f32::NAN)).0
-            != cell
-        {
+    let (carried, beyond_near) = (candidates.len(), cells.home_score + cells.spread);
+    candidates.extend(remote.iter().copied().map(sighted));
+    keep_from(candidates, carried, |new| {
+        let (cell, score) = centroids[line(new.address.cell)];
+        let least = [beyond_near, score][usize::from(cell == new.address.cell)];
+        (new, (new.score + penalty(least).min(f32::MAX) <= cut(&new)) & is_known(new.address.cell))
+    });
+    for cell in candidates[carried..].iter().map(|new| new.address.cell) {
+        if centroids[line(cell)].0 != cell {
+            centroids[line(cell)] = (cell, f32::NAN);
             prefetch(layout.router.centroid(cell));
         }
     }
-    for Candidate { address, score, .. } in &mut candidates[carried..] {
-        let cached = &mut penalties[address.cell.0 as usize % CELLS_REMEMBERED];
-        if cached.0 != address.cell || cached.1.is_nan() {
-            *cached = (address.cell, penalty(centroid(address.cell)));
-        }
-        *score += cached.1;
-    }
-    candidates.retain(|candidate| candidate.score <= cut);
+    keep_from(candidates, carried, |mut new| {
+        new.score += penalty(centroid(&mut centroids[line(new.address.cell)], new.address.cell));
+        (new, new.score <= cut(&new))
+    });
 
     // A long walk has shown that its results are hard to find.
     let per_vote = (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
-    let vote = |score: f32, decay: f32| ((last - score) / (decay * scale)).min(0.0).exp();
+    let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
     votes.resize(layout.partitions.len(), 0.0);
-    for Candidate { address, score, sightings } in candidates {
-        *sightings = visited.sightings(*address).max(1);
+    for &Candidate { address, score, sightings } in &*candidates {
         let Some(&position) = layout.cells.get(address.cell.0 as usize) else { continue };
         if let Some(votes) = votes.get_mut(position as usize) {
             voted.extend((*votes == 0.0).then_some(position as usize));
-            *votes += vote(*score, VOTE_DECAY) * f32::from(*sightings);
+            *votes += vote(score, VOTE_DECAY) * f32::from(sightings.min(MOST_SIGHTINGS).pow(2));
         }
     }
     // A candidate in a searched partition has no vote. It stays in the baton, so that a later holder
@@ -150,4 +159,32 @@ pub(crate) fn estimate(
         add(gains, partition, CERTAIN);
     }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
+}
+
+#[inline]
+fn line(cell: CellId) -> usize {
+    cell.0 as usize % CELLS_REMEMBERED
+}
+
+/// About e to a negative power, in a fraction of the time that `exp` takes.
+#[inline]
+fn fading(power: f32) -> f32 {
+    (0..5).fold(1.0 / (1.0 - power / 32.0), |root, _| root * root)
+}
+
+/// Revises the candidates from position `first` on, and keeps those for which `revise` says so. Which are
+/// kept is too random for the branch in `retain`.
+#[inline]
+fn keep_from(
+    candidates: &mut Vec<Candidate>,
+    first: usize,
+    mut revise: impl FnMut(Candidate) -> (Candidate, bool),
+) {
+    let (all, mut kept) = (&mut candidates[..], first);
+    for at in first..all.len() {
+        let (candidate, is_kept) = revise(all[at]);
+        all[kept] = candidate;
+        kept += usize::from(is_kept);
+    }
+    candidates.truncate(kept);
 }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::RecordHandle;
+use trellis_store::{BlockCache, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 use trellis_vector::Space;
 
@@ -145,7 +145,7 @@ impl Reranking {
         now: Moment,
     ) -> Need {
         loop {
-            let mut batch = self.next_batch(now);
+            let mut batch = self.next_batch(cache.as_deref(), now);
             if batch.is_empty() {
                 // Memory is freed far more cheaply by the thread that has just used it.
                 (self.shortlist, self.round) = Default::default();
@@ -172,14 +172,18 @@ impl Reranking {
 
     /// Adds the last batch's records to the hits, and returns the records to read next. If there
     /// are none, the reranking is over. Before [`Self::ends_at`], no read may be out.
-    fn next_batch(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
+    fn next_batch(
+        &mut self,
+        cache: Option<&BlockCache>,
+        now: Moment,
+    ) -> Vec<(PartitionId, RecordHandle)> {
         provisional::note_old_vectors(&mut self.baton);
         if let Some(filter) = &self.filter {
             filter.set_aside(&mut self.baton);
         }
         self.baton.progress.results.add_ranked(self.baton.query.k);
         if self.round.is_empty() && self.reads_out == 0 {
-            self.round = self.shortlist.next_round(&self.baton, &self.space).into();
+            self.round = self.shortlist.next_round(&self.baton, &self.space, cache).into();
         }
         // The first batch is worth asking for until the very end, since it gives the first hits.
         let is_first = self.reads_asked == 0 && !self.time_left(now).is_zero();

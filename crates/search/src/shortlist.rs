@@ -1,7 +1,7 @@
 //! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
 //! out of first, so a record is read only if its code's error could make it a result.
 
-use trellis_store::{Located, Record, RecordHandle, Verdict};
+use trellis_store::{BlockCache, Located, Record, RecordHandle, Verdict};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space, narrowed};
 
@@ -11,6 +11,9 @@ use crate::result_set::VersionedHit;
 
 /// An unread record is expected to be worse than its estimate by up to this share of its margin.
 const CAUTION: f32 = 0.35;
+/// Codes hardly tell the best vertices apart if a shortlist has more than this for each result. Very many
+/// unlikely records then add up to a likely one.
+const CROWDED: usize = 5;
 /// The most vertices on one shortlist, which then takes a megabyte.
 pub(crate) const MAX_LISTED: usize = 1 << 15;
 
@@ -24,7 +27,7 @@ pub(crate) fn usual_length(k: usize) -> usize {
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
     pub is_read_at_once: bool,
-    /// A record is read if its score is within so many standard deviations of the last result's.
+    /// A record may be read if its score is within so many standard deviations of the last result's.
     pub sigmas: f32,
 }
 
@@ -84,7 +87,12 @@ impl Shortlist {
     ///
     /// The first batch allows for the last result being somewhat worse than its estimate. So a second
     /// is needed only if it turns out far worse, or if a record gives no hit.
-    pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
+    pub fn next_round(
+        &mut self,
+        baton: &Baton,
+        space: &Space,
+        cache: Option<&BlockCache>,
+    ) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.progress.results.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
         // Nothing can beat k hits at distance zero. A resolution still reads all that it asked for,
@@ -96,10 +104,14 @@ impl Shortlist {
         if self.is_read_at_once {
             return self.contenders.drain(..).map(|one| (one.partition, one.record)).collect();
         }
-        let cautious = |one: &Contender| one.score + CAUTION * self.sigmas * one.sigma;
+        let k = baton.query.k;
+        // Only for a query that is like the data are codes known to err independently, and as stated.
+        let is_ordinary = baton.progress.results.trace.scanned == 0 && self.len() <= CROWDED * k;
+        let thrift = if is_ordinary { baton.progress.walk.effort.thrift(k) } else { 1.0 };
+        let (on_disk, in_cache) = (thrift * self.sigmas, thrift.sqrt() * self.sigmas);
+        let cautious = |one: &Contender| one.score + CAUTION * on_disk * one.sigma;
         self.contenders.sort_unstable_by(|a, b| cautious(a).total_cmp(&cautious(b)));
         // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.
-        let k = baton.query.k;
         let is_likely =
             |&(i, one): &(_, &_)| exact(k - 1 - i).is_none_or(|hit| cautious(one) < hit);
         let likely = self.contenders.iter().take(k).enumerate().take_while(is_likely).count();
@@ -109,7 +121,10 @@ impl Shortlist {
         let (to_beat, mut rank) = (last_scores.fold(f32::MIN, f32::max), 0);
         let round = self.contenders.extract_if(.., |one| {
             rank += 1;
-            rank <= likely || one.score - self.sigmas * one.sigma < to_beat
+            let may_beat = |sigmas: f32| one.score - sigmas * one.sigma < to_beat;
+            rank <= likely
+                || may_beat(on_disk)
+                || may_beat(in_cache) && cache.is_some_and(|cache| cache.has(&one.record))
         });
         round.map(|one| (one.partition, one.record)).collect()
     }

@@ -1,9 +1,9 @@
 //! One holder's walk over its part of the graph. `Walk::explore` shows all of it.
 //!
 //! The walk expands every vertex that scores within a *slack* of the last result. The slack is a
-//! share of the *scale*, which is the last result's squared distance. It shrinks as edges keep
-//! leading back to the same best vertices. Edges that lead to other servers become candidates,
-//! which vote for a [hand-off](crate::gain).
+//! share of the *scale*, which is the last result's squared distance. It shrinks as the walk
+//! becomes surer of its results. Edges that lead to other servers become candidates, which vote for a
+//! [hand-off](crate::gain).
 //!
 //! Edges are a poor guide for a query that is unlike the data. A `trigger` tells that from what the
 //! walk has seen, and the search then falls back on scanning `cells` in the router's order.
@@ -17,6 +17,7 @@ mod filter;
 mod matches;
 mod results;
 mod rounding;
+mod slack;
 mod start;
 pub(crate) mod state;
 mod steps;
@@ -43,13 +44,13 @@ use crate::shortlist::Shortlist;
 use crate::view::CollectionView;
 use crate::visited::Visited;
 
-/// The slack is as the rules give it with so many sightings of each leader.
-const USUAL_SIGHTINGS: f32 = 4.0;
 /// In a search for very few results, vertices that trail those by this share of the scale do not matter. With
 /// much less, hard walks would end before they show the trigger its signs.
 const MOST_LEAD: f32 = 0.6;
 /// A walk pauses for the trigger after each of this many parts of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
+/// A first holder also *glances* at its results after so many steps.
+const GLANCE_STEPS: usize = 48;
 
 /// A walk's state from one slice to the next, in buffers that a thread reuses for its next walk.
 #[derive(Default)]
@@ -94,9 +95,13 @@ struct Counts {
     earlier_steps: usize,
     /// The walk pauses when the search has taken so many steps.
     step_limit: usize,
+    /// If that pause is only for a glance, the limit after it.
+    after_glance: Option<usize>,
     /// How many tombstones have entered the frontier, and how many codes have been scored.
     tombstones: usize,
     codes: usize,
+    /// How many edges this holder has followed, and how many of those were revoked.
+    edges: usize,
     revoked: usize,
     /// How many of this server's partitions have been queued for scanning whole.
     partitions_scanned: usize,
@@ -222,6 +227,9 @@ impl Walk<'_, '_> {
             self.score_seeds()?;
             self.scan_queued_slabs()?;
             self.expand_frontier()?;
+            if self.goes_on_after_glance() {
+                continue;
+            }
             let has_more = self.look_for_misplaced()
                 || self.scan_if_confined()
                 || self.doubt_home()
@@ -253,9 +261,8 @@ impl Walk<'_, '_> {
         if walk.effort.is_fixed || walk.cells.is_falling_back() || self.confinement().is_some() {
             return self.notes.beam.score_at(walk.effort.width);
         }
-        let slack = self.notes.counts.rules.slack * USUAL_SIGHTINGS / self.sightings();
         let scale = self.scale();
-        self.target(scale) + slack * scale
+        self.target(scale) + self.slack(scale) * scale
     }
 
     /// The score that a vertex must beat to matter: that of the last judged vertex, unless the fewer that

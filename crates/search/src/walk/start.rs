@@ -1,7 +1,7 @@
 //! The start of a holder's walk. The graph has no entry point. A walk begins in the cells that the
 //! router gives, at earlier holders' candidates, and at the vectors that no centroid stands for.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use trellis_graph::{LongVectors, SLAB_SLOTS};
@@ -10,7 +10,7 @@ use trellis_vector::{Scorer, Scoring, fingerprint, squared_distance};
 
 use super::cells::ENTRY_CELLS;
 use super::results::COARSE_FACTOR;
-use super::{Counts, EARLY_PARTS, Walk, may_return};
+use super::{Counts, EARLY_PARTS, GLANCE_STEPS, Walk, may_return};
 use crate::view::CollectionView;
 
 /// Fresh vertices outside the query's nearest cells are skipped, as long as at most one in this
@@ -53,7 +53,11 @@ impl Walk<'_, '_> {
             self.plan_filter();
         }
         if is_first_holder && !self.baton.progress.walk.effort.is_fixed {
-            self.notes.counts.wants_hints = !collection.long.is_empty();
+            let counts = &mut self.notes.counts;
+            counts.wants_hints = !collection.long.is_empty();
+            if self.baton.query.filter.is_none() {
+                counts.after_glance = Some(replace(&mut counts.step_limit, GLANCE_STEPS));
+            }
         }
     }
 

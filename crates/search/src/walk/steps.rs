@@ -52,10 +52,12 @@ impl Walk<'_, '_> {
     /// Scores the new neighbours of the vertices that have just been taken from the frontier.
     fn follow_edges(&mut self, stride: &[Ranked], reach: f32) {
         let (cut, first) = (self.cut(), self.steps() - stride.len());
-        let Notes { visited, reached, remote, ends, sources, batch, scored, .. } = &mut *self.notes;
+        let Notes { visited, reached, remote, ends, sources, batch, scored, counts, .. } =
+            &mut *self.notes;
         self.baton.progress.results.trace.steps += stride.len() as u32;
         self.graph.access.expand(&self.baton.progress.walk.expanded[first..], batch, ends);
         self.slice_edges = self.slice_edges.saturating_sub(batch.len().max(1));
+        counts.edges += batch.len();
         visited.sift(batch, ends);
         self.graph.access.score_within(batch, cut, reach, scored);
         reached.extend(batch.iter().map(|key| key.slab().cell));

@@ -6,6 +6,7 @@ use trellis_types::CellId;
 use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
+use super::cells::ENTRY_CELLS;
 use crate::beam::UNMEASURED;
 use crate::effort::CHEAP_CELLS;
 
@@ -21,6 +22,8 @@ const CLEAR_LEAD: f32 = 20.0;
 /// A query that is nearer to its results than to any centroid is beside a cluster, and not between some.
 /// It must be this many times as far from them to count as far.
 const BESIDE: f32 = 1.6;
+/// A walk needs no more than a glance at a query that is this many times as far as that.
+const PLAINLY_FAR: f32 = 2.0;
 /// A query is ordinary if it is under this share of the way to being far from its results, and if their scale
 /// is about its squared distance from the home's centroid. That leaves out clumps, curves and hubs.
 const ORDINARY_FARNESS: f32 = 0.6;
@@ -80,7 +83,18 @@ impl Walk<'_, '_> {
         let is_ordinary = ORDINARY_SCALE
             .contains(&(scale / self.baton.progress.walk.cells.home_score))
             && self.farness(scale) < ORDINARY_FARNESS;
-        !is_ordinary && self.baton.progress.walk.cells.require_homes()
+        // With so few cells, the home is a large part of the collection.
+        let cells = &mut self.baton.progress.walk.cells;
+        (!is_ordinary || cells.near.len() < ENTRY_CELLS) && cells.require_homes()
+    }
+
+    /// Whether the walk has paused for a glance, and should go straight on. It should not if the query is
+    /// so far from its results that the search will fall back whatever further steps find.
+    pub(super) fn goes_on_after_glance(&mut self) -> bool {
+        let Some(limit) = self.notes.counts.after_glance.take() else { return false };
+        let (has_paused, scale) = (self.is_out_of_steps(), self.scale());
+        self.notes.counts.step_limit = limit;
+        has_paused && !self.is_far(scale / PLAINLY_FAR)
     }
 
     /// Begins the fallback if any sign calls for it, and returns whether it has.
@@ -163,14 +177,19 @@ impl Walk<'_, '_> {
     /// about as near as the home.
     fn is_on_island(&mut self, scale: f32) -> bool {
         let cells = &mut self.baton.progress.walk.cells;
-        let mut nearest_unreached = cells.home_score + cells.spread;
+        let mut nearest_unreached = f32::INFINITY;
         for near in &mut cells.near {
             near.is_reached |= self.notes.reached.contains(near.cell);
             if !near.is_reached {
                 nearest_unreached = nearest_unreached.min(near.score);
             }
         }
-        nearest_unreached - cells.home_score < ISLAND.1 * scale && self.sightings() > ISLAND.0
+        // If edges have led into all of the near cells, only the next could be such a one.
+        let (gap, least) = match nearest_unreached.is_finite() {
+            true => ((nearest_unreached - cells.home_score).min(cells.spread), ISLAND.0),
+            false => (cells.spread, self.notes.counts.rules.open_sightings.max(ISLAND.0)),
+        };
+        gap < ISLAND.1 * scale && self.sightings() > least
     }
 
     /// Whether the walk has used up its steps, and there are many more cells like the near ones. That is

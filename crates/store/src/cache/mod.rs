@@ -114,6 +114,12 @@ impl BlockCache {
         frames.for_each(|(frame, part)| self.arena.prefetch(frame, part));
     }
 
+    /// Whether the start of a record is cached. This counts no use.
+    #[inline]
+    pub fn has(&self, handle: &RecordHandle) -> bool {
+        parts_of(handle).next().is_some_and(|(slot, _)| slot.frame().is_some())
+    }
+
     /// Counts a use of the record, and copies it into `buffer` if it is cached.
     pub fn get<'a>(&self, handle: &RecordHandle, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
         parts_of(handle).for_each(|(slot, _)| slot.warm());

@@ -9,6 +9,7 @@
 //! begins again with more, and in the end as an exact search.
 
 use serde::{Deserialize, Serialize};
+use trellis_filter::Filter;
 use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
 use trellis_types::{Address, PartitionId};
 use trellis_vector::Space;
@@ -27,6 +28,9 @@ pub(crate) struct Filtering {
     pub ranked: usize,
     /// Whether a vertex in doubt has been listed.
     has_doubts: bool,
+    /// Set while vertices are scored that the columns have just listed, and so need not judge again.
+    #[serde(skip)]
+    pub scores_listed: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +59,12 @@ impl Baton {
     #[inline]
     pub fn scans_matches(&self) -> bool {
         matches!(self.progress.walk.filtering.plan, Plan::Scan { .. })
+    }
+
+    /// The filter, unless the vertices that are being scored are known to pass it.
+    #[inline]
+    pub fn filter_to_apply(&self) -> Option<&Filter> {
+        self.query.filter.as_deref().filter(|_| !self.progress.walk.filtering.scores_listed)
     }
 
     /// What the columns say of a live vertex that is about to be listed.

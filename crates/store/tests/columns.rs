@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use trellis_filter::Filter;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
-    Blobs, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter, VectorIndex, Verdict,
+    Blobs, Columns, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter, VectorIndex, Verdict,
 };
 use trellis_types::payload::Payload;
 use trellis_types::{CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
@@ -112,6 +112,9 @@ proptest! {
                 let is_selected = index.columns.select(filter, slab, slots).contains(slot);
                 prop_assert_eq!(is_selected, verdict != Verdict::No);
                 prop_assert!(!is_selected || holders.as_ref().is_none_or(|all| all.contains(&slab)));
+                let (mut broad, slabs) = (Vec::new(), [(&*index.columns, slab)]);
+                let is_listed = Columns::list_all(filter, &slabs, &mut broad).any(|one| one == at);
+                prop_assert_eq!(is_listed, is_selected && broad.is_empty());
                 doubts += usize::from(verdict == Verdict::Maybe);
             }
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);

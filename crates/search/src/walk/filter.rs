@@ -118,7 +118,7 @@ impl Walk<'_, '_> {
     /// Readies the columns for the vertices that have just been scored, if there is a filter.
     #[inline]
     pub(super) fn prefetch_verdicts(&mut self) {
-        if let Some(filter) = &self.baton.query.filter {
+        if let Some(filter) = self.baton.filter_to_apply() {
             let vertices = self.notes.scored.live.iter().map(|hit| hit.address);
             self.slice_edges =
                 self.slice_edges.saturating_sub(vertices.len() * filter.tests().len() / 2);

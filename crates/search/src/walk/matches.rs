@@ -10,7 +10,7 @@
 use rustc_hash::FxHashSet;
 use trellis_graph::{Slab, SlabId};
 use trellis_routing::add;
-use trellis_store::SlotMask;
+use trellis_store::{Columns, SlotMask};
 use trellis_types::{CellId, PartitionId};
 
 use super::{OutOfSlice, Walk};
@@ -32,6 +32,9 @@ const RARE_SLABS: usize = 32;
 /// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
 /// the best of them.
 const SCATTERED: usize = 4;
+/// The matches of so many slabs are listed at once. Each takes as long as following so many edges, for each condition.
+const LISTED_AT_ONCE: usize = 32;
+const EDGES_PER_LISTING: usize = 4;
 
 /// One holder's part of the scan.
 #[derive(Default)]
@@ -43,7 +46,9 @@ pub(super) struct MatchScan {
     asked: usize,
     /// The cells here that are known and unscanned. The last is next.
     queue: Vec<(CellId, f32)>,
-    /// Whether those are all the cells here that may have a match.
+    /// The slabs of the cells that have been taken from that, until their matches are listed.
+    to_list: Vec<SlabId>,
+    /// Whether the queue has all the cells here that may have a match.
     has_all: bool,
     is_rare: bool,
     scanned: FxHashSet<CellId>,
@@ -103,6 +108,7 @@ impl Walk<'_, '_> {
     /// Scans until no cell on this server is within the horizon.
     pub(super) fn explore_matches(&mut self) -> Result<(), OutOfSlice> {
         while !self.baton.is_sifting() {
+            self.seed_narrow_matches()?;
             self.scan_queued_slabs()?;
             self.score_seeds()?;
             let has_more = self.look_for_misplaced()
@@ -113,6 +119,31 @@ impl Walk<'_, '_> {
             if !has_more {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Scores the matches that the columns can list directly, and queues the other slabs for scanning.
+    fn seed_narrow_matches(&mut self) -> Result<(), OutOfSlice> {
+        let Some(filter) = self.baton.query.filter.clone() else { return Ok(()) };
+        while let waiting @ 1.. = self.notes.matches.to_list.len() {
+            self.score_seeds()?;
+            self.check_slice()?;
+            let batch = self.notes.matches.to_list.drain(waiting.saturating_sub(LISTED_AT_ONCE)..);
+            let slabs = Vec::from_iter(
+                batch.filter_map(|id| Some((&*self.graph.index_of(id.cell)?.columns, id))),
+            );
+            let found = Columns::list_all(&filter, &slabs, &mut self.notes.to_scan);
+            self.notes.matches.matches += found.len();
+            let scanned = &mut self.baton.progress.results.trace.scanned;
+            *scanned = scanned.saturating_add(found.len() as u32);
+            found.for_each(|vertex| self.seed(vertex, 0));
+            let edges = EDGES_PER_LISTING * filter.tests().len() * slabs.len();
+            self.slice_edges = self.slice_edges.saturating_sub(edges);
+            self.baton.progress.walk.filtering.scores_listed = true;
+            let scored = self.score_seeds();
+            self.baton.progress.walk.filtering.scores_listed = false;
+            scored?;
         }
         Ok(())
     }
@@ -164,9 +195,7 @@ impl Walk<'_, '_> {
             && let Some((cell, _)) = scan.queue.pop_if(|next| next.1 <= horizon)
         {
             let slabs = if scan.scanned.insert(cell) { self.graph.access.slabs(cell) } else { &[] };
-            self.notes
-                .to_scan
-                .extend((0..slabs.len() as u32).map(|number| SlabId { cell, number }));
+            scan.to_list.extend((0..slabs.len() as u32).map(|number| SlabId { cell, number }));
         }
         if scan.scanned.len() > done {
             return true;
@@ -219,10 +248,10 @@ impl Walk<'_, '_> {
     }
 
     fn set_queue(&mut self, mut queue: Vec<(CellId, f32)>) {
-        let (layout, scan) = (self.graph.layout, &mut self.notes.matches);
+        let (graph, scan) = (&self.graph, &mut self.notes.matches);
         queue.retain(|&(cell, score)| {
-            let partition = layout.partition_of(cell);
-            scan.here.iter().any(|&(here, covered)| Some(here) == partition && score >= covered)
+            let Some(partition) = graph.partition_here(cell) else { return false };
+            scan.here.iter().any(|&(here, covered)| here == partition && score >= covered)
                 && !scan.scanned.contains(&cell)
         });
         scan.queue = queue;

@@ -2,6 +2,8 @@
 //!
 //! So any comparison becomes a run of ranks, which is found by one search and tested on two bytes a
 //! slot. An empty run rules the slab out at once. Slots with several keys are listed apart.
+//!
+//! The slots are also kept in the order of their ranks, so that a short run leads straight to its few slots.
 
 use std::ops::Range;
 
@@ -9,6 +11,8 @@ use trellis_filter::{Span, covers};
 use trellis_vector::{prefetch, prefetch_all, widest};
 
 use super::mask::SlotMask;
+use super::pivots::{Bracket, Pivots};
+use super::postings::Postings;
 
 // The ranks that stand for no one key. An odd slot has values that a column cannot hold.
 const ODD: u16 = u16::MAX - 2;
@@ -22,6 +26,8 @@ pub(super) struct Column {
     keys: Vec<u64>,
     /// Its length is a multiple of 64. Slots beyond it have no key.
     ranks: Vec<u16>,
+    pivots: Pivots,
+    postings: Postings,
     /// The keys of the slots that have several, in order.
     listed: Box<Listed>,
     odd_slots: u32,
@@ -52,10 +58,13 @@ impl Column {
                 SEVERAL
             } else {
                 column.keys.extend((column.keys.last() != Some(&key)).then_some(key));
+                column.postings.push(column.keys.len() - 1, slot);
                 column.keys.len() as u16 - 1
             };
         }
         column.keys.shrink_to_fit();
+        column.postings.shrink_to_fit();
+        column.pivots = Pivots::of(&column.keys);
         column.listed.keys.shrink_to_fit();
         column.listed.slots.shrink_to_fit();
         column
@@ -95,10 +104,12 @@ impl Column {
                 slots.retain(|&owner| owner != slot);
                 self.listed_slots -= 1;
             }
-            rank if self.ranks.contains(&rank) => {}
             rank => {
-                lost.push(self.keys.remove(rank.into()));
-                shift_ranks(&mut self.ranks, rank, -1);
+                if self.postings.remove(rank.into(), slot as u16) {
+                    lost.push(self.keys.remove(rank.into()));
+                    shift_ranks(&mut self.ranks, rank, -1);
+                    self.pivots = Pivots::of(&self.keys);
+                }
             }
         }
         if self.keys.is_empty() && self.listed_slots + self.odd_slots == 0 {
@@ -114,6 +125,8 @@ impl Column {
                 shift_ranks(&mut self.ranks, rank as u16, 1);
                 reserve(&mut self.keys, 1);
                 self.keys.insert(rank, *key);
+                self.postings.add_rank(rank);
+                self.pivots = Pivots::of(&self.keys);
                 rank
             }) as u16,
             Some(keys) => {
@@ -128,6 +141,9 @@ impl Column {
         };
         self.make_room(slot);
         self.ranks[slot] = rank;
+        if rank < ODD {
+            self.postings.insert(rank.into(), slot as u16);
+        }
     }
 
     pub fn has_odd_slots(&self) -> bool {
@@ -168,6 +184,48 @@ impl Column {
         if runs(&self.keys, spans).next().is_some() {
             prefetch_all(&self.ranks[..]);
         }
+    }
+
+    #[inline]
+    pub fn bracket(&self, spans: &[Span]) -> Bracket {
+        self.pivots.bracket(self.keys.len(), spans)
+    }
+
+    #[inline]
+    pub fn prefetch_edges(&self, bracket: &Bracket) {
+        bracket.edges().into_iter().for_each(|edge| prefetch(&self.keys[edge]));
+    }
+
+    /// The ranks of the keys from the first span to the last. It prefetches where their slots are.
+    #[inline]
+    pub fn hull(&self, bracket: &Bracket, spans: &[Span]) -> Range<usize> {
+        let Some((Span { first, .. }, Span { last, .. })) = spans.first().zip(spans.last()) else {
+            return 0..0;
+        };
+        let [low, high] = bracket.edges();
+        let start = low.start + self.keys[low].iter().filter(|&key| key < first).count();
+        let end = high.start + self.keys[high].iter().filter(|&key| key <= last).count();
+        self.postings.prefetch(start..end);
+        start..end.max(start)
+    }
+
+    /// Gives the slots that pass [`Self::test`], as lists that may overlap. `hull` is that of `spans`.
+    #[inline]
+    pub fn lists<'a>(&'a self, hull: Range<usize>, spans: &[Span], mut add: impl FnMut(&'a [u16])) {
+        match spans {
+            [_] => add(self.postings.of(hull)),
+            _ => runs(&self.keys, spans).for_each(|run| add(self.postings.of(run))),
+        }
+        if self.listed_slots > 0 {
+            runs(&self.listed.keys, spans).for_each(|run| add(&self.listed.slots[run]));
+        }
+    }
+
+    /// What [`Self::test`] would say, if the slot's rank shows that without its key.
+    #[inline]
+    pub fn test_by_rank(&self, slot: usize, bracket: &Bracket) -> Option<bool> {
+        let rank = self.rank(slot);
+        if rank == ODD || rank == SEVERAL { None } else { bracket.holds(rank) }
     }
 
     /// Whether any of a slot's keys is in `spans`, unless the slot is odd.
@@ -211,7 +269,10 @@ impl Column {
             self.keys.capacity() + self.listed.keys.capacity(),
             self.ranks.capacity() + self.listed.slots.capacity(),
         );
-        size_of::<(Self, Listed)>() + keys * size_of::<u64>() + shorts * size_of::<u16>()
+        size_of::<(Self, Listed)>()
+            + self.postings.memory_bytes()
+            + keys * size_of::<u64>()
+            + shorts * size_of::<u16>()
     }
 }
 
@@ -233,7 +294,7 @@ impl Listed {
 }
 
 /// Doubling would waste a third of the columns' memory.
-fn reserve<T>(list: &mut Vec<T>, more: usize) {
+pub(super) fn reserve<T>(list: &mut Vec<T>, more: usize) {
     if list.capacity() - list.len() < more {
         list.reserve_exact(more + list.len() / 8);
     }

@@ -47,7 +47,7 @@ impl Columns {
         self.judge(filter.root(), self.number_of(slab), slot)
     }
 
-    fn judge(&self, (test, children): Condition, number: usize, slot: usize) -> Verdict {
+    pub(super) fn judge(&self, (test, children): Condition, number: usize, slot: usize) -> Verdict {
         let mut verdicts = children.map(|child| self.judge(child, number, slot));
         match *test {
             Test::All => verdicts

@@ -7,8 +7,11 @@
 mod batches;
 mod build;
 mod column;
+mod listing;
 mod mask;
 mod matching;
+mod pivots;
+mod postings;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -18,7 +18,9 @@ use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{
     Empty, ImportIntake, ImportStage, ImportStart, RowBatch, SendRowsRequest,
 };
-use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, Result, pack_vector};
+use trellis_api::{
+    CollectionSettings, Datatype, Error, ErrorCode, Id, Metric, Result, pack_vector, payload,
+};
 pub use trellis_types::PointSchema;
 
 pub use self::role::{ImportRole, Part};
@@ -246,10 +248,25 @@ async fn read(
     let source = source.clone();
     let batches = move || {
         let (rows, texts) = read(&*source).map_err(|error| Error::invalid(error.to_string()))?;
+        if source.needs_type_check() {
+            check_types(&rows, &texts, &source.point_schema())?;
+        }
         into_batches(&rows, &texts, source.dim())
     };
     let joined = tokio::task::spawn_blocking(batches).await;
     joined.map_err(|error| Error::internal(format!("the source failed: {error}")))?
+}
+
+fn check_types(rows: &Rows, texts: &[RowTexts], schema: &PointSchema) -> Result<()> {
+    for (&number, row) in rows.ids.iter().zip(texts).filter(|_| !schema.fields.is_empty()) {
+        if let Some(Err(bad)) =
+            row.payload.as_ref().map(|json| payload::validate(json, &schema.fields))
+        {
+            let id = Id::of(number, row.string_id.clone());
+            return Err(Error::invalid(format!("the row with id {id:.80} is bad: {bad}")));
+        }
+    }
+    Ok(())
 }
 
 fn into_batches(

@@ -41,6 +41,12 @@ pub trait RowSource: Send + Sync {
         PointSchema::default()
     }
 
+    /// Whether the import is to refuse a payload that breaks the type of a declared field, as an upsert does.
+    /// A backup says no, since it may hold such values from before their fields were declared.
+    fn needs_type_check(&self) -> bool {
+        true
+    }
+
     /// As [`read`](Self::read), with each row's texts. A source of string ids or payloads overrides it.
     fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
         Ok((self.read(range)?, Vec::new()))

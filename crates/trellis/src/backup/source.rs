@@ -120,6 +120,10 @@ impl RowSource for BackupRows {
         self.starts[self.starts.len() - 1]
     }
 
+    fn needs_type_check(&self) -> bool {
+        false
+    }
+
     fn point_schema(&self) -> PointSchema {
         self.schema.clone()
     }

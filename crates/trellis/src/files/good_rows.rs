@@ -136,6 +136,11 @@ impl RowSource for GoodRows {
         self.points.clone()
     }
 
+    /// Screening has done it.
+    fn needs_type_check(&self) -> bool {
+        false
+    }
+
     fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
         let (mut rows, mut texts) = (Rows::default(), Vec::new());
         for Point { id, string_id, vector, payload } in

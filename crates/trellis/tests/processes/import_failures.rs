@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::proto::{BuildMessage, RowBatch, SendRowsRequest};
 use trellis_client::{
-    Client, Error, ErrorCode, ImportOptions, ImportSummary, RowSource, Rows, SourceError,
+    Client, Error, ErrorCode, FieldType, ImportOptions, ImportSummary, RowSource, RowTexts, Rows,
+    SourceError,
 };
+use trellis_types::PointSchema;
 
 use crate::harness::{Cluster, Vectors, eventually, hit_ids};
 
@@ -193,4 +195,39 @@ fn a_death_in_any_later_stage_gives_the_whole_collection_or_nothing() {
         }
         wait_until_nothing_is_left(&cluster);
     }
+}
+
+/// A source of one row, whose price is a string.
+struct Mistyped;
+
+impl RowSource for Mistyped {
+    fn dim(&self) -> usize {
+        DIM
+    }
+
+    fn len(&self) -> u64 {
+        1
+    }
+
+    fn read(&self, _: Range<u64>) -> Result<Rows, SourceError> {
+        Ok(rows(1))
+    }
+
+    fn point_schema(&self) -> PointSchema {
+        PointSchema { fields: [("price".into(), FieldType::Float)].into(), ..Default::default() }
+    }
+
+    fn read_with_texts(&self, _: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
+        Ok((rows(1), vec![RowTexts { string_id: None, payload: Some(r#"{"price": "9"}"#.into()) }]))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payload_that_an_upsert_would_refuse_ends_an_import() {
+    let cluster = Cluster::up(1);
+    let client = Client::connect(cluster.url(0)).await.unwrap();
+    let imported = client.import("c", ImportOptions::default(), Arc::new(Mistyped), |_| {}).await;
+    let error = imported.unwrap_err();
+    assert!(error.message.contains("id 0 is bad: its field `price`"), "{error}");
+    cluster.http(0).describe("c").fails(404, "no collection");
 }

@@ -245,7 +245,10 @@ pub struct JobArgs {
     /// Deletes, as a share of the search rate.
     #[arg(long, default_value_t = 0.05, value_parser = amount)]
     pub delete_share: f64,
-    /// Points in each upsert, and ids in each delete.
+    /// Changes of payload, as a share of the search rate. They need --payloads, as --filter does.
+    #[arg(long, default_value_t = 0.0, value_parser = amount)]
+    pub change_share: f64,
+    /// Items in each call that writes.
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=10_000))]
     pub write_batch: u64,
     /// Seconds of load before measuring starts.

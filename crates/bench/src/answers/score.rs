@@ -101,7 +101,7 @@ impl RecallScorer<'_> {
     }
 
     fn wanted(&self, sample: &Sample) -> Option<Wanted> {
-        self.filter.map(|shape| shape.of_search(sample.number))
+        self.filter.and_then(|shape| shape.of_search(sample.number))
     }
 
     fn query(&self, sample: &Sample) -> Vec<f32> {

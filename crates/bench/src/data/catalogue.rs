@@ -22,6 +22,9 @@ const SELLERS_ASKED: u64 = 500;
 /// Which points a search asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum FilterShape {
+    /// In stock.
+    #[value(name = "80%")]
+    Most,
     /// In stock, and in a range of prices.
     #[value(name = "50%")]
     Half,
@@ -41,6 +44,8 @@ pub enum FilterShape {
     Far,
     /// A quarter of the points, by a field that is not declared.
     Undeclared,
+    /// For three searches in ten, none. For one each, 80%, 50%, 10%, 1%, 0.1%, seller and far.
+    Marketplace,
 }
 
 struct Listing {
@@ -76,6 +81,12 @@ pub fn payload(standin: &Standin, id: u64) -> String {
     )
 }
 
+/// A change that moves a price within its cent. Filters ask for whole cents, so no answer depends on it.
+pub fn price_change(id: u64, random: &mut Random) -> String {
+    let price = price(Listing::of(id).cents) + f64::from(random.random_range(1..100u8)) / 10_000.0;
+    format!(r#"{{"price":{price:.4}}}"#)
+}
+
 fn price(cents: u32) -> f64 {
     f64::from(cents) / 100.0
 }
@@ -89,25 +100,34 @@ pub enum Wanted {
 }
 
 impl FilterShape {
-    pub fn of_search(self, number: u64) -> Wanted {
-        let mut random = Random::seed_from_u64(!number);
+    pub fn of_search(self, number: u64) -> Option<Wanted> {
+        self.draw(&mut Random::seed_from_u64(!number))
+    }
+
+    fn draw(self, random: &mut Random) -> Option<Wanted> {
+        use FilterShape::{Far, Half, Hundredth, Most, Seller, Tenth, Thousandth};
         let (share, has_category, has_brand) = match self {
+            Self::Marketplace => {
+                let mix = [Most, Half, Tenth, Hundredth, Thousandth, Seller, Far];
+                return mix.get(random.random_range(0..10))?.draw(random);
+            }
+            Self::Most => (IN_STOCK, false, false),
             Self::Half => (0.5, false, false),
             Self::Tenth => (0.1, false, false),
             Self::Hundredth => (0.01 * f64::from(CATEGORIES), true, false),
             Self::Thousandth => (0.001 * f64::from(BRANDS), false, true),
             Self::TenThousandth => (0.0001 * f64::from(BRANDS), false, true),
-            Self::Seller => return Wanted::Seller(random.random_range(0..SELLERS_ASKED)),
-            Self::Far => return Wanted::Region(random.random_range(0..REGIONS)),
-            Self::Undeclared => return Wanted::Colour(random.random_range(0..COLOURS)),
+            Self::Seller => return Some(Wanted::Seller(random.random_range(0..SELLERS_ASKED))),
+            Self::Far => return Some(Wanted::Region(random.random_range(0..REGIONS))),
+            Self::Undeclared => return Some(Wanted::Colour(random.random_range(0..COLOURS))),
         };
         let width = (share / IN_STOCK * f64::from(CENTS)).round() as u32;
         let least = random.random_range(0..=CENTS - width);
-        Wanted::Offer {
+        Some(Wanted::Offer {
             cents: least..least + width,
             category: has_category.then(|| random.random_range(0..CATEGORIES)),
             brand: has_brand.then(|| random.random_range(0..BRANDS)),
-        }
+        })
     }
 }
 
@@ -163,7 +183,8 @@ mod tests {
             (TenThousandth, 1e-4),
         ] {
             let ids = 0..(1000.0 / share) as u64;
-            let admitted = ids.filter(|&id| shape.of_search(id % 100).admits(&standin, id)).count();
+            let admitted =
+                ids.filter(|&id| shape.of_search(id % 100).unwrap().admits(&standin, id)).count();
             assert!((880..1120).contains(&admitted), "{shape:?}: {admitted}");
         }
     }

@@ -1,6 +1,7 @@
 //! Putting a cluster under load. A [`Trial`] is one run, with threads that search and one that writes.
 
 mod assistant;
+mod changes;
 mod pace;
 mod searches;
 mod trial;

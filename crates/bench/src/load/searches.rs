@@ -122,7 +122,7 @@ impl Searches<'_> {
         if now > too_late {
             return failed(SearchSpan { sent: now, answered: now }, "generator_behind");
         }
-        let filter = asking.filter.map(|shape| shape.of_search(number).json());
+        let filter = asking.filter.and_then(|shape| Some(shape.of_search(number)?.json()));
         let request =
             SearchRequest { trace: true, filter, ..asking.request(queries.get(number, due)) };
         let sent = began.elapsed();

@@ -6,10 +6,12 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
 
 use super::assistant::Connection;
+use super::changes;
 use super::pace::poisson;
 use super::searches::{Searches, connect_threads};
 use super::writes::Writer;
@@ -40,6 +42,7 @@ pub struct Trial {
     pub asking: Asking,
     pub inserts_per_s: f64,
     pub deletes_per_s: f64,
+    pub changes_per_s: f64,
     pub write_batch: u64,
     pub warm_up: Duration,
     /// How long the trial lasts after the warm-up. It ends sooner if it runs out of queries or is
@@ -71,6 +74,7 @@ impl Trial {
             asking: job.asking,
             inserts_per_s: per_s * job.insert_share,
             deletes_per_s: per_s * job.delete_share,
+            changes_per_s: per_s * job.change_share,
             write_batch: job.write_batch,
             warm_up: job.warm_up,
             duration,
@@ -87,6 +91,7 @@ impl Trial {
             asking,
             inserts_per_s: 0.0,
             deletes_per_s: 0.0,
+            changes_per_s: 0.0,
             write_batch: 1,
             warm_up: Duration::ZERO,
             duration: Duration::MAX,
@@ -122,8 +127,9 @@ impl Trial {
         queries: &Queries,
     ) -> Result<Observed> {
         ensure!(
-            self.asking.filter.is_none() || target.population.has_payloads,
-            "--filter needs a collection from `trellis bench load --payloads`, and its --state"
+            self.asking.filter.is_none() && self.changes_per_s == 0.0
+                || target.population.has_payloads,
+            "--filter or --change-share needs a collection from `trellis bench load --payloads`, and its --state"
         );
         let history = self.blank_history(target)?;
         let writing = BenchClient::for_one_thread(&target.access)?;
@@ -156,14 +162,16 @@ impl Trial {
             generator: 0,
         };
         let (searches, writes, elapsed) = thread::scope(|scope| {
-            let writer = scope.spawn(|| writing.runtime.block_on(write_both(run, &writing.client)));
+            let (runtime, client) = (&writing.runtime, &writing.client);
+            let write_all = || try_join(write_both(run, client), changes::drive(run, client));
+            let writer = scope.spawn(move || runtime.block_on(write_all()));
             let searcher = scope.spawn(|| searches.drive(&searching));
             let writes_are_over = || writer.is_finished() || began.elapsed() >= self.end();
             let elapsed = monitor.watch(run, || searcher.is_finished() && writes_are_over());
             (join(searcher), join(writer), elapsed)
         });
 
-        let [(inserts, inserts_end), (deletes, deletes_end)] = writes?;
+        let ([(inserts, inserts_end), (deletes, deletes_end)], changes) = writes?;
         for (write, end) in [(WriteKind::Insert, inserts_end), (WriteKind::Delete, deletes_end)] {
             let progress = target.population.progress_mut(write);
             progress.next = end;
@@ -175,7 +183,16 @@ impl Trial {
             searches = searches.merge(assistant.receive()?);
         }
         let measured = elapsed.min(self.end()).saturating_sub(self.warm_up);
-        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, history })
+        Ok(Observed {
+            trial: *self,
+            measured,
+            searches,
+            inserts,
+            deletes,
+            changes,
+            monitor,
+            history,
+        })
     }
 
     fn blank_history(&self, target: &Target) -> Result<WriteHistory> {

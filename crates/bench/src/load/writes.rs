@@ -17,7 +17,7 @@ use crate::target::Target;
 
 /// The most calls of one kind of write in flight. Beyond that, a scheduled call counts as refused
 /// and is not sent.
-const MAX_CALLS: usize = 4096;
+pub const MAX_CALLS: usize = 4096;
 /// Writes are reserved in the state file before they are sent, up to this many at a time.
 const RESERVATION: u64 = 10_000;
 

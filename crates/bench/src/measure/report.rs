@@ -27,6 +27,7 @@ pub struct Observed {
     pub searches: SearchTally,
     pub inserts: WriteTally,
     pub deletes: WriteTally,
+    pub changes: WriteTally,
     pub monitor: Monitor,
     pub history: WriteHistory,
 }
@@ -93,6 +94,7 @@ pub struct Writes {
     pub batch: u64,
     pub inserts_per_s: f64,
     pub deletes_per_s: f64,
+    pub changes_per_s: f64,
     pub saved: u64,
     pub refused: u64,
     pub unknown: u64,
@@ -264,16 +266,18 @@ impl Observed {
     }
 
     fn writes(&self, seconds: f64) -> Writes {
-        let Self { inserts, deletes, .. } = self;
+        let Self { inserts, deletes, changes, .. } = self;
         let mut latencies = inserts.latencies.clone();
         latencies.merge(&deletes.latencies);
+        latencies.merge(&changes.latencies);
         Writes {
             batch: self.trial.write_batch,
             inserts_per_s: ratio(inserts.saved as f64, seconds),
             deletes_per_s: ratio(deletes.saved as f64, seconds),
-            saved: inserts.saved + deletes.saved,
-            refused: inserts.refused + deletes.refused,
-            unknown: inserts.unknown + deletes.unknown,
+            changes_per_s: ratio(changes.saved as f64, seconds),
+            saved: inserts.saved + deletes.saved + changes.saved,
+            refused: inserts.refused + deletes.refused + changes.refused,
+            unknown: inserts.unknown + deletes.unknown + changes.unknown,
             latency_ms: latencies.in_ms(),
         }
     }

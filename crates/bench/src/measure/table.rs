@@ -54,6 +54,9 @@ impl Display for TrialReport {
         if writes.saved + writes.refused + writes.unknown > 0 {
             let (inserts, deletes) = (writes.inserts_per_s, writes.deletes_per_s);
             row!(f, "saved writes", "{inserts:.0} inserts/s, {deletes:.0} deletes/s")?;
+            if writes.changes_per_s > 0.0 {
+                row!(f, "changes of payload", "{:.0}/s", writes.changes_per_s)?;
+            }
             row!(f, "refused, unknown", "{}, {}", writes.refused, writes.unknown)?;
             row!(f, "write latency", "{} (batches of {})", writes.latency_ms, writes.batch)?;
             row!(f, "written to disk", "{:.0} B an insert", servers.written_bytes_per_insert)?;

@@ -117,6 +117,9 @@ proptest! {
                 prop_assert_eq!(is_listed, is_selected && broad.is_empty());
                 doubts += usize::from(verdict == Verdict::Maybe);
             }
+            let counts = index.graph.all_slabs().map(|slab| index.columns.count(filter, slab));
+            let matches = model.values().filter(|stored| filter.matches(1.into(), stored)).count();
+            prop_assert!(counts.sum::<Option<usize>>().is_none_or(|count| count == matches));
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
         }
     }

@@ -104,6 +104,7 @@ fn needed(method: &Method, path: &str) -> Trust {
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"] | ["trellis.v1.Backup", "Run"] => Trust::Writer,
         ["trellis.v1.Import" | "trellis.v1.Backup", ..] => Trust::Peer,
+        ["trellis.v1.Trellis", "CountReplicas"] => Trust::Peer,
         _ => Trust::Writer,
     }
 }

@@ -68,6 +68,9 @@ impl Service {
         {
             return Ok(PointCount { count: collection.count });
         }
+        if let Some(count) = matches.count_quickly(filter.as_deref().unwrap_or_default()).await? {
+            return Ok(PointCount { count });
+        }
         let mut count = 0;
         while matches.cursor().is_some() {
             count += matches.next_keys().await?.len() as u64;

@@ -140,6 +140,15 @@ impl Trellis for Grpc {
         )
     }
 
+    async fn count_replicas(
+        &self,
+        request: Request<CountReplicasRequest>,
+    ) -> GrpcResult<PointCount> {
+        let (call, request) = open(request);
+        let counted = self.0.count_replicas(&call, request).await.map(|count| PointCount { count });
+        reply(counted.ok_or_else(|| Error::unavailable("this server's columns cannot tell")))
+    }
+
     async fn delete_by_filter(&self, request: Request<FilterRequest>) -> GrpcResult<PointCount> {
         let (call, FilterRequest { collection, filter, deadline_ms }) = open(request);
         let request = trellis_api::FilterRequest { filter, deadline_ms };

@@ -18,7 +18,7 @@ use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector};
-use trellis_search::EngineRequest;
+use trellis_search::{EngineRequest, SearchError};
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
@@ -101,6 +101,18 @@ impl<'a> Matches<'a> {
         }
     }
 
+    /// How many match, if one search or the columns can tell. `json` is the filter's text.
+    pub async fn count_quickly(&self, json: &str) -> Result<Option<u64>> {
+        let Some(filter) = self.filter.clone().filter(|_| self.method == Method::Search) else {
+            return Ok(None);
+        };
+        if let few @ ..limits::MAX_K = self.search(filter).await?.len() {
+            return Ok(Some(few as u64));
+        }
+        let counted = self.service.count_by_columns(self.collection, json);
+        timeout_at(self.ends_at.into(), counted).await.map_err(|_| late())
+    }
+
     /// The least key that is still to come.
     pub fn cursor(&self) -> Option<PointKey> {
         self.queue.front().copied().or(self.rest)
@@ -169,7 +181,10 @@ impl<'a> Matches<'a> {
             let mut request =
                 EngineRequest::new(self.collection, vec![1.0; self.dim], limits::MAX_K, time_left);
             request.filter = Some(filter.clone());
-            let answer = submit(self.call, request)?.await.map_err(refusal)?;
+            let answer = match submit(self.call, request)?.await {
+                Err(SearchError::DeadlineExceeded) => break,
+                answer => answer.map_err(refusal)?,
+            };
             if let Some(partition) = answer.missing_partitions.first() {
                 return Err(Error::unavailable(format!(
                     "partition {partition} is out of reach; try again when its servers are back"

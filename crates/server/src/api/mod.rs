@@ -7,6 +7,7 @@ mod browsers;
 mod by_filter;
 mod call;
 mod collections;
+mod column_counts;
 mod counts;
 mod grpc;
 mod hits;

@@ -10,10 +10,12 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 use trellis_api::proto::trellis_client::TrellisClient;
-use trellis_api::proto::{Empty, Times, Usage};
+use trellis_api::proto::{CountReplicasRequest, Empty, Times, Usage};
 use trellis_api::{Result, SlowLog};
+use trellis_types::timing::REQUEST_TIMEOUT;
 
 use super::call::Call;
+use super::grpc::GrpcResult;
 use super::service::Service;
 use crate::cpu_times;
 use crate::memory::resident_bytes;
@@ -65,22 +67,44 @@ fn written_bytes() -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
 }
 
-/// gRPC connections for fetching other servers' usage. Usage is not part of the node's status,
+/// gRPC connections for fetching other servers' usage and counts. Usage is not part of the node's status,
 /// because the node does no I/O and cannot measure its process.
 #[derive(Default)]
 pub struct UsageClients(Mutex<BTreeMap<String, Channel>>);
 
 impl UsageClients {
     pub async fn usage(&self, transport: &Transport, url: &str) -> Option<Usage> {
-        let channel = match self.0.lock().entry(url.to_owned()) {
+        let mut client = self.client(transport, url)?;
+        self.answer(url, PEER_TIMEOUT, client.get_usage(Empty {})).await
+    }
+
+    pub async fn count(
+        &self,
+        transport: &Transport,
+        url: &str,
+        request: CountReplicasRequest,
+    ) -> Option<u64> {
+        let mut client = self.client(transport, url)?;
+        Some(self.answer(url, REQUEST_TIMEOUT, client.count_replicas(request)).await?.count)
+    }
+
+    fn client(&self, transport: &Transport, url: &str) -> Option<TrellisClient<Channel>> {
+        Some(TrellisClient::new(match self.0.lock().entry(url.to_owned()) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => entry.insert(transport.grpc(url).ok()?.connect_lazy()).clone(),
-        };
-        let answer = timeout(PEER_TIMEOUT, TrellisClient::new(channel).get_usage(Empty {})).await;
-        let Ok(Ok(usage)) = answer else {
+        }))
+    }
+
+    async fn answer<T>(
+        &self,
+        url: &str,
+        patience: Duration,
+        call: impl Future<Output = GrpcResult<T>>,
+    ) -> Option<T> {
+        let Ok(Ok(answer)) = timeout(patience, call).await else {
             self.0.lock().remove(url);
             return None;
         };
-        Some(usage.into_inner())
+        Some(answer.into_inner())
     }
 }

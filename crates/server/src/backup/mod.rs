@@ -7,6 +7,8 @@
 mod coordinator;
 mod worker;
 
+pub use self::worker::catch_up;
+
 use std::sync::Arc;
 
 use futures::stream;

@@ -112,7 +112,7 @@ async fn next(steps: &mut Streaming<CopyStep>) -> Result<Step> {
 ///
 /// A lease ends [`LEASE`] after it was asked for. So one that outlasts that from now was granted after
 /// now, even if this machine has been paused with its clock.
-async fn catch_up(replicas: &[Arc<SharedIndex>]) -> Result<()> {
+pub async fn catch_up(replicas: &[Arc<SharedIndex>]) -> Result<()> {
     let called_at = clock::now();
     for replica in replicas {
         while !replica.is_searchable(called_at + LEASE) {

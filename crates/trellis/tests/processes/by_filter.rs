@@ -69,6 +69,8 @@ async fn every_match_is_found_once(id_type: IdType, id: fn(u64) -> Id) {
     cluster.http(1).post("c", "count", json!({"filter": {"must": 1}})).fails(400, "filter.must");
     cluster.http(1).post("c", "scroll", json!({"from": "x"})).fails(400, "`next`");
     assert_eq!(client.delete_by_filter("c", FilterRequest::new(thirds)).await, Ok(2000));
+    let early = FilterRequest::new(json!({"must_not": from(3000)}));
+    assert_eq!(client.count("c", early).await, Ok(2000));
     assert_eq!(client.delete_by_filter("c", FilterRequest::new(from(3))).await, Ok(3998));
     assert_eq!(scroll(&client, &json!({})).await.iter().sum::<u64>(), 1 + 2);
 }

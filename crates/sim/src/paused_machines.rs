@@ -138,6 +138,28 @@ fn a_machine_that_wakes_cut_off_does_not_describe_a_dropped_collection() {
     assert!(matches!(world.ask(0, lookup()), Ok(Reply::Failed(_))));
 }
 
+/// Its copy of the metadata stays as it was, since a version is used only once it is saved.
+#[test]
+fn a_machine_whose_disk_has_stalled_does_not_use_an_alias_that_has_been_removed() {
+    let mut world = busy_world(1, 4);
+    let switch = |world: &mut World, target| {
+        let command = MetadataCommand::SwitchAliases([("live".into(), target)].into());
+        assert!(matches!(world.ask(1, Request::Change(command)), Ok(Reply::Changed { .. })));
+    };
+    let is_found = |world: &mut World| {
+        let reply = world.ask(0, Request::Lookup { name: Some("live".into()), timeout: PAUSE });
+        matches!(reply, Ok(Reply::Metadata(copy)) if copy.meaning_of("live").is_some())
+    };
+    let collection = world.workload.collection;
+    switch(&mut world, Some(collection));
+    assert!(is_found(&mut world));
+    world.set_stall(0, Some(Stall::Disk));
+    world.run_for(PAUSE);
+    assert!(is_found(&mut world));
+    switch(&mut world, None);
+    assert!(!is_found(&mut world));
+}
+
 /// Ids are overwritten in every partition during the pause, and their pointers expire.
 #[test]
 fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial() {

@@ -33,7 +33,7 @@ fn rig_on(servers: [&[u32]; 3]) -> Rig {
 }
 
 fn put(rig: &Rig, replica: &SharedIndex, cell: u32, id: u32, version: u64) -> Address {
-    let (space, row) = (&rig.layout.space, queries().nth(id as usize).unwrap());
+    let (space, row) = (&rig.layout.space, queries().nth(id as usize % queries().count()).unwrap());
     replica.set_applied(replica.applied() + 1);
     let mut index = replica.write();
     let place = index.records.append(u64::from(id).into(), version, &space.store(row).unwrap());
@@ -82,6 +82,26 @@ fn a_scan_of_matches_follows_only_the_vectors_that_move_to_where_it_has_been() {
             (60, false, holders)
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue F1")]
+fn known_issue_f1_a_filter_that_matches_nothing_is_full_though_hundreds_of_vectors_move_past() {
+    let filter = Filter::parse(r#"{"must": {"is_null": {"key": "a"}}}"#, &|_| unreachable!());
+    let search = EngineRequest { filter: Some(filter.unwrap().into()), ..patient(10) };
+    let mut rig = rig_on([&[1], &[2], &[3]]);
+    let store = |rig: &Rig, cell: u32, id, version| {
+        replicas(rig, PartitionId(cell + 1))
+            .map(|at| put(rig, at, cell, id, version))
+            .last()
+            .unwrap()
+    };
+    let old = Vec::from_iter((60..400).map(|id| (id, store(&rig, 1, id, 1))));
+    let move_all =
+        |rig: &Rig| old.iter().for_each(|&(id, at)| supersede(rig, at, store(rig, 0, id, 2)));
+    let answer = rig.search_around(ServerId(1), search, |rig| move_all(rig)).unwrap();
+    assert!(answer.hits.is_empty());
+    assert!(!answer.partial, "known issue F1");
 }
 
 #[test]

@@ -45,6 +45,7 @@ def follow(tmp_path):
 
     def follow(blocks):
         environment = os.environ | {"PATH": f"{binaries}:{os.environ['PATH']}"}
+        environment["PIP_CONSTRAINT"] = str(ROOT / "tests/constraints.txt")
         command = ["bash", "-c", as_script(blocks)]
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
 
@@ -56,6 +57,7 @@ def test_the_readme_and_the_python_guide_do_what_they_say(follow):
     *start, finish = blocks("README.md")
     printed = follow([*start, *blocks("clients/python/README.md"), finish])
     assert re.search(r"^\[ *42 .*\n\[1000000 ", printed, re.M | re.S), printed
+    assert re.search(r"^\[\{.*Wool winter coat.*Knitted scarf.*\}\]$", printed, re.M), printed
     assert "CollectionInfo(name='words', dim=16" in printed
     assert '{"hits":[{"id":7,"distance":1.0}],"partial":false' in printed
 

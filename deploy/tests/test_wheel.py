@@ -33,7 +33,8 @@ def python(programs, tmp_path):
 
 
 def test_it_runs_the_examples_of_the_readme_and_of_the_guide(programs, tmp_path):
-    examples = "\n".join(blocks("README.md") + blocks("docs/installing.md")).splitlines()
+    readme = [block for block in blocks("README.md") if "from model2vec" not in block]
+    examples = "\n".join(readme + blocks("docs/installing.md")).splitlines()
     installs = ("pip install", "python3 -m venv")
     script = as_script(line for line in examples if not line.startswith(installs))
     env = {"PATH": f"{programs}:{os.defpath}"}

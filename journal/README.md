@@ -87,6 +87,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers still serve, and making a 404 linearizable.
+- [qdrant-api.md](qdrant-api.md): serving Qdrant's REST API, what its clients showed, and listing every match of a filter.
 - [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
 
 ## Operating

@@ -28,3 +28,26 @@ There were two traps.
 
 Any partition may vouch, so all must be fenced. A switch away from a collection that has lost a majority therefore waits, just when an operator may want it most.
 Deleting that collection with `force` ends it.
+
+## What it costs
+Ten servers on 16 cores of a busy host, with 3M vectors, no writes, and no LTO. The two ways ran alternately.
+
+| | By its own name | Through an alias |
+|---|---|---|
+| One HTTP search at a time, p50 in ms | 1.38, 1.49, 1.46 | 2.61, 1.88, 2.34 |
+| 32 in flight over HTTP, servers' µs a search | 768, 747, 822 | 1,199, 1,210, 1,270 |
+| 96 in flight from the Rust client, searches a second | 20,703, 19,526 | 13,304, 14,496 |
+| The same, servers' µs a search | 401, 416 | 718, 666 |
+
+The guess had been 50 µs for a lookup at each server that it touches, and so a few percent in all. It is nearer 450 µs, and at 1,400 searches a second a server, few share one. That was not profiled.
+Two cures are untried. A search could run beside its lookup and hold only its reply, so that lookups could be several times rarer with no wait. Or the third option
+above would remove them.
+
+## What checks it
+A third of the simulator's seeds switch an alias between two collections, and remove it, amid the faults (`sim/src/checks/aliases.rs`). They check lookups. That the API makes one for every
+request is tested only with real processes.
+
+| Planted bug | Caught by |
+|---|---|
+| A replica vouches during a switch | 7 of 12 such seeds, the first being 1 |
+| The fence is ignored | 2 of 68, which were 97 and 146. It needs a server with a stale copy that still reaches the others, so a directed test stalls a disk. |

@@ -27,3 +27,32 @@ A field may be declared over values of another type, so a backup may hold such v
 ## Cache misses
 Testing one slot is three misses in a row, and took 13% of a search at 10% matching and 17% at 0.1%. Prefetching each level for a whole batch was not timed by itself, since the walk changed at the same time.
 Across both, the ratio to an unfiltered search's CPU went from 2.4 to 1.9 at 10%, and stayed at about 5 at 0.1%.
+
+## Posting lists after all
+At 3M on ten servers, the columns took about 40% of a search at 1% matching or less. Each slab cost a pass over 55 cache lines for the first condition, several passes over a mask of 512 bytes, and two
+misses for each slot that a later condition tested.
+
+- **Each column also keeps its slots in the order of their ranks,** for 2 B a slot and 2 B a distinct value. The first condition then reads only its own few slots. If it leaves over 256, the old passes run.
+- **Sixteen of its keys lie in its header.** They place a range among the ranks to within a sixteenth, so seven slots in eight are tested by their rank alone.
+- **Listed vertices are not judged again** as they are scored. With the first two changes, that was about 15% of a search at 1%, and cancelled their gain there.
+
+These are servers' µs a search, from one run of 2 s each, flat out with no writes, on 16 cores of a busy host. Only the first row had LTO, and the last has other changes to the server too.
+
+| | None | 1% | 0.1% | 0.01% | One seller |
+|---|---|---|---|---|---|
+| Before | 336, 319 | 1,532 | 1,740 | 3,411 | 956 |
+| Lists and pivots | 370, 357 | 1,551 | 1,297 | 1,863 | 951 |
+| No second verdict | 315, 401 | 1,262 | 1,174 | 1,915 | 1,001 |
+| Throughput against none, before | | 0.33 | 0.29 | 0.14 | 0.43 |
+| And after, against the faster run of none | | 0.37 | 0.39 | 0.24 | 0.34 |
+
+Recall stayed between 0.979 and 0.996. At 0.01% the columns are now a fifth of the time. About a sixth is the router, since each of 4.7 holders ranks the cells anew. Carrying that order in the baton
+is untried, and so are huge pages for the columns. A seller still takes 5.2 hand-offs, where three would be the least that covers ten servers.
+
+## Counting
+Counting 15,100 matches of 3M by reading them did not end in 8 s. One replica of each partition now counts them in its columns, which took 0.15 to 0.19 s for 15,000 and for 150,000. Up to 0.1 s of that is by design: the
+replica waits for a lease that was asked for after the call.
+
+## The marketplace's mix
+`trellis bench run --filter marketplace --change-share 0.5 --k 100 --p99-ms 25` filters seven searches in ten. Its changes move a price within its cent, so they rewrite the column that the filters read, and yet
+every answer can be checked. On the cluster above, with 96 dimensions, one hold of 6 s at 1,500 searches a second had recall 0.990 and p99 20 ms. No rated load has been sought.

@@ -27,7 +27,7 @@ Ten servers on 16 cores of a busy host, 3M vectors, k = 10, and one Python proce
 ## What the clients showed
 - **Our filters did not quite mean what Qdrant's do.** Its `text` matches whole words in any case, where ours matched a substring. Its `values_count` counts each list by itself, where ours added them up. Both now agree.
 - **Neither client asks `/` for JSON,** where the status page is. They are known by their `User-Agent`. And they were three minor versions apart, so no one version would have satisfied both.
-- **LangChain's suite passes only 9 of its 25 tests against Qdrant's own local mode.** Those nine pass against a cluster.
+- **LangChain's suite passes only 8 of its 24 tests against Qdrant's own local mode.** Those eight pass against a cluster.
 
 ## Listing every match
 Columns know which vertices match, and directories know the order of ids. Nothing knows both, and a scan of each partition would miss a vector that moved meanwhile. But a full reply with fewer than k hits has

@@ -21,25 +21,33 @@ pub const MAX_BYTES: usize = 2048;
 pub const GRAIN_BYTES: usize = 16;
 const SIZES: usize = MAX_BYTES / GRAIN_BYTES;
 /// The most spares of each size, and their most bytes. That limits a thread's spares to under a MiB.
-const MAX_SPARES: u8 = 16;
+const MAX_SPARES: u8 = 15;
 const MAX_SPARE_BYTES: usize = 8 << 10;
 
-/// The spares of one size. Each begins with a pointer to the next.
+/// The spares of one size. They are not linked through their own bytes, because reading a link from a
+/// block that had left the cache took nine tenths of the time of allocating.
+#[repr(C, align(64))]
 struct FreeList {
-    top: Cell<*mut u8>,
+    len: Cell<u8>,
     room: Cell<u8>,
+    blocks: [Cell<*mut u8>; MAX_SPARES as usize],
+}
+
+impl FreeList {
+    const fn new() -> Self {
+        Self { len: Cell::new(0), room: Cell::new(0), blocks: [const { Cell::new(null_mut()) }; _] }
+    }
 }
 
 thread_local! {
-    static SPARES: [FreeList; SIZES] =
-        const { [const { FreeList { top: Cell::new(null_mut()), room: Cell::new(0) } }; SIZES] };
+    static SPARES: [FreeList; SIZES] = const { [const { FreeList::new() }; SIZES] };
 }
 
 /// Makes the calling thread keep spares. The thread should last as long as the process, because its
 /// spares are not freed when it exits.
 pub fn keep_spares() {
     SPARES.with(|lists| {
-        for (grains, list) in (1..).zip(lists).filter(|(_, list)| list.top.get().is_null()) {
+        for (grains, list) in (1..).zip(lists) {
             list.room.set((MAX_SPARE_BYTES / (grains * GRAIN_BYTES)).min(MAX_SPARES.into()) as u8);
         }
     });
@@ -57,14 +65,13 @@ fn size_for(bytes: usize) -> (usize, Layout) {
 pub fn alloc(bytes: usize) -> *mut u8 {
     let (size, layout) = size_for(bytes);
     SPARES.with(|lists| {
-        let FreeList { top, room } = &lists[size];
-        if top.get().is_null() {
+        let FreeList { len, blocks, .. } = &lists[size];
+        let Some(left) = len.get().checked_sub(1) else {
             // SAFETY: the layout is not empty.
             return unsafe { Blocks.alloc(layout) };
-        }
-        room.set(room.get() + 1);
-        // SAFETY: a spare belongs to its free list, and `dealloc` wrote the pointer at its start.
-        top.replace(unsafe { top.get().cast::<*mut u8>().read() })
+        };
+        len.set(left);
+        blocks[usize::from(left)].get()
     })
 }
 
@@ -74,16 +81,12 @@ pub fn alloc(bytes: usize) -> *mut u8 {
 pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
     let (size, layout) = size_for(bytes);
     SPARES.with(|lists| {
-        let FreeList { top, room } = &lists[size];
-        match room.get().checked_sub(1) {
+        let FreeList { len, room, blocks } = &lists[size];
+        if len.get() == room.get() {
             // SAFETY: every block of this size came from mimalloc with this layout.
-            None => unsafe { Blocks.dealloc(object, layout) },
-            Some(left) => {
-                room.set(left);
-                // SAFETY: the block is given up, and has the room and the alignment for a pointer.
-                unsafe { object.cast::<*mut u8>().write(top.replace(object)) };
-            }
+            return unsafe { Blocks.dealloc(object, layout) };
         }
+        blocks[usize::from(len.replace(len.get() + 1))].set(object);
     });
 }
 
@@ -105,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    fn the_block_of_a_shorter_object_can_hold_a_link_and_then_a_longer_object() {
+    fn the_block_of_a_shorter_object_can_then_hold_a_longer_object() {
         keep_spares();
         let short = std::hint::black_box(Box::new(1u8));
         let address = std::ptr::from_ref(&*short).addr();

@@ -165,8 +165,8 @@ pub struct Slab {
     fresh: Vec<u16>,
     free: Vec<u16>,
     tombstones: Vec<u16>,
-    radii: Vec<Radius>,
-    fingerprints: Vec<u16>,
+    radii: Aligned<Radius>,
+    fingerprints: Aligned<u16>,
     /// How many rows there are, and as many lists and radii.
     /// Unless the slab is packed, each slot has one.
     stored: usize,
@@ -187,10 +187,10 @@ impl Slab {
             is_packed: false,
             has_radii: false,
             edge_bits: edges::edge_bits(0),
-            radii: Vec::new(),
+            radii: Aligned::new(LINE_BYTES),
             stored: 0,
             positions: Vec::new(),
-            fingerprints: Vec::new(),
+            fingerprints: Aligned::new(LINE_BYTES),
             lists: Vec::new(),
             dictionary: Aligned::new(LINE_BYTES),
             fresh: Vec::new(),
@@ -366,11 +366,12 @@ impl Slab {
         fn allocated<T>(column: &Vec<T>) -> usize {
             column.capacity() * size_of::<T>()
         }
-        let columns =
-            allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
+        let columns = allocated(&self.rows)
+            + self.fingerprints.capacity() * size_of::<u16>()
+            + allocated(&self.lists);
         let dictionary = self.dictionary.capacity() * size_of::<SlabId>();
         let rest = dictionary
-            + allocated(&self.radii)
+            + self.radii.capacity() * size_of::<Radius>()
             + allocated(&self.positions)
             + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
         size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest

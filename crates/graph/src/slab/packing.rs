@@ -11,7 +11,7 @@ use std::ops::Range;
 use trellis_vector::squared_offset;
 use zerocopy::{FromZeros, IntoBytes};
 
-use super::{CacheLine, GROWTH_SLOTS, Slab, SlotState, lines_for};
+use super::{Aligned, CacheLine, GROWTH_SLOTS, LINE_BYTES, Slab, SlotState, lines_for};
 use crate::radius::Radius;
 
 /// The position of the row and the list that blank slots share.
@@ -114,7 +114,7 @@ impl Slab {
         let kept = (0..self.slots()).filter(|&index| !is_blank(self, index));
         let kept: Vec<_> = kept.map(|index| (index, self.position(index))).collect();
         let (rows, lists) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.lists));
-        let radii = std::mem::take(&mut self.radii);
+        let radii = std::mem::replace(&mut self.radii, Aligned::new(LINE_BYTES));
         self.is_packed = kept.len() < self.slots();
         self.positions = vec![BLANK; if self.is_packed { self.slots() } else { 0 }];
         let first = usize::from(self.is_packed);

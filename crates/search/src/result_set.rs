@@ -149,7 +149,8 @@ impl ResultSet {
     }
 
     fn keep_nearest(&mut self, k: usize) {
-        self.hits.sort_unstable_by_key(VersionedHit::order);
+        // A stable sort finds the run of earlier hits, and only merges that.
+        self.hits.sort_by_key(VersionedHit::order);
         self.hits.truncate(k + SPARE_HITS);
     }
 }

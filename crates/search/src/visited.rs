@@ -11,6 +11,8 @@ use trellis_vector::widest;
 
 /// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
 const FIRST_WORDS: usize = 1 << 12;
+/// A walk for about so many results fills that.
+const FIRST_RESULTS: usize = 64;
 const RUN: usize = 192;
 const FEW_SLABS: usize = 12;
 
@@ -43,8 +45,13 @@ impl Default for Run {
 impl Visited {
     /// Call this before each walk.
     pub fn clear(&mut self) {
+        self.clear_for(0);
+    }
+
+    /// As [`Self::clear`], with room for a walk that judges so many results.
+    pub fn clear_for(&mut self, results: usize) {
         self.kept.clear();
-        self.rebuild(FIRST_WORDS);
+        self.rebuild(FIRST_WORDS * results.div_ceil(FIRST_RESULTS).next_power_of_two());
     }
 
     /// Marks the targets of `edges` as met, and removes those that were. `ends` says where each source's

@@ -113,14 +113,16 @@ impl Lowest {
             self.ranked.truncate(count);
         }
         sort_ranked(&mut self.ranked);
-        // It merges from the back, where the room is.
-        let (mut old, mut new) = (known, self.ranked.len());
-        while old > 0 && new > 0 {
-            let (a, b) = (keys[old - 1], self.ranked[new - 1]);
-            keys[old + new - 1] = a.max(b);
-            (old, new) = (old - usize::from(a > b), new - usize::from(a <= b));
+        // The searches do not depend on each other, so their loads overlap. Those of a merge would not.
+        self.positions.clear();
+        let place = |new: &Ranked| keys[..known].partition_point(|old| old < new) as u32;
+        self.positions.extend(self.ranked.iter().map(place));
+        let mut end = known;
+        for (ahead, (&new, &place)) in self.ranked.iter().zip(&self.positions).enumerate().rev() {
+            let place = place as usize;
+            keys.copy_within(place..end, place + ahead + 1);
+            (keys[place + ahead], end) = (new, place);
         }
-        keys[..new].copy_from_slice(&self.ranked[..new]);
     }
 
     fn rank(&mut self, scores: &[f32], listed: usize, count: usize) -> &[Ranked] {

@@ -61,6 +61,7 @@ struct Buffers<'a> {
     rows: RowQueue<'a>,
     scorers: Scorers<'a>,
     cardless: Vec<VertexKey>,
+    elsewhere: Vec<u32>,
     fine: Vec<FineRow<'a>>,
     keys: Vec<VertexKey>,
     lists: Vec<StoredEdges<'a>>,
@@ -76,6 +77,7 @@ impl Buffers<'_> {
             rows: old.rows.recycled(dim),
             scorers: old.scorers.recycled(),
             cardless: old.cardless,
+            elsewhere: old.elsewhere,
             fine: recycled(old.fine),
             keys: old.keys,
             lists: recycled(old.lists),
@@ -171,9 +173,11 @@ impl<'a> Accessor<'a> {
     pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<VertexKey>, ends: &mut Vec<u32>) {
         let mut lists = std::mem::take(&mut self.buffers.lists);
         lists.clear();
-        lists.extend(sources.iter().map(|&source| {
+        let slabs = SmallVec::<[_; 128]>::from_iter(sources.iter().map(|&at| self.slab_of(at)));
+        slabs.iter().flatten().for_each(|slab| slab.prefetch_for_edges());
+        lists.extend(sources.iter().zip(&slabs).map(|(&source, slab)| {
             let index = SlabId::of(source).1;
-            let slab = self.slab_of(source).filter(|slab| index < slab.slots());
+            let slab = slab.filter(|slab| index < slab.slots());
             slab.map_or(StoredEdges::NONE, |slab| slab.stored_edges(index))
         }));
         lists.iter().for_each(StoredEdges::prefetch);
@@ -211,6 +215,17 @@ impl<'a> Accessor<'a> {
     pub fn locate(&self, address: Address) -> Option<(&'a Slab, usize)> {
         let index = SlabId::of(address).1;
         self.slab_of(address).filter(|slab| slab.has(index)).map(|slab| (slab, index))
+    }
+
+    /// Prefetches all that locating these vertices reads.
+    pub fn prefetch_rows(&mut self, addresses: impl Iterator<Item = Address>) {
+        let Buffers { rows, keys, cardless, elsewhere, .. } = &mut self.buffers;
+        keys.clear();
+        keys.extend(addresses.map(VertexKey::from));
+        rows.fill(self.graphs, keys, elsewhere, cardless);
+        cardless.clear();
+        let slabs = (0..rows.len()).map(rows.run(0)).filter_map(|(_, card, _)| card.slab());
+        slabs.for_each(Slab::prefetch_header);
     }
 
     /// Prefetches the radii of these vertices, and their slabs' headers.

@@ -69,12 +69,7 @@ impl Accessor<'_> {
             );
             let run = rows.run(first);
             scored.add_reachable(estimates, |at| (run(at).0, run(at).2));
-            scored.add_passed(estimates, |at| {
-                let (key, card, row) = run(at);
-                // The vertex may well be expanded next.
-                card.slab().inspect(|slab| slab.prefetch_for_edges());
-                (key, row)
-            });
+            scored.add_passed(estimates, |at| (run(at).0, run(at).2));
             for at in set_bits(unscored) {
                 let (key, card, row) = run(at);
                 fine.push(scorers.fine_row(key, card.slab().expect("it has a row"), row));

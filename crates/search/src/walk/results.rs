@@ -25,6 +25,7 @@ pub(super) const COARSE_FACTOR: f32 = 1.8;
 const STUB: usize = 32;
 /// How many steps it takes to list a vertex and measure its distance, if its record is in memory.
 const STEPS_PER_LISTED: f32 = 0.35;
+const LISTED_AT_ONCE: usize = 64;
 
 impl Walk<'_, '_> {
     pub(super) fn finish(&mut self, time_left: Duration, shortlist_room: usize) {
@@ -136,7 +137,10 @@ impl Walk<'_, '_> {
         self.notes.counts.shortlist.is_read_at_once = self.baton.progress.walk.filtering.spare > 0;
         self.notes.counts.shortlist.reserve(wanted.len());
         self.baton.progress.results.ranked.reserve(wanted.len().min(usual));
-        wanted.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
+        for run in wanted.chunks(LISTED_AT_ONCE) {
+            self.graph.access.prefetch_rows(run.iter().map(|hit| hit.address));
+            run.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
+        }
         self.notes.beam.contenders = wanted;
     }
 

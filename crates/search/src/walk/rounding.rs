@@ -99,10 +99,11 @@ impl Walk<'_, '_> {
     fn are_points_blurred(&self) -> bool {
         let beam = &self.notes.beam;
         let kth = beam.score_at(self.baton.judged());
+        let last = self.baton.depth().min(3 * self.baton.judged());
         // A coarse code may score zero although its point is far away.
         let is_near = |hit: &Hit| self.blur_sigma(hit.score.max(0.0) + hit.sigma) > 0.0;
         self.blur_sigma(kth) > 0.0
-            && self.blur_sigma(kth) >= BLURRED * (beam.score_at(3 * self.baton.judged()) - kth)
+            && self.blur_sigma(kth) >= BLURRED * (beam.score_at(last) - kth)
             && beam.contenders.iter().any(is_near)
     }
 

@@ -4,6 +4,7 @@
 use std::mem::{replace, take};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use trellis_graph::{LongVectors, SLAB_SLOTS};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring, fingerprint, squared_distance};
@@ -74,7 +75,7 @@ impl Walk<'_, '_> {
             Counts { rules, earlier_steps: walk.expanded.len(), step_limit, ..Counts::default() },
             Default::default(),
         );
-        notes.visited.clear();
+        notes.visited.clear_for(baton.judged());
         notes.remote.clear();
         notes.seeds.clear();
         notes.to_scan.clear();
@@ -172,7 +173,8 @@ impl Walk<'_, '_> {
         }
         let own = self.baton.own_point(self.graph.layout, self.point);
         let (wanted, rounding) = (fingerprint(&own), squared_distance(&own, self.point));
-        for slab in self.graph.access.slabs(cell) {
+        self.graph.access.prefetch_cells([cell].into_iter());
+        for slab in SmallVec::<[_; 4]>::from_iter(self.graph.access.slabs_met(cell)) {
             for index in slab.with_fingerprint(wanted) {
                 if self.notes.listed.len() >= 2 * self.baton.query.k + 16 {
                     self.notes.counts.has_more_duplicates = true;

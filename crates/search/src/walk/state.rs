@@ -23,6 +23,8 @@ use crate::view::CollectionView;
 const SECOND_HOME_SHARE: f32 = 1e-3;
 /// A squared distance that makes no difference to a ranking of cells, as a share of their spacing.
 const SLIGHT_ROUNDING: f32 = 1e-5;
+/// The most vertices that are kept beyond the leaders. Each costs time in every round and every hand-off.
+const MOST_FOLLOWERS: usize = 140;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WalkState {
@@ -204,7 +206,8 @@ impl Baton {
 
     /// How many of the best vertices the search keeps.
     pub fn depth(&self) -> usize {
-        (3 * self.judged()).max(self.progress.walk.effort.width)
+        let leaders = self.judged() * 8 / 5;
+        (3 * self.judged()).min(leaders + MOST_FOLLOWERS).max(self.progress.walk.effort.width)
     }
 
     /// Whether the search has too few hits although its walk found enough vertices. That happens

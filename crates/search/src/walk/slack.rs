@@ -17,13 +17,17 @@ const LATER_HOLDER: f32 = 1.2;
 /// Vertices that lack edges have lost them to deletes. The slack grows by this many times the lacking share,
 /// up to the second number.
 const WEAR: (f32, f32) = (5.0, 0.7);
+/// Sightings are averaged over about so many of the best vertices, if there are more.
+const SAMPLED: usize = 100;
 
 impl Walk<'_, '_> {
     /// The slack, as a share of the `scale`.
     pub(super) fn slack(&self, scale: f32) -> f32 {
         let (best, counts) = (&self.notes.beam.best, &self.notes.counts);
-        let sightings = best.iter().map(|found| self.notes.visited.sightings(found.address).max(1));
-        let rarity = sightings.map(|each| 1.0 / f32::from(each)).sum::<f32>() / best.len() as f32;
+        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
+        let count = sample.len() as f32;
+        let sightings = sample.map(|found| self.notes.visited.sightings(found.address).max(1));
+        let rarity = sightings.map(|each| 1.0 / f32::from(each)).sum::<f32>() / count;
         let flatness = USUAL_SPREAD * scale / self.baton.progress.walk.cells.spread;
         let flatness = if flatness.is_nan() { 1.0 } else { flatness.clamp(FLATNESS.0, FLATNESS.1) };
         let holder = if counts.earlier_steps > 0 { LATER_HOLDER } else { 1.0 };

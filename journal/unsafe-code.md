@@ -14,7 +14,7 @@ It fails if a file has `unsafe` code and is not on its list.
 | Module | What is unsafe | Miri | AddressSanitizer |
 |---|---|---|---|
 | `allocator`: `lib`, `small`, `huge` | the global allocator, its free lists, and the heap on huge pages | yes, but for the calls that tune the system | yes |
-| `vector`: `kernel`, `simd` | loads through raw pointers, and choosing instructions at run time | AVX2 and AVX-512 | the host's |
+| `vector`: `kernel`, `kernel/cross`, `ladder`, `simd` | loads through raw pointers, and choosing instructions at run time | AVX2 and AVX-512 | the host's |
 | `graph`: `cells/cards`, `access/queue` | addresses of slabs and rows, which a borrowed graph keeps alive | yes | yes |
 | `import`: `dense/kernel` | choosing instructions | AVX2 only: Miri lacks `_mm512_cmp_ps_mask` | the host's |
 | `standin`: `bend`, `exact/sieve` | choosing instructions | AVX2 and AVX-512 | the host's |

@@ -94,3 +94,5 @@ On this host a miss takes 307 ns alone and 7.9 ns in a batch of 256. By estimate
 
 The prototype has 16 direct edges, keeps its best 16 in a register, has no sigmas, and takes no locks. Not built: a query that is rounded once for all anchors,
 which could save the last row and part of the first; a beam in registers; and interleaved searches, which gave the prototype 10%.
+
+[query-rounded-once.md](query-rounded-once.md) has what replaced the perfect hash, the planes and the scorers.

@@ -40,7 +40,7 @@ At 150,000 × 768 the last build takes 1.02 of the time with AVX-512 and 0.95 wi
 | Other changes | Gain |
 |---|---|
 | Spare blocks in arrays. Nine tenths of the allocator's own time was one load: the link in a block that had left the cache. | Allocating and copying, 28 to 23 µs a search in servers, in one run each. Half of the wait moved to the first write. |
-| At k = 1,000: at most 140 vertices beyond the leaders, a sample of radii, a filter sized at the start, and a merge by binary searches | 2,810 to 2,470 µs at 500,000. Nothing at k = 100. |
+| At k = 1,000: at most 140 vertices beyond the leaders, a sample of radii (since removed), a filter sized at the start, and a merge by binary searches | 2,810 to 2,470 µs at 500,000. Nothing at k = 100. |
 | Radii and fingerprints on huge pages; the shortlist's rows prefetched together | Nothing that showed in a search |
 | Hits added with one sort; sightings sampled at large k; slabs' headers prefetched for a whole stride | Not measured alone |
 
@@ -48,6 +48,8 @@ At 150,000 × 768 the last build takes 1.02 of the time with AVX-512 and 0.95 wi
 - **That keeping nothing for a slab would be much cheaper.** Most codes used to find their slab in a cache. Now every code pays 67 instructions to find its card and its row, and the kernel does more.
   The first version gained nothing at all. The new way should gain more where a walk meets more slabs.
 - **That the filter's loads waited for its stores.** As two loops it took 10.1 µs, against 8.7 as one. It was simply 26 instructions an edge, and is now 18.
+- **That a sample of the results' radii would do at large k.** On one server it did. But a later holder sampled other ranks, could not measure those, and took the query for a far one.
+  Over ten servers, half of all searches at k = 1,000 fell back on scanning. No test saw that, since recall only rose.
 - **That the program's own pages miss the TLB.** With the code of two servers of five copied to huge pages, those two took no less CPU than the others.
 - **That one table of cards for a server is the cure.** By counting, it would save 30 of some 300 instructions a code, and two waits a round. It needs cards that outlive their graphs' locks, and a second table for
   cells with many slabs. It was not built. Nor were interleaved searches: most of a wait is for the page walk, which holds the thread up whichever search it is for.

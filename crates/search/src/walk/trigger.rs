@@ -28,8 +28,6 @@ const PLAINLY_FAR: f32 = 2.0;
 /// is about its squared distance from the home's centroid. That leaves out clumps, curves and hubs.
 const ORDINARY_FARNESS: f32 = 0.6;
 const ORDINARY_SCALE: Range<f32> = 0.5..1.25;
-/// The results' radius is judged from at most so many of them.
-const SAMPLED_RADII: usize = 100;
 /// Two results are near duplicates if their squared distance is under this share of the scale.
 const COPY_SHARE: f32 = 0.05;
 /// Even in many dimensions, a centroid is seldom nearer than this share of its vectors' squared distance.
@@ -135,12 +133,12 @@ impl Walk<'_, '_> {
     /// copies have no radius, and no useful edges.
     fn farness(&mut self, scale: f32) -> f32 {
         let (best, access) = (&mut self.notes.beam.best, &self.graph.access);
-        let judged = self.baton.judged().min(best.len());
-        let step = judged.div_ceil(SAMPLED_RADII).max(1);
-        let (count, sample) = (judged.div_ceil(step), best[..judged].iter().step_by(step));
-        access.prefetch_details(sample.filter(|at| at.radius == UNMEASURED).map(|at| at.address));
+        let count = self.baton.judged().min(best.len());
+        // Each is measured, and not a sample, because a later holder cannot measure those that are here.
+        let unmeasured = best[..count].iter().filter(|found| found.radius == UNMEASURED);
+        access.prefetch_details(unmeasured.map(|found| found.address));
         let (mut logarithms, mut known) = (0.0, 0);
-        for found in best[..judged].iter_mut().step_by(step) {
+        for found in &mut best[..count] {
             if found.radius == UNMEASURED {
                 found.radius = access.radius(found.address);
             }

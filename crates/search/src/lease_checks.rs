@@ -18,7 +18,7 @@ use trellis_types::{CollectionId, Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::{SearchTicket, ThreadId};
-use crate::probes::{Claim, GAP, PATIENCE, Probes, Rounds, Standing};
+use crate::probes::{Claim, PATIENCE, Probes, Rounds, Standing};
 use crate::timers::{Timer, Timers};
 use crate::view::View;
 
@@ -131,7 +131,7 @@ impl LeaseChecks {
                 has_passed: handle.has_passed.clone(),
                 waiters: Waiters::default(),
                 tries: 0,
-                overdue_at: rounds.next_due().clamp(now, now + GAP) + PATIENCE,
+                overdue_at: rounds.next_due().clamp(now, now + rounds.gap) + PATIENCE,
                 deadline: now + baton.progress.time_left,
             });
             check.unconfirmed.push(claim);

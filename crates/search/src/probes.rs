@@ -6,7 +6,7 @@
 //! was read after the visit arrived, so it serves that visit, whichever thread asked for it.
 //!
 //! A round is sent only when a visit needs one. It waits for company only if the last round had some,
-//! so an idle server sends none, a lone search's leaves at once, and a busy server's are [`GAP`] apart.
+//! so an idle server sends none, a lone search's leaves at once, and a busy server's are milliseconds apart.
 //! A busy server's rounds need nearly all of its leases anyway. So it counts visits as they arrive, and
 //! the answers come while they queue and walk.
 
@@ -23,7 +23,7 @@ use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
 use crate::message::{SearchTicket, ThreadId};
 use crate::view::View;
 
-/// The longest that a round waits for more visits to share it.
+/// The longest that a round waits for more visits to share it, until the host [says](Probes::set_gap).
 pub(crate) const GAP: Duration = Duration::from_millis(2);
 /// Nor does it wait once this many need it, since each then pays little.
 const CROWD: usize = 12;
@@ -56,6 +56,7 @@ pub(crate) struct Rounds {
     served: usize,
     expected: usize,
     last_sent: Moment,
+    pub gap: Duration,
     /// The threads that wait for answers.
     sleepers: Vec<u16>,
 }
@@ -94,7 +95,13 @@ pub(crate) enum Standing {
 impl Probes {
     /// `seed` should be random, so that an answer from before a restart matches no round.
     pub fn new(seed: u64) -> Self {
-        Self { next_round: (seed / 2).into(), answers: 0.into(), rounds: Mutex::default() }
+        let rounds = Mutex::new(Rounds { gap: GAP, ..Rounds::default() });
+        Self { next_round: (seed / 2).into(), answers: 0.into(), rounds }
+    }
+
+    /// Sets how long a round may wait for company.
+    pub fn set_gap(&self, gap: Duration) {
+        self.lock().gap = gap;
     }
 
     pub(crate) fn next_round(&self) -> u64 {
@@ -247,7 +254,7 @@ impl Rounds {
         match self.askers.max(1) >= self.expected {
             _ if self.wanted.is_empty() && self.foreseen.is_empty() => Moment::NEVER,
             true => Moment::ZERO,
-            false => self.last_sent + GAP,
+            false => self.last_sent + self.gap,
         }
     }
 

@@ -4,6 +4,7 @@ use trellis_store::LogPosition;
 use trellis_types::{ClockReading, Grantors, PartitionId, Quorum};
 
 use super::*;
+use crate::probes::GAP;
 use crate::read_positions::ReplicaRead;
 
 const START: Moment = Moment::from_nanos(1 << 40);

@@ -49,6 +49,10 @@ use crate::transport::Stream;
 /// The part of a search that only its driver can do is about a quarter of it.
 const THREADS_PER_DRIVER: usize = 4;
 
+/// Waiting saves CPU, which is worth more the less of it is left. See journal/patience.md.
+const PATIENCE_AT_FULL_LOAD: Duration = Duration::from_millis(12);
+const LONGEST_GAP: Duration = Duration::from_millis(3);
+
 /// How many of a server's search threads are drivers.
 pub fn drivers_among(threads: usize) -> usize {
     threads.div_ceil(THREADS_PER_DRIVER)
@@ -65,7 +69,7 @@ struct Shared {
     keys: KeyTags,
     probes: Arc<Probes>,
     pool: Pool<Lent>,
-    workers_busy_nanos: Arc<AtomicU64>,
+    workers_busy_nanos: AtomicU64,
 }
 
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
@@ -139,11 +143,9 @@ struct DriverReport {
 }
 
 /// All of a server's search threads.
-#[derive(Default)]
 pub struct Searchers {
     drivers: Vec<Searcher>,
-    workers: usize,
-    workers_busy_nanos: Arc<AtomicU64>,
+    shared: Arc<Shared>,
     runtimes: Vec<runtime::Handle>,
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
@@ -168,11 +170,20 @@ impl Searchers {
         let (keys, date) = (api.key_tags.clone(), DateWatch::default());
         let probes = Arc::new(Probes::new(random_seed()));
         let (threads, drivers) = (handle.threads(), drivers_among(handle.threads()));
-        let mut searchers = Self { workers: threads - drivers, ..Self::default() };
-        let (pool, api) = (Pool::new(searchers.workers), Arc::new(api));
-        let workers_busy_nanos = searchers.workers_busy_nanos.clone();
+        let (pool, api) = (Pool::new(threads - drivers), Arc::new(api));
+        let workers_busy_nanos = AtomicU64::new(0);
         let shared =
             Arc::new(Shared { handle, api, gate, date, keys, probes, pool, workers_busy_nanos });
+        let (next_for_api, next_for_others, load, write_quotas) = Default::default();
+        let mut searchers = Self {
+            drivers: Vec::new(),
+            shared: shared.clone(),
+            runtimes: Vec::new(),
+            next_for_api,
+            next_for_others,
+            load,
+            write_quotas,
+        };
         let named = |number| thread::Builder::new().name(format!("search-{number}"));
         for number in 0..drivers {
             let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -222,14 +233,17 @@ impl Searchers {
     }
 
     /// How near to saturation the threads, or the disk behind them, have lately been: from 0 to 1.
+    /// The nearer, the longer searches then wait to share rounds of probes and wake-ups.
     pub fn load(&self) -> f32 {
         const SATURATED_WAIT: Duration = Duration::from_millis(8);
         const SMOOTHING: Duration = Duration::from_millis(400);
         let threads = &self.drivers;
         let count = threads.len() as u32;
         let busy = self.runtimes.iter().map(|each| each.metrics().worker_total_busy_duration(0));
-        let workers_busy = Duration::from_nanos(self.workers_busy_nanos.load(Ordering::Relaxed));
-        let busy = (busy.sum::<Duration>() + workers_busy) / (count + self.workers as u32);
+        let workers_busy =
+            Duration::from_nanos(self.shared.workers_busy_nanos.load(Ordering::Relaxed));
+        let busy =
+            (busy.sum::<Duration>() + workers_busy) / (count + self.shared.pool.workers as u32);
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
         let (mut meter, now) = (self.load.lock(), now());
@@ -238,6 +252,9 @@ impl Searchers {
         let sample = busy_share.max(wait.div_duration_f32(SATURATED_WAIT)).min(1.0);
         let load = meter.load + (sample - meter.load) * span.div_duration_f32(span + SMOOTHING);
         *meter = LoadMeter { measured: now, busy, load };
+        let patience = (PATIENCE_AT_FULL_LOAD.mul_f32(load * load)).min(LONGEST_GAP);
+        self.shared.probes.set_gap(patience);
+        self.shared.pool.set_patience(patience / 2);
         load
     }
 

@@ -16,10 +16,12 @@ use std::{sync::Mutex, thread};
 use shuttle::{sync::Mutex, thread};
 use trellis_search::Urgency::{self, Long, Urgent};
 
-/// Another worker is woken once so much work waits for each thread that is taking it.
-const WAKE_AT: Duration = Duration::from_micros(1000);
-/// A worker sleeps once less than this waits for each of the other threads.
-const SLEEP_BELOW: Duration = Duration::from_micros(350);
+/// The bounds of the *patience*: another worker is woken once so much work waits for each thread that is
+/// taking it.
+const LEAST_PATIENCE: Duration = Duration::from_micros(250);
+const MOST_PATIENCE: Duration = Duration::from_micros(1000);
+/// A worker sleeps once the work that waits for each other thread is under the patience divided by this.
+const SLEEP_DIVISOR: usize = 3;
 
 pub(super) struct Pool<J> {
     pub workers: usize,
@@ -43,6 +45,7 @@ struct State<J> {
     long: usize,
     /// Whether a driver has left jobs that are still here, and may have gone to sleep.
     is_left: bool,
+    patience: Duration,
 }
 
 impl<J> State<J> {
@@ -55,7 +58,8 @@ impl<J> State<J> {
 
     /// How many workers should be awake, if a thread may have so much work waiting.
     fn needed(&self, each: Duration) -> usize {
-        let for_backlog = self.backlog.div_duration_f32(each) as usize;
+        let beside_drivers = self.jobs.len().saturating_sub(1);
+        let for_backlog = beside_drivers.min(self.backlog.div_duration_f32(each) as usize);
         self.long + for_backlog.max(self.is_left.into())
     }
 }
@@ -63,13 +67,18 @@ impl<J> State<J> {
 impl<J> Pool<J> {
     pub fn new(workers: usize) -> Self {
         let (jobs, backlog, asleep, long, is_left) = Default::default();
-        Self { workers, state: Mutex::new(State { jobs, backlog, asleep, long, is_left }) }
+        let state = State { jobs, backlog, asleep, long, is_left, patience: LEAST_PATIENCE };
+        Self { workers, state: Mutex::new(state) }
+    }
+
+    pub fn set_patience(&self, patience: Duration) {
+        self.change(|state| state.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE));
     }
 
     /// Whether it needs more jobs to wake every worker, and to last while a driver serves its sockets.
     /// The rest wait in the engine, where the most urgent go first.
     pub fn has_room(&self) -> bool {
-        self.change(|state| state.backlog < WAKE_AT * (3 * self.workers as u32) / 2)
+        self.change(|state| state.backlog < MOST_PATIENCE * (3 * self.workers as u32) / 2)
     }
 
     /// Queues a job that should take about `cost`. Before it sleeps, the driver must call [`Self::take`]
@@ -105,7 +114,8 @@ impl<J> Pool<J> {
             let next = self.change(|state| {
                 state.long -= usize::from(std::mem::take(&mut was_long));
                 state.asleep.retain(|other| other.id() != me.id());
-                let is_needed = self.workers - state.asleep.len() <= state.needed(SLEEP_BELOW);
+                let is_needed = self.workers - state.asleep.len()
+                    <= state.needed(state.patience / SLEEP_DIVISOR as u32);
                 let next = is_needed.then(|| state.remove(0)).flatten();
                 state.asleep.extend(next.is_none().then(|| me.clone()));
                 next
@@ -123,7 +133,7 @@ impl<J> Pool<J> {
         let mut state = self.state.lock().expect("a panic ends the process");
         let result = change(&mut state);
         let awake = self.workers - state.asleep.len();
-        let is_short = !state.jobs.is_empty() && awake < state.needed(WAKE_AT);
+        let is_short = !state.jobs.is_empty() && awake < state.needed(state.patience);
         let sleeper = state.asleep.pop_if(|_| is_short);
         drop(state);
         sleeper.inspect(thread::Thread::unpark);
@@ -139,7 +149,7 @@ mod tests {
 
     use super::*;
 
-    const COST: Duration = WAKE_AT.checked_div(3).unwrap();
+    const COST: Duration = LEAST_PATIENCE.checked_div(3).unwrap();
 
     /// A job returns whether its worker goes on.
     type TestJob = Box<dyn FnOnce() -> bool + Send>;

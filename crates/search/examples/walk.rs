@@ -19,6 +19,7 @@ use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, ExactSearch, RowStream, Standin};
 use trellis_store::{Blobs, Disk, Manifest, RealDisk, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, PartitionId, Schema, ServerId};
+use trellis_vector::squared_distance;
 
 use self::rig::{Rig, request, thread_micros};
 
@@ -26,7 +27,7 @@ use self::rig::{Rig, request, thread_micros};
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 
 /// Recall is that of the first so many queries, for at most so many results.
-const CHECKED: (usize, usize) = (2000, 100);
+const CHECKED: (usize, usize) = (5000, 100);
 
 #[derive(Parser)]
 struct Args {
@@ -44,6 +45,8 @@ struct Args {
     beam: Option<u32>,
     #[arg(long, default_value_t = 40_000)]
     queries: u64,
+    #[arg(long, default_value_t = 7)]
+    seed: u64,
     /// Spread the partitions over ten servers, instead of giving one server all.
     #[arg(long)]
     spread: bool,
@@ -63,9 +66,10 @@ fn main() -> Result<()> {
     let schema = serde_json::json!({ "dim": args.dim, "metric": args.metric, "datatype": "f16" });
     let schema: Schema = serde_json::from_value(schema)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&args.folder.join("blobs"))?);
+    let standin = Standin::new(args.seed);
     let kept = args.folder.join("kept");
     if !kept.exists() {
-        std::fs::write(&kept, postcard::to_stdvec(&import(schema, args.rows, &disk)?)?)?;
+        std::fs::write(&kept, postcard::to_stdvec(&import(&standin, schema, args.rows, &disk)?)?)?;
     }
     let (mut plan, manifests, truth): Kept = postcard::from_bytes(&std::fs::read(kept)?)?;
     if !args.spread {
@@ -79,7 +83,7 @@ fn main() -> Result<()> {
     let cache = rig::cache_of(&replicas);
     let rig = || Rig::sharing(schema, &plan, |at| replicas[at].clone()).with_cache(&cache);
 
-    let queries = vectors(RowStream::queries(0), args.queries, args.dim);
+    let queries = vectors(&standin, RowStream::queries(0), args.queries, args.dim);
     let share = args.queries as usize / rayon::current_num_threads();
     let queries = queries.par_chunks(args.dim).with_min_len(share.max(1));
     for &k in &args.k {
@@ -90,7 +94,11 @@ fn main() -> Result<()> {
             (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
         };
         let (answers, micros): (Vec<Answer>, _) = queries.clone().map_init(rig, search).unzip();
-        println!("k = {k}: {}; {}", times(micros), work(&answers, &truth, k.min(CHECKED.1)));
+        println!(
+            "k = {k}: {}; {}",
+            times(micros),
+            work(&standin, &answers, &truth, k.min(CHECKED.1))
+        );
     }
     if args.linking {
         let link = |rig: &mut Rig, query| {
@@ -113,16 +121,22 @@ fn times(mut micros: Vec<f64>) -> String {
     format!("median {median:.1} µs, mean {mean:.1}, p99 {p99:.0}")
 }
 
-fn work(answers: &[Answer], truth: &[Vec<u64>], k: usize) -> String {
-    let found = answers.iter().zip(truth).map(|(answer, truth)| {
-        truth[..k].iter().filter(|&&id| answer.hits.iter().any(|hit| hit.id == id)).count()
-    });
-    let recall = found.clone().sum::<usize>() as f64 / (found.len() * k) as f64;
+fn work(standin: &Standin, answers: &[Answer], truth: &[Vec<u64>], k: usize) -> String {
+    let mut found = Vec::from_iter((0..).zip(answers).zip(truth).map(|((row, answer), truth)| {
+        let is_found = |&&id: &&u64| answer.hits.iter().any(|hit| hit.id == id);
+        let last = standin.row(RowStream::BASE, truth[k - 1]);
+        let radius = squared_distance(&standin.row(RowStream::queries(0), row), &last);
+        (radius, truth[..k].iter().filter(is_found).count() as f64 / k as f64)
+    }));
+    found.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let [recall, sparsest] = [found.len(), found.len().div_ceil(10)]
+        .map(|count| found[..count].iter().map(|one| one.1).sum::<f64>() / count as f64);
     let mean = |of: fn(&Answer) -> u32| {
         answers.iter().map(|answer| f64::from(of(answer))).sum::<f64>() / answers.len() as f64
     };
     format!(
-        "recall {recall:.4}, {:.1} steps, {:.0} scanned, {:.1} reads, {:.2} hand-offs",
+        "recall {recall:.4}, {sparsest:.4} in the sparsest tenth, {:.1} steps, \
+         {:.0} scanned, {:.1} reads, {:.2} hand-offs",
         mean(|answer| answer.trace.steps),
         mean(|answer| answer.trace.scanned),
         mean(|answer| answer.trace.cache_hits),
@@ -130,8 +144,8 @@ fn work(answers: &[Answer], truth: &[Vec<u64>], k: usize) -> String {
     )
 }
 
-fn vectors(stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
-    let (standin, mut vectors) = (Standin::new(7), vec![0.0; rows as usize * dim]);
+fn vectors(standin: &Standin, stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
+    let mut vectors = vec![0.0; rows as usize * dim];
     vectors.par_chunks_mut(dim).enumerate().for_each(|(row, vector)| {
         let components = standin.row(stream, row as u64).into_iter().cycle();
         vector.iter_mut().zip(components).for_each(|(to, from)| *to = from);
@@ -139,16 +153,16 @@ fn vectors(stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
     vectors
 }
 
-fn import(schema: Schema, rows: u64, disk: &Arc<dyn Disk>) -> Result<Kept> {
+fn import(standin: &Standin, schema: Schema, rows: u64, disk: &Arc<dyn Disk>) -> Result<Kept> {
     let Schema { dim, metric, .. } = schema;
-    let base = vectors(RowStream::BASE, rows, dim);
+    let base = vectors(standin, RowStream::BASE, rows, dim);
     let mut options = BuildOptions::new(schema, 10);
     options.servers.values_mut().for_each(|own| *own = disk.clone());
     let built = build_in_process(&options, &Vec::from_iter(0..rows), &base)?;
     let manifests = built.partitions.iter().map(|partition| {
         Manifest::first(&partition.blobs, &partition.assembled.graph, partition.assembled.segment)
     });
-    let queries = &vectors(RowStream::queries(0), CHECKED.0 as u64, dim);
+    let queries = &vectors(standin, RowStream::queries(0), CHECKED.0 as u64, dim);
     let fill = |first: u64, out: &mut [f32]| {
         out.copy_from_slice(&base[first as usize * dim..][..out.len()]);
     };

@@ -10,6 +10,7 @@ mod generations;
 mod keys;
 mod later_groups;
 mod leases;
+mod lost_partitions;
 mod magnitudes;
 mod overwrites;
 mod reassignments;

@@ -31,3 +31,17 @@ So objects are downloaded once, in parts that must all have the listed ETag. The
 ## Parquet without Arrow
 The Arrow crates would cast any list and write JSON, but add minutes to a build. Vectors use the column readers, whose levels say which row is null or short.
 Ids and payloads use the record reader, on only their columns. Its own JSON gives decimals as strings, and nanoseconds, which pandas writes, as bare integers. So the conversion is ours.
+
+## Appending beside searches
+An append kept 16 batches in flight. That fills the leaders' backlog of linking, so gateways hold back everybody's upserts. Now it reads the servers' histograms twice a second, and halves its batches in flight while over 1% of searches take 8 ms.
+
+4M vectors as f16, five servers on 16 cores of a very busy host, and the main job at 15,000 searches a second, by `scripts/p99-beside`:
+
+| | Rows/s | Searches' p99 alone, ms | Beside | Other writes' p99 alone, ms | Beside |
+|---|---|---|---|---|---|
+| 16 batches | 5,100 to 5,400 | 9.4, 14.1, 13.3 | 18.6, 19.6, 20.5 | 93 to 135 | 561 to 610 |
+| Paced | 2,100 to 3,000 | 12.7, 15.5, 15.3 | 17.3, 22.0, 15.7 | 72 to 86 | 96 to 111 |
+
+Other writers gain. **That searches stay under 15 ms is not shown:** the host broke that limit with no append. A cluster whose searches are always slow gets one batch at a time.
+
+The generator takes ids below 2^62 that it did not write for wrong answers, so such a run needs a `--first-id` above that.

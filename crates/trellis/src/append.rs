@@ -1,9 +1,12 @@
-//! Imports into a collection that exists, by upserts.
+//! Imports into a collection that exists, by upserts, as fast as the cluster's searches can bear.
 
+use std::cell::Cell;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
@@ -11,7 +14,10 @@ use trellis_client::{Client, ImportSummary, Outcome, Point, RowSource};
 
 /// Batches are small, since a server takes each in on a thread that also searches.
 const BATCH_BYTES: usize = 64 << 10;
-const BATCHES_AT_ONCE: usize = 16;
+const MAX_BATCHES_AT_ONCE: usize = 16;
+const PACE_INTERVAL: Duration = Duration::from_millis(500);
+/// A search is slow from this bucket of a server's `latency_counts` on, which is over 8 ms.
+const FIRST_SLOW_BUCKET: usize = 13;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a batch may go without any of its points being saved.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -34,10 +40,22 @@ pub async fn append(
     };
     let batches =
         stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten();
-    let saving = batches
-        .try_for_each_concurrent(BATCHES_AT_ONCE, |batch| save(client, name, batch, progress));
+    let window = Cell::new(1);
+    let saving = async {
+        let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                Some(batch) = batches.next(), if in_flight.len() < window.get() => {
+                    in_flight.push(save(client, name, batch?, progress))
+                }
+                Some(saved) = in_flight.next() => saved?,
+                else => return anyhow::Ok(()),
+            }
+        }
+    };
     let saved = tokio::select! {
         saved = saving => saved,
+        never = pace(client, &window) => never,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
     saved.with_context(|| {
@@ -47,6 +65,28 @@ pub async fn append(
         )
     })?;
     Ok(ImportSummary { rows, partitions: client.collection(name).await?.partitions })
+}
+
+/// Halves the number of batches in flight while over 1% of searches are slow, and otherwise raises it.
+async fn pace(client: &Client, window: &Cell<usize>) -> ! {
+    let mut last = None;
+    loop {
+        let mut now = [0_u64; 2];
+        for server in client.cluster().await.map(|status| status.servers).unwrap_or_default() {
+            for (bucket, count) in server.latency_counts.into_iter().enumerate() {
+                now[usize::from(bucket >= FIRST_SLOW_BUCKET)] += count;
+            }
+        }
+        if let Some(last) = last.replace(now) {
+            let wanted = match [0, 1].map(|kind| now[kind].saturating_sub(last[kind])) {
+                [quick, slow] if slow > 1 && 100 * slow > quick => window.get() / 2,
+                [quick, _] if quick >= 100 => window.get() + 1,
+                _ => window.get() * 4,
+            };
+            window.set(wanted.clamp(1, MAX_BATCHES_AT_ONCE));
+        }
+        tokio::time::sleep(PACE_INTERVAL).await;
+    }
 }
 
 fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {

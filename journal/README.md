@@ -101,6 +101,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [upgrades.md](upgrades.md): one format version for the cluster, golden files, and stopping at data that cannot be decoded.
 - [format-floor.md](format-floor.md): reaching format 7 by one restart, and reading older directories where they lie.
 - [backups.md](backups.md): incremental backups that miss no moving point, without stopping writes.
+- [installing.md](installing.md): the wheel, and founding a cluster and learning zones on Kubernetes.
 - [export.md](export.md): a backup that misses no id while vectors move, detecting damage to it, and refusing other versions.
 
 ## Testing and measuring

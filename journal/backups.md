@@ -40,3 +40,19 @@ A call that named the place would let any writer's key make servers write to any
 Restoring, listing and pruning are done by the command with its caller's access. So a stolen key cannot delete backups, and they can be checked with no cluster. The price is that a restore passes through one machine, as an import does.
 
 A directory that is not shared would scatter a backup over the servers' own disks. Each server first looks for the coordinator's mark, and the coordinator lists every file before it writes the manifest.
+
+## Measured
+3M vectors as f16, five servers and the generator on 16 cores of a busy host. The data was in RAM, and the backups went to a shared disk. **Nothing was measured at 10M, or with searches that read from disk.**
+`scripts/p99-beside RATE SECONDS trellis backup create --full --collection bench` runs full backups back to back, here for 6 to 8 s.
+
+| Ceiling, cores a server | Searches/s | p99 alone, ms | Beside backups | A backup, s |
+|---|---|---|---|---|
+| 0.5 | 14,000 | 6.8, 6.7, 7.1 | 7.1, 7.7, 7.6 | 1.8 to 2.4 |
+| 0.5 | 28,000 | 11.5, 9.1, 12.8 | 13.3, 11.4, 15.1 | 3.0 to 4.0 |
+| **0.15** | 28,000 | 10.8, 9.3, 10.4 | 11.9, 11.1, 11.8 | 2.7 to 3.1 |
+
+So p99 rose by 16% to 26%, and then by 10% to 19%. The ceiling may not be the cause: backups were no slower under the lower one, and that was a later build.
+
+A full backup wrote 626 MiB. After 28,000 inserts, which are 5.1 MiB, and 14,000 deletes, the next wrote 6.1 MiB. With no change it wrote 0.4, which is its lists of packs and their bits.
+
+300,000 points with payloads were backed up from four servers under writes, backed up again afterwards, and restored onto three. Exports of both were equal.

@@ -1,9 +1,11 @@
 //! The accessor, against the slabs' own plain methods.
 
+use std::collections::BTreeMap;
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use trellis_graph::{AccessScratch, Accessor, Graph, Graphs, Scored, SlotState};
+use trellis_graph::{AccessScratch, Accessor, Graph, Graphs, Hit, Scored, SlotState};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Cut, Scorer, Scoring, dot};
 
@@ -66,17 +68,24 @@ fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut
 
 /// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor. The two
 /// agree to the bit, unless points were rounded, which may add a little to the code's error.
+/// Returns by how many sigmas they differ.
 #[track_caller]
-fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]), got: [f32; 2]) {
+fn assert_precise(
+    graph: &Graph,
+    at: Address,
+    (scoring, query): (Scoring, &[f32]),
+    got: [f32; 2],
+) -> f32 {
     let (slab, index) = graph.find(at).unwrap();
     let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
     let score = scorer.score(slab.code(index));
     let sigma = scorer.sigma(slab.code(index), got[0]);
-    // Close to the point, most of the scorer's own error is from its weights.
-    let is_at_point = scoring == Scoring::L2 && got[0] < scorer.anchor_score() / 4.0;
-    let least = if is_at_point { 0.0 } else { 0.9 * sigma };
-    if (got[0] - score).abs() < 3.0 * sigma && (least..1.17 * sigma).contains(&got[1]) {
-        return;
+    // Under L2 this leaves out the error of the scorer's own weights, which a rounded query lacks.
+    let anchor = slab.anchor(slab.anchor_number(index));
+    let at = if scoring == Scoring::L2 { anchor } else { query };
+    let of_code = Scorer::new(scoring, at, anchor).sigma(slab.code(index), got[0]);
+    if (got[0] - score).abs() < 3.0 * sigma && (0.98 * of_code..1.18 * of_code).contains(&got[1]) {
+        return (got[0] - score) / sigma;
     }
     // Sigmas are in single precision. Under the dot product two errors are added, and not their squares.
     let most = if scoring == Scoring::Dot { 1.42 } else { 1.01 };
@@ -88,6 +97,29 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
         "{got:?}, not {score} ± {sigma}: {scoring:?} at {} dimensions",
         query.len()
     );
+    0.0
+}
+
+#[test]
+fn rounding_adds_no_bias_and_little_error_at_any_dimension() {
+    let (mut scored, mut errors) = (Scored::default(), BTreeMap::<_, Vec<f32>>::new());
+    for_each_case(|graph, all, scoring, query, accessor| {
+        accessor.score(all, Cut::NONE, &mut scored);
+        let error = |hit: &Hit| {
+            assert_precise(graph, hit.address, (scoring, query), [hit.score, hit.sigma])
+        };
+        let rounded = scored.live.iter().map(error).filter(|&error| error != 0.0);
+        errors.entry((query.len(), scoring == Scoring::L2)).or_default().extend(rounded);
+    });
+    // In one dimension every code is exact.
+    for (case, errors) in errors.range((2, false)..) {
+        let mean = |power| errors.iter().map(|x| x.powi(power)).sum::<f32>() / errors.len() as f32;
+        let (bias, spread) = (mean(1), mean(2).sqrt());
+        assert!(
+            errors.len() > 100 && bias.abs() < 0.15 && spread < 0.3,
+            "{case:?}: {bias} ± {spread}"
+        );
+    }
 }
 
 #[test]

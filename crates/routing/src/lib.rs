@@ -8,6 +8,7 @@
 
 mod detector;
 mod hedge;
+mod latency;
 mod layout;
 mod load_biases;
 mod server_gains;
@@ -15,6 +16,7 @@ mod stalls;
 
 pub use detector::{Diagnosis, FailureDetector};
 pub use hedge::{Hedger, OWN_PAUSE};
+pub use latency::LatencyEstimate;
 pub use layout::{
     CellRanking, FormerLayout, NEAR_CELLS, NearCell, Route, RoutingLayout, ServingReplicas,
 };

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
+use trellis_routing::{Diagnosis, FailureDetector, Hedger, LatencyEstimate, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
@@ -39,10 +39,8 @@ pub(crate) struct Coordinator {
     pub detector: FailureDetector,
     hedger: Hedger,
     tracking_until: Moment,
-    /// A running mean of how long searches take, and their mean deviation from it, as in TCP's
-    /// estimate of the round-trip time.
-    mean_s: f32,
-    deviation_s: f32,
+    /// How long searches take.
+    latency: LatencyEstimate,
 }
 
 struct CoordinatedSearch {
@@ -78,10 +76,10 @@ pub(crate) type Ended = (Box<Baton>, Result<ResultSet, SearchError>);
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
-        let (searches, tracking_until, mean_s, deviation_s) = Default::default();
+        let (searches, tracking_until, latency) = Default::default();
         let (detector, hedger) =
             (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
-        Self { me, searches, detector, hedger, tracking_until, mean_s, deviation_s }
+        Self { me, searches, detector, hedger, tracking_until, latency }
     }
 
     pub fn len(&self) -> usize {
@@ -96,7 +94,7 @@ impl Coordinator {
     /// overdue. The deviation is left out of the threshold, because a stall raises it within a few
     /// searches.
     pub fn is_long(&self, wait: Duration) -> bool {
-        wait > MIN_HEDGE_DELAY / 2 && wait.as_secs_f32() > 1.5 * self.mean_s
+        wait > MIN_HEDGE_DELAY / 2 && wait > self.latency.bound(1.5, 0.0)
     }
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, timers: &mut Timers, now: Moment) {
@@ -191,10 +189,7 @@ impl Coordinator {
         timers.stop(Timer::Search(ticket));
         let result_set = search.findings.into_best()?;
         if search.baton.is_for_client() {
-            const WEIGHT: f32 = 1.0 / 64.0;
-            let error = (now - search.started).as_secs_f32() - self.mean_s;
-            self.mean_s += WEIGHT * error;
-            self.deviation_s += WEIGHT * (error.abs() - self.deviation_s);
+            self.latency.record(now - search.started);
             if search.restarts == 0 {
                 result_set.trace.servers.iter().for_each(|&s| self.detector.record_on_time(s));
             }
@@ -300,7 +295,7 @@ impl Coordinator {
         if baton.query.is_shadow {
             return baton.deadline();
         }
-        let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
+        let usual = self.latency.bound(1.5, 5.0);
         // A search with a wide beam takes longer than most, so it is given more time.
         (usual.max(MIN_HEDGE_DELAY) * (1 + baton.progress.walk.effort.width as u32 / 64))
             .min(MAX_HEDGE_DELAY)

@@ -18,7 +18,7 @@ use trellis_types::{CollectionId, Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::{SearchTicket, ThreadId};
-use crate::probes::{Claim, PATIENCE, Probes, Rounds, Standing};
+use crate::probes::{Claim, Probes, Rounds, Standing};
 use crate::timers::{Timer, Timers};
 use crate::view::View;
 
@@ -131,7 +131,7 @@ impl LeaseChecks {
                 has_passed: handle.has_passed.clone(),
                 waiters: Waiters::default(),
                 tries: 0,
-                overdue_at: rounds.next_due().clamp(now, now + rounds.gap) + PATIENCE,
+                overdue_at: rounds.next_due().clamp(now, now + rounds.gap) + rounds.patience(),
                 deadline: now + baton.progress.time_left,
             });
             check.unconfirmed.push(claim);
@@ -207,7 +207,7 @@ impl Check {
         if is_overdue {
             self.tries += 1;
             self.overdue_at =
-                self.deadline.min(now + (PATIENCE * (1 << self.tries.min(8))).min(TICK));
+                self.deadline.min(now + (rounds.patience() * (1 << self.tries.min(8))).min(TICK));
         }
         (self.unconfirmed.is_empty() || has_failed).then_some(self.unconfirmed.is_empty())
     }

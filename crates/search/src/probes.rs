@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use trellis_routing::OWN_PAUSE;
+use trellis_routing::{LatencyEstimate, OWN_PAUSE};
 use trellis_store::{InlineGrantors, InlineQuorum};
 use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
 
@@ -29,8 +29,9 @@ pub(crate) const GAP: Duration = Duration::from_millis(2);
 const CROWD: usize = 12;
 /// A server is busy while its rounds serve this many visits.
 const BUSY: usize = 4;
-/// How long a probe may take before all other grantors are asked too.
+/// The least and the most of [`Rounds::patience`].
 pub(crate) const PATIENCE: Duration = OWN_PAUSE;
+const MOST_PATIENCE: Duration = Duration::from_millis(10);
 /// For how long a server that owes an answer is asked only if no other will do.
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
 
@@ -57,6 +58,8 @@ pub(crate) struct Rounds {
     expected: usize,
     last_sent: Moment,
     pub gap: Duration,
+    /// How long probes take to be answered.
+    trips: LatencyEstimate,
     /// The threads that wait for answers.
     sleepers: Vec<u16>,
 }
@@ -69,6 +72,8 @@ struct Peer {
     owed: Range<u64>,
     /// When it counts as late, if it owes an answer.
     late: Range<Moment>,
+    /// The round whose trip is being timed, and when it was sent.
+    timed: Option<(u64, Moment)>,
 }
 
 /// A lease on which a visit relies.
@@ -150,15 +155,16 @@ impl Probes {
                 });
             }
         }
-        let servers = rounds.cover(me, view, now);
+        let (servers, patience) = (rounds.cover(me, view, now), rounds.patience());
         for &server in &servers {
             let peer = rounds.peers.entry(server).or_default();
             if peer.owed.is_empty() {
                 peer.owed.start = round;
             }
             peer.owed.end = round + 1;
+            peer.timed.get_or_insert((round, now));
             if now >= peer.late.end {
-                peer.late = now + PATIENCE..now + SHUNNED_FOR;
+                peer.late = now + patience..now + SHUNNED_FOR;
             }
         }
         rounds.wanted.clear();
@@ -180,6 +186,9 @@ impl Probes {
         let peer = rounds.peers.get_mut(&reading.server);
         let Some(peer) = peer.filter(|peer| peer.owed.contains(&round)) else { return Vec::new() };
         (peer.answer, peer.owed.start, peer.late) = (Some((round, reading)), round + 1, now..now);
+        if let Some((_, sent)) = peer.timed.take_if(|(timed, _)| *timed <= round) {
+            rounds.trips.record((now - sent).min(MOST_PATIENCE));
+        }
         self.answers.fetch_add(1, SeqCst);
         let is_awaited = |peer: &Peer| {
             !peer.owed.is_empty()
@@ -195,6 +204,12 @@ impl Probes {
 }
 
 impl Rounds {
+    /// How long a probe may take before all other grantors are asked too. It follows the usual trip, or
+    /// servers that are all behind would send each other several times the probes.
+    pub fn patience(&self) -> Duration {
+        self.trips.bound(1.0, 4.0).clamp(PATIENCE, MOST_PATIENCE)
+    }
+
     /// How a claim stands: as the worst grant that some quorum of it cannot do without.
     pub fn standing(&self, claim: &Claim, view: &View) -> Standing {
         let of_quorum = |quorum: &InlineQuorum| {

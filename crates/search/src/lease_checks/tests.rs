@@ -4,7 +4,7 @@ use trellis_store::LogPosition;
 use trellis_types::{ClockReading, Grantors, PartitionId, Quorum};
 
 use super::*;
-use crate::probes::GAP;
+use crate::probes::{GAP, PATIENCE};
 use crate::read_positions::ReplicaRead;
 
 const START: Moment = Moment::from_nanos(1 << 40);
@@ -162,4 +162,22 @@ fn a_silent_grantor_is_replaced_and_then_shunned() {
     server.review();
     assert_eq!(unanswered.are_leases_confirmed(), Some(false));
     assert!(server.threads[0].checks.is_empty());
+}
+
+#[test]
+fn a_grantor_that_is_no_slower_than_usual_is_not_replaced() {
+    let (mut server, trip) = (Server::new(), 2 * PATIENCE);
+    let mut asks_others = || {
+        server.now += TICK;
+        server.visit(0, &[[1, 2]]);
+        let (round, servers) = server.probe().unwrap();
+        server.now += trip;
+        let again = server.probe();
+        for (round, servers) in [(round, servers)].into_iter().chain(again.clone()) {
+            servers.into_iter().for_each(|grantor| _ = server.answer(round, grantor, GOOD_MS));
+        }
+        again.is_some()
+    };
+    let asked = Vec::from_iter((0..100).map(|_| asks_others()));
+    assert!(asked[0] && !asked[30..].contains(&true), "{asked:?}");
 }

@@ -22,6 +22,7 @@ const FALL: f32 = 10.0;
 const LEAST_SPARE_CORES: f32 = 0.002;
 /// Estimates may be this many times too high without wasting an idle server.
 const MOST_SPARE_PER_THREAD: f32 = 8.0;
+const COPIES_COUNT_FOR: Duration = Duration::from_millis(500);
 /// A chore may make up for a turn that came this late.
 const SLACK_NANOS: u64 = 2_000_000;
 
@@ -123,7 +124,9 @@ impl UpkeepBudget {
         let has_waited = |chore: Chore| self.paid_until(chore) > since;
         // The reassignments of all servers may be linked by the same few.
         let load = if has_waited(Chore::Reassign) { loads.busiest } else { loads.usual };
-        let is_copying = has_waited(Chore::Move) || has_waited(Chore::Repair);
+        // A copy that fills the link waits for that, and not for the budget.
+        let copied_until = self.paid_until(Chore::Move).max(self.paid_until(Chore::Repair));
+        let is_copying = now < copied_until + COPIES_COUNT_FOR;
         let room = TARGET_LOAD - if is_copying { load.max(loads.network) } else { load };
         let wants_more = |&(chore, ..): &(Chore, _, _)| {
             has_waited(chore) && self.cores(chore, now) < self.accounts[chore as usize].ceiling
@@ -253,6 +256,17 @@ mod tests {
         let link_is_full = |_| Loads { network: 1.0, ..everywhere(0.0) };
         assert_near(cores_of([Chore::Move], link_is_full), [0.064]);
         assert_near(cores_of([Chore::Sweep], link_is_full), [0.3]);
+    }
+
+    #[test]
+    fn a_copy_that_only_its_link_holds_back_is_slowed_too() {
+        let (mut budget, mut now) = (UpkeepBudget::new(2), Moment::ZERO);
+        for _ in 0..20 {
+            budget.charge(Chore::Move, Duration::from_micros(10), now);
+            now += Duration::from_millis(100);
+            budget.adjust(Loads { network: 1.0, ..everywhere(0.0) }, now);
+        }
+        assert_near([budget.cores(Chore::Move, now)], [0.064]);
     }
 
     #[test]

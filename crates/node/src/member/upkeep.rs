@@ -10,7 +10,7 @@ use super::MemberContext;
 const MIN_REASSIGNMENTS_PER_S: u32 = 20;
 /// A server's link counts as full if its heartbeats queue for this long. That is well above what they
 /// wait for a turn of the control thread.
-const FULL_NETWORK_DELAY: Duration = Duration::from_millis(12);
+const FULL_NETWORK_DELAY: Duration = Duration::from_millis(8);
 
 pub fn open_budget(cx: &mut MemberContext) {
     let mut budget = UpkeepBudget::new(cx.config.server.threads);

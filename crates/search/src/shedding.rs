@@ -5,9 +5,9 @@
 //! that is under way is never shed for its wait.
 //!
 //! A thread whose queue stays long is overloaded. It then sheds enough to keep the queue short, so
-//! that the searches it admits finish in good time. If the overload lasts, the queue is cut shorter
-//! still, and a similar share of writes is refused too. They would otherwise just queue up, and
-//! then take processor time from searches.
+//! that the searches it admits finish in good time. If the overload lasts, a similar share of
+//! writes is refused too. They would otherwise just queue up, and then take processor time from
+//! searches.
 //!
 //! All of this is decided for each API key by itself, from the waits of its own searches.
 
@@ -22,12 +22,6 @@ const OVERLOADED_SHARE: f32 = 0.01;
 const PERIODS_TO_SHORTEN: u32 = 2;
 /// After this many overloaded periods in a row, writes are shed too.
 const PERIODS_TO_SHED_WRITES: u32 = 8;
-/// From then on only this part of an affordable wait is allowed, since every later queue is long too,
-/// and so is a client's on the same cores.
-const LASTING_WAIT_DIVISOR: u32 = 4;
-/// But not in one period of this many. A closed loop keeps a queue of its own length, and would
-/// otherwise go on being shed after the overload had ended.
-const RELENT_EVERY: u32 = 16;
 /// Up to this share of searches are shed before any write is.
 const TOLERATED_SHARE: f32 = 0.1;
 /// This many admitted searches are added to each period's count, to damp the share that was shed.
@@ -59,12 +53,9 @@ impl Shedder {
     /// Whether to begin a search that would wait for `wait` in the queues for the processor and the
     /// disk.
     pub(crate) fn admits(&mut self, wait: Duration, time_left: Duration, now: Moment) -> bool {
-        let streak = self.streak(now);
-        let is_strict = streak >= PERIODS_TO_SHED_WRITES && !streak.is_multiple_of(RELENT_EVERY);
-        let divisor = if is_strict { LASTING_WAIT_DIVISOR } else { 1 };
-        let is_affordable = wait <= affordable_wait(time_left) / divisor;
+        let is_affordable = wait <= affordable_wait(time_left);
         self.long_waits += if is_affordable { -1 } else { 1 };
-        is_affordable || streak < PERIODS_TO_SHORTEN && wait <= 2 * time_left
+        is_affordable || self.streak(now) < PERIODS_TO_SHORTEN && wait <= 2 * time_left
     }
 
     /// Counts a client's search that has ended.
@@ -154,17 +145,6 @@ mod tests {
         assert_eq!(admitted(&[(1000, 5); 8]), [true, true, false], "a pause in every period");
         assert_eq!(admitted(&[OVERLOADED; 2]), [true, false, false]);
         assert_eq!(admitted(&[OVERLOADED, OVERLOADED, CALM]), [true, true, false], "it is over");
-    }
-
-    #[test]
-    fn a_lasting_overload_has_a_shorter_queue_but_for_one_period_now_and_then() {
-        let admitted = |periods| {
-            let ((mut shedder, now), ms) =
-                (after(&vec![OVERLOADED; periods]), Duration::from_millis);
-            [5, 10].map(|wait| shedder.admits(ms(wait), ms(45 - wait), now))
-        };
-        let (usual, short) = ([true, true], [true, false]);
-        assert_eq!([7, 8, 15, 16, 17].map(admitted), [usual, short, short, usual, short]);
     }
 
     #[test]

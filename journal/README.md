@@ -67,6 +67,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [graph-upkeep.md](graph-upkeep.md): keeping recall up through many inserts and deletes, without rebuilding the graph.
 - [hub-demotion.md](hub-demotion.md): better edges from inserts, rings of copies, and what linking costs.
 - [slot-reuse.md](slot-reuse.md): freeing deleted vertices' slots so that no edge points at a reused one.
+- [tail-under-faults.md](tail-under-faults.md): stalled servers, cold caches, overload, and upkeep on a full host or link.
 - [upkeep-budget.md](upkeep-budget.md): one budget for the work that no client waits for, and copies from several peers.
 - [upkeep-stalls.md](upkeep-stalls.md): sweeps that follow the deletes, and the pauses that only large partitions have.
 - [erasure.md](erasure.md): getting a deleted point out of the files in a stated time.

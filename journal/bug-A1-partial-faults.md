@@ -221,3 +221,20 @@ Nothing here was mended, and all of the tests that are expected to fail were run
 | One that is little slower than the stalls: the slowest write | 0.5 s | 0.40 s |
 
 Through the distant relay, 80% of the searches failed too, whether the link was lossy or broken. That was not traced.
+
+## Two causes traced
+
+**Searches beside a distant relay.** A probe's round trip to the relay takes 40 ms of a deadline of 54, so a search that stays on its server has time. But each was overdue after 6 ms, and three such made the
+coordinator eject *itself*. It then handed every search off, none finished, and so its estimate of a search's time never rose. A coordinator no longer counts a delay against its own server
+(`most_searches_are_full_though_the_only_way_round_a_broken_link_is_far_away`).
+
+| Failed, in four seeds | Before | After |
+|---|---|---|
+| Searches: broken link; lossy link | 80%; 80% | 12%; 18% |
+| Written items | 34%; 52% | 32%; 41% |
+
+The searches that are left end partial on their first server. We take them to be those that need a hand-off, for which there is no time. Writes fail because half have a deadline of 0.4 s, which is five round trips through the relay.
+
+**A lossy zone under `dot`.** A long vector waits for every server that has a lease on its partition's summary. A late one was refused new leases only while its trips were slow, and under loss most trips are quick.
+Now a server that is known to keep spiking gets none (`a_lossy_zone_holds_up_no_long_vector_once_its_leases_have_run_out`). In 12 seeds, 38% of the writes that were sent after the grace period stalled or failed before, and none after.
+They resume after 1.6 to 2.25 s, which in six seeds is still too late. That fits a new leader's wait of 0.66 s for its predecessor's leases. Excusing any server that has a relay was tried, and let 2% fail again, since a lossy zone has relays too.

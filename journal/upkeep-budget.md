@@ -68,4 +68,4 @@ So **doubling missed the bound of 15 ms**. Most of that is not upkeep: ten serve
 ## What stays outside
 - **Writing checkpoints.** To delay one only lengthens the log, and in the end holds writers back. Their threads have a low priority, and rest between writes.
 - **`reassign_throttle`** is back-pressure from one partition whose linking is behind. That can be so while no thread is busy.
-- The budget sees neither the network nor the control thread. On a slow link only the windows and `--rebuild-rate` limit a copy.
+- At first the budget saw neither the network nor the control thread. [It does now](tail-under-faults.md#doubling).

@@ -5,12 +5,13 @@ use trellis_vector::prefetch;
 use super::kernel::{self, Line};
 
 /// An entry has the target's number in so many low bits, and above it the distance, so entries sort
-/// by distance as integers. That leaves a distance 17 significant bits, and its codes had 8.
+/// by distance as integers. That leaves a distance 16 significant bits, and its codes had 8.
 pub const NUMBER_BITS: usize = 40;
 const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
-/// A distance's sign is shifted out.
-const DISTANCE_SHIFT: u32 = 33;
+/// The top bit stays clear, because [`kernel::insert`] may compare entries as floats.
+const DISTANCE_SHIFT: u32 = 32;
 const VACANT: u64 = (f32::INFINITY.to_bits() as u64) << DISTANCE_SHIFT;
+const _: () = assert!(VACANT < f64::INFINITY.to_bits());
 const PER_LINE: usize = size_of::<Line>() / size_of::<u64>();
 
 pub struct Lists {
@@ -65,7 +66,8 @@ impl Lists {
         let list = &mut self.lines[row * lines..][..lines];
         // Rounding can take the distance to a very near target below zero. It is rounded up here,
         // so that a list's limit lets in every target that ties with its last, in any order.
-        let high = (u64::from(distance.to_bits()) << DISTANCE_SHIFT).saturating_add(NUMBER_MASK);
+        let high =
+            (u64::from(distance.abs().to_bits()) << DISTANCE_SHIFT).min(VACANT) + NUMBER_MASK;
         kernel::insert(list, high & !NUMBER_MASK | target);
     }
 

@@ -31,9 +31,13 @@ So 95% of those partial replies do need the partition, as promise 9 defines that
 **Tried.** `route.rs` marks a reply partial at half of the gain that causes a hand-off. Without that margin (`MISSED_SHARE` of 1) 287 were
 partial instead of 290, so it was kept.
 
-**Why it is open.** To call these replies full would be to vouch for a partition that the stopping rule wanted to see, and some would be wrong.
+**Why it stayed open.** To call these replies full would be to vouch for a partition that the stopping rule wanted to see, and some would be wrong.
 The cure is for healthy searches to make fewer fruitless visits at the same recall. That needs a better estimate of
 [what a remote partition holds](remote-scoring.md), and was not attempted.
+
+**Since then** [edges vote for hand-offs](even-effort.md), and fewer visits are fruitless. In one process, with 20,000 vectors made as the audit makes them, on ten servers,
+three of the 40 partitions were lost in seven ways. Of 1,209 searches with none of their 100 nearest there, 43 were partial (3.6%). Full replies had a recall of 0.996.
+That is `most_searches_that_are_far_from_three_lost_partitions_of_forty_stay_full`. It was not run on real servers, or on the old code.
 
 ## Inserts
 **Cause.** An id's [directory entry](write-path.md) is in a partition chosen by a hash of the id, so each partition has an equal share of them.
@@ -45,8 +49,7 @@ ids, and gathering it in one group would make that group special. More replicas 
 is a new design, and was not attempted. The refusal is definite and names the partition, so the client can try again.
 
 ## Tests
-Both run in virtual time, and are expected to fail.
-- `known_issue_a4_searches_with_none_of_their_nearest_in_a_lost_partition_stay_full` allows 5% to be partial, and finds 8.1%.
+The one that is left runs in virtual time, and is expected to fail.
 - `known_issue_a4_inserts_that_are_stored_outside_a_lost_partition_are_saved` loses one partition of five, and 85 of 387 are refused. It first
   checks that each of those has its directory entry there.
 

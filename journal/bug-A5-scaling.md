@@ -42,3 +42,36 @@ We found no defect to remove, and changed nothing.
 does not close this. The promise itself is about separate machines, where nothing has been measured since the stopping rule.
 
 **Cost.** None, since nothing was changed.
+
+## The rated load, at 14884cc0
+The promise is about the main job, so `scripts/scaling` now finds each size's rated load. These runs were on an idle 32-core EPYC with only AVX2, with holds of just 6 s, and the figures are about their medians.
+
+| | 10 servers | 20 servers |
+|---|---|---|
+| Flat out, a second | 24,100, 25,700, 24,500 | 39,600, 40,800, 39,200: **1.62** times |
+| Rated | 13,100, 14,400, 13,300 | 19,400, 20,300, 16,900: **1.46** times |
+| Hand-offs; steps | 0.48; 134 | 0.97; 145 |
+| µs for a search with its writes | 655 | 863 |
+| ... the search thread's, in user mode | 395 | 499 |
+| ... and in the kernel | 88 | 152 |
+| ... the control thread's | 103 | 137 |
+| ... linking | 54 | 67 |
+| Busiest server's CPU over the mean | 1.02 | 1.03 |
+
+- **Balance is not the cause.** Biases for hand-offs could gain 2% at most, so they were not built.
+- **A paced search pays twice as much for a hand-off as one flat out,** going by the search thread's time. Our reading is that fewer messages share a packet and a waking.
+- **Nor can the rule for hand-offs close the gap.** Of the 0.4 further hand-offs on twenty servers, 0.3 are second and later ones, and sparse queries have [no recall to spare](even-effort.md).
+- **No one function does.** On 13 one-core servers the largest that belongs to hand-offs, `gain::estimate`, took 4% of the search thread, and the kernel 27%.
+
+## Fewer peers
+A server sends lease probes and log entries to each server with which it shares a partition. The [penalty for such pairs](copysets.md) trades those peers against hand-offs.
+
+| Penalty, at 10M on 20 servers, in one process | Peers | Hand-offs |
+|---|---|---|
+| None | 12 | 0.76 |
+| **0.004**, as larger clusters have | 10.2 | 0.77 |
+| 0.012 | 7.2 | 0.80 |
+| 0.03 | 4 | 1.00 |
+
+Twenty servers with 1M vectors ran alternately with no penalty and with 0.011, on 16 cores of a busy host. With it a search took about 5% less CPU, and 14% less in the search thread's kernel.
+But the median latency was a tenth or more higher in all six paced pairs, and the busiest server a little busier. That does not show a higher rated load, so only the small penalty is used. Its own effect was not timed.

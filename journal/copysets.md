@@ -28,6 +28,6 @@ The cost is 0.004 times the partitions to a server, which is at the knee of both
 To make a lost majority *rare* would take 45% more further servers for every search. And it would not reduce the expected loss: every partition still has three pairs, so the fewer pairs there are, the more partitions each takes down.
 Zones are the remedy for deaths that have one cause.
 
-Clusters of up to 20 servers are exempt, so their plans are exactly what they were. By the table the cost would be free there too, but the ratio of 20 servers' throughput to 10's has no slack for an effect smaller than this method can see.
+Clusters of up to ten servers are exempt. At first those of twenty were too, for fear of hand-offs. But [fewer pairs also send fewer packets](bug-A5-scaling.md#fewer-peers).
 
 Only imports and rebalancing use the cost. A rebuild after a death still picks the emptiest server, so it adds pairs.

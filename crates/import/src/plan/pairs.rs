@@ -1,12 +1,13 @@
 //! A penalty for each pair of servers that share a partition. If two such servers die together, that
-//! partition loses its majority. journal/copysets.md has what the penalty gains and costs.
+//! partition loses its majority. And each such pair exchanges packets of its own, for leases and logs.
+//! journal/copysets.md has what the penalty gains and costs.
 
 use super::place::Placement;
 
 /// In the units of the annealing's temperature, for each partition that there is to a server.
 const PAIR_COST: f32 = 0.004;
-/// Among no more servers than this, two seldom die together, and hand-offs alone decide.
-const MAX_EXEMPT_SERVERS: usize = 20;
+/// Among no more servers than this, nearly every pair shares a partition whatever the penalty.
+const MAX_EXEMPT_SERVERS: usize = 10;
 
 pub struct Pairs {
     servers: usize,
@@ -59,6 +60,6 @@ mod tests {
         assert_eq!(pairs.shift(&placement[1], 2, 3), -2.0 * pairs.cost);
         assert_eq!(pairs.shift(&placement[1], 3, 2), 2.0 * pairs.cost);
         assert!(pairs.cost > 0.0);
-        assert_eq!(Pairs::of(&placement, 20).shift(&placement[0], 2, 3), 0.0);
+        assert_eq!(Pairs::of(&placement, 10).shift(&placement[0], 2, 3), 0.0);
     }
 }

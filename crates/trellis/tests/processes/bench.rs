@@ -145,9 +145,11 @@ fn cause_of_the_largest_burst(report: &Value) -> &Value {
     &largest["cause"]
 }
 
+/// Among three servers the client would turn away before there was a burst. Of two, each needs the
+/// other for its leases, so the searches of both are held up.
 #[test]
 fn the_burst_that_a_frozen_server_causes_is_put_down_to_it() {
-    let cluster = loaded(3);
+    let cluster = loaded(2);
     let frozen = &cluster.servers()[1];
     let report = report_of_a_freeze(&cluster, |_| frozen.pid);
     let cause = json!({"kind": "paused", "server": frozen.id, "activity": null});

@@ -45,7 +45,7 @@ running time at 60 to 80% of the rated load, 0.9 in overload, and 1.4 while doub
 
 | Five servers become ten on 16 cores of a busy host, at 18,000 a second | p99 for each 10 s | Failed | Replicas moved in |
 |---|---|---|---|
-| Before, 2M | 18.6, 15.6 | 20 | 13 s |
+| Before, 2M | 18.6, 15.6 | 20 | 14 s |
 | After, 1.5M | 14.5, 12.9, 15.1, 12.9, 12.8 | none | 22 s |
 
 **At 10M it still fails,** as the first table shows, with copies at about their floor. It gets worse as more replicas arrive: searches made 1.1 hand-offs in place of 0.44, and each server has its own

@@ -1,224 +1,200 @@
 package main
 
-// This file restores exports at the end of a run: whole ones, those of empty collections, and ones
-// that it has damaged. The cluster is whole by then, so a refusal is due to the file.
+// This file runs `trellis backup` while the faults and the writes go on, and then restores what it made.
 
 import (
+	"context"
 	"fmt"
+	"io/fs"
 	"log"
 	"math/rand"
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
+	"regexp"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"trellis/audit/api"
+	"trellis/audit/filters"
 	"trellis/audit/history"
-	"trellis/audit/load"
 	"trellis/audit/parallel"
 )
 
-const backupRows = 300
+const (
+	backupTimeFormat = "2006-01-02T150405.000Z"
+	damagedBackups   = 12
+	exportParts      = 3
+)
 
-// contents is all that a restore must bring back.
-type contents struct {
-	Dim      int     `json:"dim"`
-	Metric   string  `json:"metric"`
-	Datatype string  `json:"datatype"`
-	Recall   float64 `json:"target_recall"`
-	vectors  map[uint64]history.Print
+var backupName = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d{6}\.\d{3}Z`)
+
+func (s *settings) backupPlace() string {
+	place, _ := filepath.Abs(filepath.Join(s.dir, "backups")) // fails only with no working directory
+	return place
 }
 
-// backup is an exported file, and what its collection held.
-type backup struct {
-	of       string
-	file     []byte
-	contents contents
+// inPlace runs one of the commands that read the place of backups themselves.
+func (r *recording) inPlace(command, collection string, flags ...string) (string, error) {
+	out, err := r.binary.Run(3*time.Minute, append([]string{"backup", command, "--backups", r.backupPlace(), "--collection", collection}, flags...)...)
+	return string(out), err
 }
 
-func (r *recording) restoreBackups() {
-	if r.damaged == 0 {
-		return
+// backUp returns the name of a new backup, or "" if it failed.
+func (r *recording) backUp(collection string, patience time.Duration, flags ...string) string {
+	out, err := r.binary.Run(patience, append([]string{"backup", "create", "--url", r.urls[rand.Intn(len(r.urls))], "--collection", collection}, flags...)...)
+	if err != nil {
+		log.Print(err)
+		return ""
 	}
-	log.Print("restoring exports")
-	var backups []backup
-	for i, kind := range []struct {
-		of, datatype  string
-		rows, deleted int
-	}{
-		{"a collection of f32", "f32", backupRows, 0},
-		{"a collection of f16", "f16", backupRows, backupRows / 10},
-		{"a collection that was never written", "f16", 0, 0},
-		{"a collection whose ids were all deleted", "f32", 10, 10},
-	} {
-		// No setting is the default, so that a file which has lost them does not restore by luck.
-		settings := contents{Dim: 8, Metric: "dot", Datatype: kind.datatype, Recall: 0.9}
-		b, err := r.makeBackup(r.name(fmt.Sprint("original-", i)), settings, kind.rows, kind.deleted)
-		if b.of = kind.of; err != nil {
-			r.log.Mishap(history.ExportPromise, fmt.Sprintf("%s could not be made and exported: %v", b.of, err))
-			return
+	return backupName.FindString(string(out))
+}
+
+// backUpCensus makes a backup of a collection whose ids all live throughout, and counts them there.
+func (r *recording) backUpCensus(collection string) (judged bool) {
+	name := r.backUp(collection, time.Minute)
+	if name == "" {
+		return false
+	}
+	if out, err := r.inPlace("verify", collection, "--name", name); err != nil || !strings.Contains(out, fmt.Sprintf("(points: %d)", censusIDs)) {
+		r.log.Mishap(history.ExportPromise, fmt.Sprintf("%d ids of %s all lived, but its backup %s gave %q and %v", censusIDs, collection, name, out, err))
+	}
+	return true
+}
+
+// keepBackingUp backs up the collection of the filters' clients until ctx is done, and interrupts some of the commands.
+// Every backup that is then listed must be whole, whether or not it was acknowledged.
+func (r *recording) keepBackingUp(ctx context.Context, collection string, clients *filters.Clients) {
+	made := map[string]history.Span{}
+	for time.Sleep(time.Second); ctx.Err() == nil; time.Sleep(time.Second) {
+		patience, sent := time.Minute, r.log.Now()
+		if rand.Intn(5) == 0 {
+			patience = time.Duration(rand.Intn(1500)) * time.Millisecond
 		}
-		backups = append(backups, b)
-		r.restore(b, "", fmt.Sprint("whole-", i))
+		name := r.backUp(collection, patience)
+		made[name] = history.Span{From: sent, To: r.log.Now()}
 	}
-	parallel.AtMost(4, r.damaged, func(i int) {
-		b := backups[i%2]
-		if i%10 == 9 {
-			b = backups[2]
-		}
-		var how string
-		b.file, how = damageFile(b.file, rand.New(rand.NewSource(r.seed<<20+int64(i))))
-		r.restore(b, how, fmt.Sprint("damaged-", i))
-	})
-}
-
-// makeBackup creates a collection, writes to it, exports it and drops it.
-func (r *recording) makeBackup(name string, settings contents, rows, deleted int) (b backup, err error) {
-	url := r.urls[0] + "/v1/collections/" + name
-	if err := api.Call("PUT", url, time.Minute, settings, nil); err != nil {
-		return b, err
-	}
-	defer r.discard(name)
-	var points []any
-	var ids []uint64
-	for row := 0; row < rows; row++ {
-		id := uint64(row+1) * 0x9e3779b97f4a7c15 // so that no id is its row's number
-		vector := r.loads[0].Space.Vector(history.Key(row))
-		points, ids = append(points, map[string]any{"id": id, "vector": vector[:settings.Dim]}), append(ids, id)
-	}
-	if rows > 0 {
-		err = api.Call("POST", url+"/upsert", time.Minute, map[string]any{"points": points}, nil)
-	}
-	if err == nil && deleted > 0 {
-		err = api.Call("POST", url+"/delete", time.Minute, map[string]any{"ids": ids[:deleted]}, nil)
-	}
-	if err == nil {
-		b.contents, err = r.contentsOf(name)
-	}
-	if err != nil || len(b.contents.vectors) != rows-deleted {
-		return b, fmt.Errorf("it has %d ids of %d: %v", len(b.contents.vectors), rows-deleted, err)
-	}
-	path := filepath.Join(r.dir, name+".parquet")
-	if _, err := r.binary.Run(time.Minute, "export", "--url", r.urls[0], "--collection", name, path); err != nil {
-		return b, err
-	}
-	b.file, err = os.ReadFile(path)
-	return b, err
-}
-
-// damageFile returns a damaged copy of a file, and what was done to it. A third of the damage is in
-// the last kilobyte, where Parquet keeps the schema and the settings.
-func damageFile(whole []byte, random *rand.Rand) (file []byte, how string) {
-	file = append(file, whole...)
-	place := func() int {
-		if len(file) > 1024 && random.Intn(3) == 0 {
-			return len(file) - 1 - random.Intn(1024)
-		}
-		return random.Intn(len(file))
-	}
-	switch at, choice := place(), random.Intn(10); choice {
-	case 0:
-		return file[:at], fmt.Sprintf("its end cut off at byte %d", at)
-	case 1:
-		copy(file[at:], make([]byte, 512))
-		return file, fmt.Sprintf("512 zeros from byte %d", at)
-	case 2:
-		from := place()
-		copy(file[at:], whole[from:from+(len(file)-from+15)/16])
-		return file, fmt.Sprintf("bytes from %d copied to %d", from, at)
-	default:
-		how = "flipped bits, as byte.bit, at"
-		for flips := 1 + choice%2*3; flips > 0; flips, at = flips-1, place() {
-			bit := random.Intn(8)
-			file[at] ^= 1 << bit
-			how += fmt.Sprintf(" %d.%d", at, bit)
-		}
-		return file, how
-	}
-}
-
-// restore imports a file, and records what came of it. The file is kept if it restored wrongly.
-func (r *recording) restore(b backup, damage, role string) {
-	name := r.name(role)
-	path := filepath.Join(r.dir, name+".parquet")
-	if err := os.WriteFile(path, b.file, 0o644); err != nil {
+	delete(made, "")
+	acknowledged := len(made)
+	listing, err := r.inPlace("list", collection)
+	if err != nil {
 		r.log.Mishap(history.ExportPromise, err.Error())
-		return
 	}
-	restore := history.Restore{Of: b.of, Damage: damage}
-	if _, err := r.binary.Run(time.Minute, "import", "--url", r.urls[0], "--collection", name, path); err != nil {
-		restore.Error = err.Error()
+	for _, name := range backupName.FindAllString(listing, -1) {
+		if _, isKnown := made[name]; !isKnown {
+			began, _ := time.Parse(backupTimeFormat, name) // the pattern has checked its form
+			made[name] = history.Span{From: r.log.Now() - time.Since(began), To: r.log.Now()}
+		}
 	}
-	var got contents
-	err := api.Await(time.Minute, func() (err error) {
-		if got, err = r.contentsOf(name); api.StatusOf(err) == http.StatusNotFound {
-			return nil
+	restored := 0
+	for name, span := range made { // in a random order
+		_, err := r.inPlace("verify", collection, "--name", name)
+		if err == nil && restored < r.backups {
+			restored++
+			err = r.judgeRestore(collection, name, span, clients)
+		}
+		if err != nil {
+			r.log.Mishap(history.ExportPromise, fmt.Sprintf("the backup %s of %v: %v", name, span, err))
+		}
+	}
+	if log.Printf("%d backups, of which %d were acknowledged and %d restored", len(made), acknowledged, restored); restored == 0 {
+		r.log.Unstaged(history.ExportPromise, "no backup was made")
+	} else if err := r.pruneAndDamage(collection, clients); err != nil {
+		r.log.Mishap(history.ExportPromise, "the last backup: "+err.Error())
+	}
+}
+
+func (r *recording) judgeRestore(collection, name string, made history.Span, clients *filters.Clients) error {
+	as := r.name(history.TransientRole + name)
+	if _, err := r.inPlace("restore", collection, "--url", r.urls[0], "--name", name, "--as", as); err != nil {
+		return err
+	}
+	defer r.discard(as)
+	return clients.JudgeCopy(r.anyURL(as), made)
+}
+
+// pruneAndDamage keeps one last backup, which shares files with those that go. So it needs every file that is left,
+// and damage to any must be refused.
+func (r *recording) pruneAndDamage(collection string, clients *filters.Clients) error {
+	sent := r.log.Now()
+	name := r.backUp(collection, r.patience())
+	if name == "" {
+		return fmt.Errorf("it failed on a whole cluster")
+	}
+	if _, err := r.inPlace("prune", collection, "--keep", "1"); err != nil {
+		log.Print("no backup was damaged: ", err) // a coordinator that was killed counts as running for ten minutes
+		return nil
+	}
+	if err := r.judgeRestore(collection, name, history.Span{From: sent, To: r.log.Now()}, clients); err != nil {
+		return err
+	}
+	var files []string
+	err := filepath.WalkDir(filepath.Join(r.backupPlace(), collection), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files = append(files, path)
 		}
 		return err
 	})
-	if restore.Exists = got.Dim != 0; err != nil {
-		r.log.Mishap(history.ExportPromise, fmt.Sprintf("%s could not be read: %v", name, err))
+	random := rand.New(rand.NewSource(r.seed))
+	for i := 0; i < damagedBackups && err == nil; i++ {
+		err = r.restoreDamaged(collection, files[random.Intn(len(files))], random)
 	}
-	if restore.Error == "" {
-		restore.Differs = b.contents.difference(got)
+	if err == nil {
+		log.Printf("%d damaged backups were refused", damagedBackups)
 	}
-	if restore.Differs == "" {
-		os.Remove(path)
-	} else {
-		restore.Differs += "; see " + filepath.Base(path)
-	}
-	if restore.Exists {
-		r.discard(name)
-	}
-	r.log.Add(history.Entry{Restore: &restore})
+	return err
 }
 
-func (want contents) difference(got contents) string {
-	wrong := 0
-	for id, print := range want.vectors {
-		if got.vectors[id] != print {
-			wrong++
+func (r *recording) restoreDamaged(collection, path string, random *rand.Rand) error {
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	damaged, how := whole, "its removal"
+	if err = os.Remove(path); err == nil && random.Intn(5) > 0 {
+		for string(damaged) == string(whole) {
+			damaged, how = damageFile(whole, random)
 		}
+		err = os.WriteFile(path, damaged, 0o600)
 	}
-	if wrong > 0 || len(got.vectors) != len(want.vectors) {
-		return fmt.Sprintf("it has %d ids for %d, of which %d are missing or have a wrong vector", len(got.vectors), len(want.vectors), wrong)
+	if err != nil {
+		return err
 	}
-	if want.vectors, got.vectors = nil, nil; !reflect.DeepEqual(want, got) {
-		return fmt.Sprintf("its settings are %v for %v", got, want)
+	as := r.name(history.TransientRole + "damaged")
+	_, verifyErr := r.inPlace("verify", collection)
+	_, restoreErr := r.inPlace("restore", collection, "--url", r.urls[0], "--as", as)
+	if left := api.Call(http.MethodGet, r.anyURL(as), time.Minute, nil, nil) == nil; verifyErr == nil || restoreErr == nil || left {
+		return fmt.Errorf("after damage to %s by %s, verify gave %v and restore %v (a collection was left: %t)", path, how, verifyErr, restoreErr, left)
 	}
-	return ""
+	return os.WriteFile(path, whole, 0o600)
 }
 
-// contentsOf reads a small collection's settings, and all its vectors.
-func (r *recording) contentsOf(name string) (c contents, err error) {
-	url := r.urls[0] + "/v1/collections/" + name
-	if err := api.Call("GET", url, time.Minute, nil, &c); err != nil {
-		return c, err
+// exportInParts exports that collection in parts, half way through the run, and at the end imports them together.
+func (r *recording) exportInParts(ctx context.Context, collection string, clients *filters.Clients) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(r.duration / 2):
 	}
-	c.vectors = map[uint64]history.Print{}
-	for from := new(api.ID); from != nil; {
-		var page load.ListReply
-		var points load.GetReply
-		if err := api.Call("POST", url+"/ids", time.Minute, map[string]any{"from": *from}, &page); err != nil {
-			return c, err
+	as, made, files := r.name(history.TransientRole+"parts"), history.Span{From: r.log.Now()}, make([]string, exportParts)
+	var failed atomic.Bool
+	parallel.AtMost(exportParts, exportParts, func(i int) {
+		files[i] = filepath.Join(r.dir, fmt.Sprint("part-", i, ".parquet"))
+		if _, err := r.binary.Run(3*time.Minute, "export", "--url", strings.Join(r.urls, ","), "--collection", collection, "--part", fmt.Sprint(i+1, "/", exportParts), files[i]); err != nil {
+			r.log.Miss(history.ExportPromise, err.Error())
+			failed.Store(true)
 		}
-		if from = page.Next; len(page.IDs) == 0 {
-			continue
-		}
-		if err := api.Call("POST", url+"/get", time.Minute, map[string]any{"ids": page.IDs}, &points); err != nil {
-			return c, err
-		}
-		for _, p := range points.Points {
-			c.vectors[uint64(p.ID)] = history.PrintOf(p.Vector)
-		}
+	})
+	made.To = r.log.Now()
+	if <-ctx.Done(); failed.Load() {
+		return
 	}
-	return c, nil
-}
-
-// discard drops a collection that is no longer needed.
-func (r *recording) discard(name string) {
-	if err := api.Call("DELETE", r.urls[0]+"/v1/collections/"+name, time.Minute, nil, nil); err != nil {
-		log.Print(err)
+	_, err := r.binary.Run(r.patience(), append([]string{"import", "--url", r.urls[0], "--collection", as}, files...)...)
+	if err == nil {
+		err = clients.JudgeCopy(r.anyURL(as), made)
+		r.discard(as)
+	}
+	if log.Print("an export in parts was judged"); err != nil {
+		r.log.Mishap(history.ExportPromise, fmt.Sprintf("the export in parts of %v: %v", made, err))
 	}
 }

@@ -71,6 +71,11 @@ type settings struct {
 	longVectors    bool
 	payloads       int
 	filters        int
+	allCalls       bool
+	backups        int
+	aliases        int
+	senders        int
+	checks         bool
 	census         bool
 	requireWitness bool
 	once           bool
@@ -133,6 +138,11 @@ func (s *settings) flags() *flag.FlagSet {
 	f.BoolVar(&s.census, "census", false, "also keep searching for all the vectors of a small collection, while they move")
 	f.IntVar(&s.payloads, "payloads", 0, "clients that write and read payloads, in a collection of string ids")
 	f.IntVar(&s.filters, "filters", 0, "clients that change payloads, and search with filters")
+	f.BoolVar(&s.allCalls, "all-calls", false, "have those clients also scroll, count, delete by filter, and use Qdrant's API")
+	f.IntVar(&s.backups, "backups", 0, "keep backing up the collections of -filters and -census, and restore this many of the former's backups")
+	f.IntVar(&s.aliases, "aliases", 0, "aliases to keep switching, while clients use them through every server")
+	f.IntVar(&s.senders, "senders", 0, "keep importing collections, each from this many senders")
+	f.BoolVar(&s.checks, "checks", false, "keep auditing the graphs while they are written")
 	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
 	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")
@@ -218,6 +228,9 @@ func local(ctx context.Context, s *settings) error {
 // onCluster makes a recording on a new local cluster.
 func onCluster(s *settings, script func(*recording, *faults.Injector) error) error {
 	s.cluster.Binary, s.cluster.Dir = s.binary, s.dir
+	if s.backups > 0 {
+		s.cluster.ServeArgs = append(s.cluster.ServeArgs, "--backups", s.backupPlace())
+	}
 	c, err := cluster.Start(s.cluster)
 	if err != nil {
 		return err
@@ -229,7 +242,8 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 		return err
 	}
 	r.readOnlyKey, r.nodes, r.placements = c.ReadOnlyKey, c.Nodes, c.Placements
-	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Serves: r.serves, Imitate: r.imitate}
+	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Serves: r.serves, Imitate: r.imitate,
+		Scatter: r.scatter, Resolves: r.resolves}
 	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Clients: clients}); err != nil {
 		return err
 	}

@@ -69,8 +69,12 @@ func (r *recording) writePayloads(ctx context.Context) {
 func (r *recording) searchWithFilters(ctx context.Context) {
 	if r.filters > 0 {
 		name := r.name(history.TransientRole + "filters")
-		c := &filters.Clients{Log: r.log, Space: r.loads[0].Space, AnyURL: func() string { return r.anyURL(name) }}
-		r.tell(history.PayloadPromise, "with a filter", c.Run(ctx, r.filters))
+		c := &filters.Clients{Log: r.log, Space: r.loads[0].Space, AnyURL: func() string { return r.anyURL(name) }, AllCalls: r.allCalls}
+		jobs := []func(){func() { r.tell(history.PayloadPromise, "with a filter", c.Run(ctx, r.filters)) }}
+		if r.backups > 0 {
+			jobs = append(jobs, func() { r.keepBackingUp(ctx, name, c) }, func() { r.exportInParts(ctx, name, c) })
+		}
+		parallel.AtMost(len(jobs), len(jobs), func(i int) { jobs[i]() })
 	}
 }
 

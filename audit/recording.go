@@ -61,6 +61,9 @@ func begin(s *settings, urls []string) (*recording, error) {
 	if err := r.loadSets(); err != nil {
 		return nil, err
 	}
+	if err := r.loadAliases(collections[0].Name); err != nil {
+		return nil, err
+	}
 	if s.requireWitness {
 		if err := api.Call("PUT", urls[0]+"/v1/cluster/settings", time.Minute, map[string]bool{"require_witness": true}, nil); err != nil {
 			return nil, err
@@ -100,6 +103,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 	}
 	var workers sync.WaitGroup
 	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.searchWithFilters, r.loads[1].KeepCounting,
+		r.switchAliases, r.importTogether, r.checkBesideWrites,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },

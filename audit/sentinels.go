@@ -118,6 +118,15 @@ func (r *recording) serves(server string) error {
 	return nil
 }
 
+// scatter inserts vectors all over each recorded collection, and returns the partitions that saved some, by collection.
+func (r *recording) scatter() map[string][]int {
+	saved := map[string][]int{}
+	for _, l := range r.loads {
+		saved[l.Collection] = l.Insert(500)
+	}
+	return saved
+}
+
 // seekLongVectors has each server save a vector that is thirty times as long as the rest, again and again. Every
 // server is then asked a query that is almost at right angles to it, but for which it wins by dot product.
 func (r *recording) seekLongVectors(ctx context.Context) {
@@ -160,17 +169,21 @@ func (r *recording) takeCensuses(ctx context.Context) {
 		return
 	}
 	const writers, searchers, batch = 2, 3, 900
-	var judged atomic.Int64
+	var judged, backedUp atomic.Int64
 	for ctx.Err() == nil {
 		name := r.importGaussian(ctx, "census", r.form)
 		for from := uint64(censusIDs); from < sentinelRows && ctx.Err() == nil; from += batch {
 			insist(ctx, func() error { return deleteAll(r.anyURL(name), from, batch) })
 		}
 		round, cancel := context.WithTimeout(ctx, censusFor)
-		parallel.AtMost(writers+searchers, writers+searchers, func(client int) {
+		parallel.AtMost(writers+searchers+1, writers+searchers+1, func(client int) {
 			for ; round.Err() == nil; time.Sleep(30 * time.Millisecond) {
 				if url, vector := r.anyURL(name), gaussian(1); client < writers {
-					_ = upsertAll(url, []any{pointOf(uint64(rand.Intn(censusIDs)), vector[:]...)}) // the id lives either way
+					_ = upsertAll(url, r.censusOverwrites()) // the id lives either way
+				} else if client == writers+searchers {
+					if r.backups > 0 && r.backUpCensus(name) {
+						backedUp.Add(1)
+					}
 				} else if ids := fullReply(url, vector, 1000, client == writers); ids != nil {
 					if judged.Add(1); len(ids) != censusIDs {
 						r.log.Mishap(3, fmt.Sprintf("a full reply from %s had %d ids, of the %d that all lived", url, len(ids), censusIDs))
@@ -181,7 +194,18 @@ func (r *recording) takeCensuses(ctx context.Context) {
 		cancel()
 		r.discard(name)
 	}
-	r.tell(3, "for all the vectors of a collection", judged.Load())
+	if r.tell(3, "for all the vectors of a collection", judged.Load()); r.backups > 0 {
+		log.Printf("%d backups of those collections were counted", backedUp.Load())
+	}
+}
+
+// censusOverwrites returns one point, or with backups so many that some are always between two partitions.
+func (r *recording) censusOverwrites() (points []any) {
+	for len(points) == 0 || r.backups > 0 && len(points) < censusIDs/10 {
+		vector := gaussian(1)
+		points = append(points, pointOf(uint64(rand.Intn(censusIDs)), vector[:]...))
+	}
+	return points
 }
 
 func (r *recording) tell(promise int, what string, judged int64) {

@@ -5,6 +5,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"log"
 	"net/http"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	// outlast any lease on the metadata.
 	metadataOutage = 15 * time.Second
 
-	metadataTries = 10 // sets of servers to kill in search of its majority
+	metadataTries = 25 // sets of servers to kill in search of its majority
 )
 
 // zoneLossInDrain kills a whole zone while replicas move off a server, and notes every partition that
@@ -118,9 +119,10 @@ func noMetadata(s *strike) {
 	down := append(nodes{}, s.Nodes[:3]...)
 	for tries := 0; tries < metadataTries && s.err == nil; tries++ {
 		rest := s.others(down...)
+		s.awaitPlacements(func([]cluster.Placement) error { return nil })
 		s.kill(s.victims(down...)...)
 		if s.during(func() { s.record.NoMetadata = !s.canCreate(rest[0]) }); s.record.NoMetadata {
-			time.Sleep(metadataOutage)
+			s.holdWithoutMetadata(down)
 			s.record.Lifted = s.log.Now()
 			s.nextRecord()
 			s.victims(down...)
@@ -128,7 +130,7 @@ func noMetadata(s *strike) {
 			restarted := rest[s.random.Intn(len(rest))]
 			s.kill(restarted)
 			s.try(restarted.Start())
-			s.during(func() { time.Sleep(metadataOutage) })
+			s.during(func() { s.holdWithoutMetadata(down) })
 			return
 		}
 		s.repair()
@@ -138,7 +140,46 @@ func noMetadata(s *strike) {
 			down[i] = s.Nodes[index]
 		}
 	}
-	s.record.Name += " (its voters were not found)"
+	s.unstaged(9, "its voters were not found")
+}
+
+// holdWithoutMetadata lets an outage pass. In that time every partition that has two live replicas must save a
+// write, and every live server must answer through an alias.
+func (s *strike) holdWithoutMetadata(down nodes) {
+	began, hasSaved, able := time.Now(), map[int]bool{}, 0
+	err := api.Await(metadataOutage, func() error {
+		saved := s.clients.Scatter()
+		for _, partitions := range saved {
+			for _, partition := range partitions {
+				hasSaved[partition] = true
+			}
+		}
+		var idle []int
+		able = 0
+		for _, p := range s.placements {
+			if _, isWritten := saved[p.Collection]; isWritten && count(p.Nodes, down...) <= 1 {
+				if able++; !hasSaved[p.Partition] {
+					idle = append(idle, p.Partition)
+				}
+			}
+		}
+		if idle != nil {
+			time.Sleep(time.Second) // or the inserts would soon change the cells
+			return fmt.Errorf("of %d partitions with two live replicas, %v saved no write", able, idle)
+		}
+		for _, node := range s.others(down...) {
+			if err := api.Await(metadataOutage-time.Since(began), func() error { return s.clients.Resolves(node.URL()) }); err != nil {
+				return fmt.Errorf("server %d answered no search through an alias: %w", node.Index, err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		s.log.Mishap(9, fmt.Sprintf("for %v without the metadata, %v", metadataOutage, err))
+	} else {
+		log.Printf("without the metadata, all %d partitions with two live replicas had saved writes after %.1f s", able, time.Since(began).Seconds())
+	}
+	time.Sleep(metadataOutage - time.Since(began))
 }
 
 // canCreate reports whether a collection can be created through a server.

@@ -37,6 +37,9 @@ type Clients struct {
 	Export  func(url string)       // exports each collection through one server
 	Serves  func(url string) error // returns nil if a server saves writes and gives full replies
 	Imitate func(url string) error // gives another cluster collections of the same names, with other vectors
+
+	Scatter  func() map[string][]int // inserts vectors everywhere, and returns the partitions that saved some, by collection
+	Resolves func(url string) error  // returns nil if a server answers through an alias
 }
 
 // RunOnce deals each fault once, in the order given, unless ctx is done or the cluster fails to recover.

@@ -29,15 +29,25 @@ type Clients struct {
 	Space  *history.Space
 	AnyURL func() string // of the collection, at a random server
 
+	// AllCalls adds scrolls, counts, deletes by filter, and Qdrant's API.
+	AllCalls bool
+
 	ledger  Ledger
 	changes atomic.Int64
 	mu      sync.Mutex
 	recalls map[string][]float64 // of full replies, for each kind of filter
+	tallies map[string]int       // of the calls that AllCalls adds
+}
+
+func (c *Clients) note(kind string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tallies[kind]++
 }
 
 // Run goes on until ctx is done, and returns how many full replies it has judged.
 func (c *Clients) Run(ctx context.Context, writers int) (full int64) {
-	c.ledger.Form, c.recalls = c.Space.Form, map[string][]float64{}
+	c.ledger.Form, c.recalls, c.tallies = c.Space.Form, map[string][]float64{}, map[string]int{}
 	settings := c.Space.Settings(history.Dim)
 	settings["fields"] = object{"stamp": "integer", "shop": "keyword", "price": "integer", "tags": "integer"}
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -45,7 +55,11 @@ func (c *Clients) Run(ctx context.Context, writers int) (full int64) {
 			break
 		}
 	}
-	parallel.AtMost(writers+1, writers+1, func(client int) {
+	parallel.AtMost(writers+2, writers+2, func(client int) {
+		if client == writers+1 {
+			c.keepListing(ctx)
+			return
+		}
 		if client == writers {
 			c.redeclare(ctx)
 		}
@@ -62,7 +76,20 @@ func (c *Clients) Run(ctx context.Context, writers int) (full int64) {
 		}
 	}
 	log.Printf("%d changes of payload were saved, among %d ids", c.changes.Load(), len(c.ledger.versions))
+	if c.AllCalls {
+		log.Print("also judged: ", c.tallies)
+	}
 	return full
+}
+
+func (c *Clients) keepListing(ctx context.Context) {
+	for ; c.AllCalls && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if rand.Intn(10) == 0 {
+			c.list(Everything)
+		} else {
+			c.list(filterFor(anyPayload()))
+		}
+	}
 }
 
 func meanOf(values []float64) (mean, standardError float64) {
@@ -131,24 +158,40 @@ func (c *Clients) step(own []int) []int {
 			time.Sleep(time.Duration(rand.Intn(1<<rand.Intn(16))) * time.Microsecond)
 			c.search(states[0][i])
 		} else {
-			own = append(own, c.write(call, ids, request)...)
+			own = append(own, c.end(call, ids, c.write(call, request, states, own))...)
 		}
 	})
 	parallel.AtMost(4, 4, func(i int) { c.search(states[i/2][i%2]) })
+	if filter := filterFor(states[0][rand.Intn(2)].Payload); c.AllCalls && (filter.Kind == "one point" || filter.Kind == "list") {
+		c.list(filter)
+	}
 	return own
 }
 
-// write returns those of the ids that are known to be live after it.
-func (c *Clients) write(call string, ids []int, request object) (live []int) {
+// write returns the outcome of each item. The others are the writer's other live ids.
+func (c *Clients) write(call string, request object, states [][2]State, others []int) (outcomes []history.Outcome) {
 	var reply struct{ Results []load.WriteResult }
-	err := c.post(c.AnyURL()+"/"+call, request, &reply)
-	for i, id := range ids {
-		outcome := history.Unknown
-		if api.NotTaken(err) {
-			outcome = history.Refused
-		} else if err == nil && len(reply.Results) == len(ids) {
-			outcome = reply.Results[i].Outcome
+	ofAll := history.Unknown
+	switch way := rand.Intn(3); {
+	case c.AllCalls && way == 0 && call != "payload":
+		ofAll = c.qdrantWrite(call, request)
+	case c.AllCalls && way == 1 && call == "delete":
+		ofAll = c.deleteByFilter(states, others)
+	case api.NotTaken(c.post(c.AnyURL()+"/"+call, request, &reply)):
+		ofAll = history.Refused
+	}
+	for i := range states {
+		if outcomes = append(outcomes, ofAll); len(reply.Results) == len(states) {
+			outcomes[i] = reply.Results[i].Outcome
 		}
+	}
+	return outcomes
+}
+
+// end returns those of a write's ids that are known to be live after it.
+func (c *Clients) end(call string, ids []int, outcomes []history.Outcome) (live []int) {
+	for i, id := range ids {
+		outcome := outcomes[i]
 		if outcome == history.Saved && call == "payload" {
 			c.changes.Add(1)
 		}
@@ -160,7 +203,11 @@ func (c *Clients) write(call string, ids []int, request object) (live []int) {
 }
 
 func (c *Clients) post(url string, request object, reply any) error {
-	err := api.Call(http.MethodPost, url, patience, request, reply)
+	return c.call(http.MethodPost, url, request, reply)
+}
+
+func (c *Clients) call(method, url string, request object, reply any) error {
+	err := api.Call(method, url, patience, request, reply)
 	switch api.StatusOf(err) {
 	case http.StatusBadRequest, http.StatusNotFound, http.StatusInternalServerError:
 		c.Log.Mishap(history.CodePromise, fmt.Sprintf("%s answered a valid request with %v", url, err))
@@ -189,7 +236,13 @@ func (c *Clients) search(like State) {
 	request := object{"vector": s.Query, "filter": s.Filter.JSON, "k": s.K, "exact": s.Exact, "with_payload": s.WithPayload, "deadline_ms": 1000}
 	url := c.AnyURL() + "/search"
 	s.Sent = c.Log.Now()
-	if c.post(url, request, s) != nil {
+	var err error
+	if c.AllCalls && rand.Intn(3) == 0 {
+		url, err = "Qdrant's API", c.qdrantSearch(s)
+	} else {
+		err = c.post(url, request, s)
+	}
+	if err != nil {
 		return
 	}
 	s.Done = c.Log.Now()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand"
 	"strings"
+	"sync/atomic"
 )
 
 type object = map[string]any
@@ -15,10 +16,12 @@ type Filter struct {
 	Holds func(*Payload) bool
 }
 
+var stamps atomic.Uint32
+
 // anyPayload has one of a few large shops, or of many that have only a point or two.
 func anyPayload() Payload {
 	p := Payload{
-		Stamp:   rand.Int31(),
+		Stamp:   int32(stamps.Add(1) * 0x9e3779b1), // distinct, and in no order
 		Shop:    fmt.Sprint("shop-", rand.Intn(1<<rand.Intn(13))),
 		Tags:    [2]int{rand.Intn(20), rand.Intn(500)},
 		Colour:  fmt.Sprint("colour-", rand.Intn(6)),

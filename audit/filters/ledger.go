@@ -42,6 +42,8 @@ func (v version) String() string {
 	return fmt.Sprintf("(live %t, %v, sent %.3f, saved %.3f)", v.Vector != nil, v.Payload, v.sent.Seconds(), v.saved.Seconds())
 }
 
+func (v *version) matches(f Filter) bool { return v.Vector != nil && f.Holds(&v.Payload) }
+
 // Hit is one result. It has a Payload only if that was asked for.
 type Hit struct {
 	ID       int
@@ -102,6 +104,22 @@ func (l *Ledger) Last(id int) State {
 	return l.versions[id][len(l.versions[id])-1].State
 }
 
+// FormerStamps returns the stamps that some ids had before their last writes, which were all saved.
+func (l *Ledger) FormerStamps(ids []int) (stamps []int32) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, id := range ids {
+		if former := l.versions[id][len(l.versions[id])-2]; former.Vector != nil {
+			stamps = append(stamps, former.Payload.Stamp)
+		}
+	}
+	return stamps
+}
+
+func (l *Ledger) describe(id int, s *Search, what string) string {
+	return fmt.Sprintf("id %d %s, and its versions were %v", id, what, l.during(id, s))
+}
+
 // during returns the versions that an id can have had during a search.
 func (l *Ledger) during(id int, s *Search) []version {
 	if id < 0 || id >= len(l.versions) {
@@ -122,9 +140,7 @@ func (l *Ledger) during(id int, s *Search) []version {
 func (l *Ledger) Judge(s *Search) (wrongs []string, recall float64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	wrong := func(id int, what string) {
-		wrongs = append(wrongs, fmt.Sprintf("id %d %s, and its versions were %v", id, what, l.during(id, s)))
-	}
+	wrong := func(id int, what string) { wrongs = append(wrongs, l.describe(id, s, what)) }
 	shown := map[int]bool{}
 	for i, hit := range s.Hits {
 		if shown[hit.ID] || i >= s.K || i > 0 && hit.Distance < s.Hits[i-1].Distance {
@@ -156,7 +172,7 @@ func (l *Ledger) Judge(s *Search) (wrongs []string, recall float64) {
 // explains reports whether one version has the hit's distance and payload, and matches the filter.
 func (l *Ledger) explains(s *Search, hit Hit) bool {
 	for _, v := range l.during(hit.ID, s) {
-		if v.Vector == nil || !s.Filter.Holds(&v.Payload) || s.WithPayload && (hit.Payload == nil || *hit.Payload != v.Payload) {
+		if !v.matches(s.Filter) || s.WithPayload && (hit.Payload == nil || *hit.Payload != v.Payload) {
 			continue
 		}
 		if distance, rounding := l.Form.Measure(s.Query[:], v.Vector[:]); math.Abs(distance-hit.Distance) <= rounding {
@@ -179,7 +195,7 @@ points:
 		m, versions := match{id, math.Inf(-1), true}, l.during(id, s)
 		for i := range versions {
 			v := &versions[i]
-			if v.Vector == nil || !s.Filter.Holds(&v.Payload) {
+			if !v.matches(s.Filter) {
 				continue points
 			}
 			distance, rounding := l.Form.Measure(s.Query[:], v.Vector[:])

@@ -98,6 +98,14 @@ func (l *Load) anyK() int {
 
 // Burst inserts so many new ids at once, and deletes a few old ones. It returns how many were saved.
 func (l *Load) Burst(ids int) (saved int) {
+	saved = len(l.Insert(ids))
+	slots := l.pool.pickRun(1 + ids/10)
+	l.note(slots, l.Delete(idsOf(slots)))
+	return saved
+}
+
+// Insert writes so many new ids at once, and returns the partition of each that was saved.
+func (l *Load) Insert(ids int) (partitions []int) {
 	slots := l.pool.add(ids)
 	items := itemsOf(idsOf(slots))
 	for i := range items {
@@ -107,12 +115,10 @@ func (l *Load) Burst(ids int) (saved int) {
 	l.note(slots, op)
 	for _, item := range op.Items {
 		if item.Outcome == history.Saved {
-			saved++
+			partitions = append(partitions, item.Partition)
 		}
 	}
-	slots = l.pool.pickRun(1 + ids/10)
-	l.note(slots, l.Delete(idsOf(slots)))
-	return saved
+	return partitions
 }
 
 // IDs returns how many ids the clients have used or may use. No task may be running.

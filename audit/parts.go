@@ -57,7 +57,7 @@ var parts = []part{
 	{name: "dot", args: ordinary + "-for 1m -rate 20 -servers 3 -memory 1GiB -calm 8s -metric dot -datatype f16 -data dot -data-rate 12 -faults kill,freeze"},
 	{name: "forged-batch", args: drill + "-servers 3 -rate 10 -memory 128MiB -serve --reassign-rate=0 -faults forged-batch"},
 	{name: "secured", args: drill + "-servers 3 -tls -memory 256MiB -datatype f16 -bench-rows 20k -bench-rate 100 -faults keyless-flood,signals,keyless-flood,kill,rolling-restart"},
-	{name: "zones", args: drill + "-servers 9 -zones 3 -racks -metric cosine -aliases 1 -faults kill-each-zone,no-metadata"},
+	{name: "zones", args: drill + "-servers 9 -zones 3 -racks -metric cosine -aliases 1 -faults kill-each-zone,no-metadata,no-metadata,no-metadata"},
 	{name: "rollback-5", args: drill + "-metric cosine -faults rollback-alone,old-alone,rollback-alone"},
 	{name: "dead-witness", args: drill + "-faults rollback-beside-dead,rollback-to-absence,return-beside-dead,rollback-beside-dead,rollback-to-absence,return-beside-dead"},
 	{name: "long-loss", args: drill + "-hold 40s -own-disks -list 3 -chase 3 -faults kill-majority,freeze-majority,two-hung-disks"},

@@ -27,8 +27,6 @@ const (
 	// How long the metadata is then left so, before a restart and again after it. It is meant to
 	// outlast any lease on the metadata.
 	metadataOutage = 15 * time.Second
-
-	metadataTries = 25 // sets of servers to kill in search of its majority
 )
 
 // zoneLossInDrain kills a whole zone while replicas move off a server, and notes every partition that
@@ -112,35 +110,29 @@ func (s *strike) partitionsDown(via *cluster.Node, dead nodes) (down []int) {
 	return down
 }
 
-// noMetadata takes the metadata's majority away, and later restarts one of the servers that are left.
-// Nothing public says who votes on the metadata. So it kills the three oldest servers, and then other
-// sets of three, until no collection can be created.
+// noMetadata kills a random bare majority of the metadata's voters, and later restarts one of the servers that are left.
 func noMetadata(s *strike) {
-	down := append(nodes{}, s.Nodes[:3]...)
-	for tries := 0; tries < metadataTries && s.err == nil; tries++ {
-		rest := s.others(down...)
-		s.awaitPlacements(func([]cluster.Placement) error { return nil })
-		s.kill(s.victims(down...)...)
-		if s.during(func() { s.record.NoMetadata = !s.canCreate(rest[0]) }); s.record.NoMetadata {
-			s.holdWithoutMetadata(down)
-			s.record.Lifted = s.log.Now()
-			s.nextRecord()
-			s.victims(down...)
-			s.record.NoMetadata = true
-			restarted := rest[s.random.Intn(len(rest))]
-			s.kill(restarted)
-			s.try(restarted.Start())
-			s.during(func() { s.holdWithoutMetadata(down) })
-			return
-		}
-		s.repair()
-		s.try(api.Await(recoveryLimit, func() error { return api.Healthy(s.URLs()) }))
-		s.nextRecord()
-		for i, index := range s.random.Perm(len(s.Nodes))[:len(down)] {
-			down[i] = s.Nodes[index]
-		}
+	voters, err := s.Voters()
+	if s.try(err); err != nil {
+		return
 	}
-	s.unstaged(9, "its voters were not found")
+	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	down := voters[:len(voters)/2+1]
+	rest := s.others(down...)
+	s.kill(s.victims(down...)...)
+	if s.during(func() { s.record.NoMetadata = !s.canCreate(rest[0]) }); !s.record.NoMetadata {
+		s.unstaged(9, "a collection could still be created")
+		return
+	}
+	s.holdWithoutMetadata(down)
+	s.record.Lifted = s.log.Now()
+	s.nextRecord()
+	s.victims(down...)
+	s.record.NoMetadata = true
+	restarted := rest[s.random.Intn(len(rest))]
+	s.kill(restarted)
+	s.try(restarted.Start())
+	s.during(func() { s.holdWithoutMetadata(down) })
 }
 
 // holdWithoutMetadata lets an outage pass. In that time every partition that has two live replicas must save a

@@ -22,7 +22,7 @@ func ownDisks(o cluster.Options) bool    { return o.OwnDisks }
 func ownClocks(o cluster.Options) bool   { return o.Faketime != "" }
 func spareServer(o cluster.Options) bool { return o.Servers > 3 }
 func twoAreFew(o cluster.Options) bool   { return o.Servers > 4 }
-func threeAreFew(o cluster.Options) bool { return o.Servers > 6 }
+func threeAreFew(o cluster.Options) bool { return o.Servers >= 9 }
 
 func proxied(o cluster.Options) bool      { return !o.OwnNetwork }
 func ownNetwork(o cluster.Options) bool   { return o.OwnNetwork }

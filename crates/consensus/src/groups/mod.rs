@@ -364,6 +364,10 @@ impl Groups {
         }
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.keys().copied()
+    }
+
     pub fn status(&self, group: GroupId) -> Option<GroupStatus> {
         self.groups.get(&group).map(Group::status)
     }

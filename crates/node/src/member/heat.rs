@@ -3,6 +3,7 @@
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
+use trellis_consensus::MAX_PROMPT_SERVERS;
 use trellis_types::ServerId;
 
 use super::changes::MetadataChanges;
@@ -11,6 +12,9 @@ use super::{MemberContext, ROUNDS_EVERY};
 use crate::Channel;
 use crate::wire::Message;
 
+/// In a large cluster, so many peers in turn get each round's report, beside the metadata's leader.
+const REPORTS_PER_ROUND: usize = 25;
+
 #[derive(Default)]
 pub struct UsageReports {
     /// The share of the search threads' time that clients' searches take. Other load is left out,
@@ -18,6 +22,7 @@ pub struct UsageReports {
     search_load: f32,
     /// As the metadata's leader: what the servers have reported.
     heat: Heat,
+    rounds: usize,
 }
 
 impl UsageReports {
@@ -44,7 +49,13 @@ impl UsageReports {
         cx.sizes.end_round(&cx.metadata);
         cx.sizes.record(&usage);
         let message = Message::Usage(usage.clone());
-        for server in cx.liveness.live_peers() {
+        let (servers, leader) = (cx.metadata.servers.len(), cx.groups.leader(METADATA_GROUP));
+        let period = if servers > MAX_PROMPT_SERVERS { servers / REPORTS_PER_ROUND } else { 1 };
+        self.rounds += 1;
+        let is_due = |&to: &ServerId| {
+            Some(to) == leader || (self.rounds + (to.0 + cx.me.0) as usize).is_multiple_of(period)
+        };
+        for server in cx.liveness.live_peers().filter(is_due) {
             cx.messenger.send(server, Channel::Control, &message);
         }
         if cx.leads(METADATA_GROUP) {

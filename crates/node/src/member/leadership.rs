@@ -46,7 +46,9 @@ pub fn return_leaderships(cx: &mut MemberContext) {
 }
 
 fn led_groups(cx: &MemberContext) -> Vec<PartitionId> {
-    cx.metadata.groups().filter(|&group| cx.leads(group)).collect()
+    let is_listed =
+        |&id: &PartitionId| id == METADATA_GROUP || cx.metadata.partitions.contains_key(&id);
+    cx.groups.ids().filter(|&group| cx.leads(group)).filter(is_listed).collect()
 }
 
 fn is_fit_to_lead(cx: &MemberContext, server: ServerId, group: PartitionId) -> bool {

@@ -74,6 +74,9 @@ use crate::{Config, Output};
 
 /// How often the planner runs and the disk is inspected.
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
+/// In a large cluster, what goes through every server or partition is done this often, and not at each
+/// tick, unless something is known to have changed.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub enum MemberEnding {
@@ -132,6 +135,7 @@ pub struct Member {
     seen_versions: (u64, u64),
     seen_hung_disks: [BTreeSet<ServerId>; 2],
     rounds_at: Moment,
+    review_at: Moment,
     ending: Option<MemberEnding>,
 }
 
@@ -178,6 +182,7 @@ impl Member {
             seen_versions: (0, 0),
             seen_hung_disks: Default::default(),
             rounds_at: now,
+            review_at: now,
             ending: None,
             cx,
         };
@@ -208,11 +213,15 @@ impl Member {
         self.drain_groups();
         self.replicas.replay(&mut self.cx);
         self.lookups.confirm_renewed(&mut self.cx);
-        if is_tick || self.needs_refresh() {
+        let reviews = is_tick && self.is_review_due();
+        if reviews {
+            self.review_at = now + REVIEW_EVERY;
+        }
+        if reviews || self.needs_refresh() {
             self.refresh();
         }
         if is_tick {
-            self.tick();
+            self.tick(reviews);
         }
         if self.ending.is_some() {
             self.close();
@@ -223,7 +232,8 @@ impl Member {
         for job_result in self.transfers.poll(&mut self.cx) {
             self.handle_job_result(job_result);
         }
-        if self.summaries.poll(&mut self.cx, is_tick && self.ending.is_none()) {
+        let asks = reviews || is_tick && summaries::Summaries::are_any_leased(&self.cx);
+        if self.summaries.poll(&mut self.cx, asks && self.ending.is_none()) {
             self.published.update_lists(&mut self.cx, &self.summaries);
             self.update_api_view();
         }
@@ -259,6 +269,14 @@ impl Member {
             .min(self.log.next_timeout())
             .min(self.summaries.next_timeout())
             .min(self.lookups.next_timeout())
+    }
+
+    fn is_review_due(&self) -> bool {
+        let cx = &self.cx;
+        cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
+            || cx.now >= self.review_at
+            || cx.groups.view_version() != self.seen_versions.0
+            || cx.liveness.condition(cx.me) != Some(&self.condition())
     }
 
     /// Whether to refresh before the next tick. In a large cluster, changes in other servers'
@@ -301,7 +319,7 @@ impl Member {
         self.published.update_api_view(&mut self.cx, ready);
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, reviews: bool) {
         // The last version may have been in doubt when it was applied.
         self.offer_applied_metadata();
         let cx = &mut self.cx;
@@ -335,7 +353,10 @@ impl Member {
             self.ending.get_or_insert(MemberEnding::Left);
         }
         if cx.now < self.rounds_at {
-            return self.balancer.continue_moves(cx, &mut self.changes);
+            if reviews {
+                self.balancer.continue_moves(cx, &mut self.changes);
+            }
+            return;
         }
 
         self.rounds_at = cx.now + ROUNDS_EVERY;

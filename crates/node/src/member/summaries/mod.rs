@@ -67,6 +67,10 @@ impl Summaries {
         own.into_iter().chain(fetched).max_by_key(|&(_, until)| until)
     }
 
+    pub fn are_any_leased(cx: &MemberContext) -> bool {
+        cx.metadata.collections.values().any(|collection| collection.schema.metric == Metric::Dot)
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         let fetched = self.fetched.values().map(|fetched| &fetched.summary.list);
         let lists = fetched.chain(self.own.values().map(|(list, _)| list));

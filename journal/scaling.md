@@ -91,3 +91,15 @@ one machine its caches are cold each time. Neither number grows with the cluster
 what a storm of changes costs, but no run shows that.
 
 What does grow is reclaiming: each partition's round writes to every other, so outbox traffic grows with the square of the partitions.
+
+### In format 7 both aims are missed
+On an idle VM of 32 Zen 5 cores, 200 servers with 2M vectors idled at **7.6%** of a core each, where the aim is 3. Every server sent its usage to every other
+each second, and went through all 800 partitions several times a tick. Beyond 50 servers a report now goes to 25 peers in turn, and those passes are made twice a second.
+That gave **6.1%** on the same data, one run each, and 304 wakings of the control thread a second in place of 430.
+
+What is left is flat: a turn costs 185 µs with cold caches, a quarter of it in sockets. So only fewer turns can halve it. An idle server could sleep 10 ms between them,
+but that would add 20 ms to round trips by which peers are judged slow at 30. It was not built.
+
+Nor did they serve: at 1,000 searches a second with writes, 77% failed, and at 500 with a deadline of 250 ms, 55%. The cause was not found there. On 16 cores of a busy host,
+80 servers with 600,000 vectors served 500 a second with no failure, but a search made 4.8 hand-offs and took 7.9 ms of the search threads, with no peak in the profile but
+waking up. Our guess is that each hand-off's round of lease probes wakes twenty sleeping processes.

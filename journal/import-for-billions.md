@@ -35,6 +35,9 @@ In one process, a build that loses a builder half way through linking gives the 
 Numbering the vertices of each batch afresh would cost two searches for every candidate. But a list's entry had 32 bits for a distance that comes from 8-bit
 codes. It now has 24, and the number 40. Spooled edges take 21 more bytes a row, and an offer is no larger. Numbers begin just under 2^32, so every test crosses it.
 
+**A mistake:** at first I shifted the distance's sign out, for one more bit. The AVX2 kernel compares entries as floats, so a vacant entry became the least, and lists stayed empty.
+Every test passed on a host with AVX-512, and an import on one without it gave recall 0.72. The kernel now asserts its condition on every processor.
+
 The halo's bitmaps covered the whole collection, which would have been 750 MB for each group of vertices at 2B. They now have pages only where there are members.
 
 ## On real processes

@@ -96,6 +96,8 @@ pub struct Line(pub [u64; 8]);
 /// the bits of finite, non-negative `f64`s.
 #[inline]
 pub fn insert(list: &mut [Line], entry: u64) {
+    // Only AVX2 needs this, so a test on another processor would not otherwise notice.
+    debug_assert!([entry, list[0].0[0]].iter().all(|&bits| bits <= f64::MAX.to_bits()));
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use trellis_graph::{Adoption, Graph, SlotState};
 use trellis_replica::{CheckSummary, WritePathReply};
-use trellis_types::{Address, PartitionId};
+use trellis_types::{Address, CellId, PartitionId};
 
 use crate::cluster::Cluster;
 use crate::{deletes, insert, upserts};
@@ -66,7 +66,13 @@ fn records_at_each_others_addresses_are_found() {
 
 #[test]
 fn a_replica_that_differs_is_found() {
-    assert!(check(2, 1, |graph, [vertex, _]| assert!(graph.tombstone(vertex)))[1] > 0);
+    // No write meets this cell. A difference that writes did meet would halt the replica.
+    let add_empty_slab = |graph: &mut Graph, _| {
+        let address = graph.insert(CellId(9999), &vec![0.0; graph.dim()], 0);
+        graph.tombstone(address);
+        graph.free(address);
+    };
+    assert!(check(2, 1, add_empty_slab)[1] > 0);
 }
 
 #[test]

@@ -77,6 +77,17 @@ hardly any edges. Its linking was too cheap to count, and in its first run searc
 With a sound graph, the 16 cores took 24,900 inserts a second for 10 s, at 569 µs each and with no growing backlog. Before a waiting linking walk stopped counting as
 a reason to reopen the gate, they took 24,500 and fell behind, though under a profiler. With those cores about 85% busy, a write's p99 beside searches was 95 to 125 ms.
 
+At a166e769, on the 16 cores:
+
+| A second | Control | Linking | Log and lookups | All threads | p50, p99 in ms |
+|---|---|---|---|---|---|
+| 10,000 searches, 5,000 inserts, 2,500 deletes | 683 | 222 | 44 | | 55, 85 |
+| The same with 14,000 searches | 616 | 200 | 39 | | 52, 88 |
+| 4,000 inserts | 673 | 219 | 23 | 1,016 | 39, 51 |
+| 25,000 inserts, for 15 s | 237 | 209 | 6 | 522 | 167, 276 |
+
+That is 86 to 95 µs for each search of the main job, so **the aim of 70 is missed** even at 2M.
+
 A change of payload took 651 µs where an insert took 981, each at 4,000 a second through HTTP. The aim is half, and the beat costs both alike.
 
 ## The files

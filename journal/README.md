@@ -20,6 +20,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [reranking.md](reranking.md): which records to read, and why cached ones are used more freely.
 - [walk-machinery.md](walk-machinery.md): cards, a Bloom filter and where to prefetch, with each one's own gain and the roofline.
 - [query-rounded-once.md](query-rounded-once.md): scoring with no state for a slab, the beam in registers, and why that gained an eighth and not two thirds.
+- [width.md](width.md): a search's CPU by rows, dimensions, k and metric, and beside SymphonyQG.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
 - [fallback-tail.md](fallback-tail.md): why that walk lowered the rated load, and what to try.
 - [first-hold-at-100m.md](first-hold-at-100m.md): what each group of changes gained on a cluster, and what stands between that and 50,000 a second.

@@ -40,7 +40,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [drivers-and-workers.md](drivers-and-workers.md): why few threads have connections, and the rest share their walks.
 - [fixed-costs.md](fixed-costs.md): messages, wake-ups and the event loop around a walk.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
-- [lending-cores.md](lending-cores.md): what sets the p99 near saturation, and why the gate is still there.
+- [near-saturation.md](near-saturation.md): what sets the p99 near saturation, and why the gate is still there.
 - [patience.md](patience.md): what a search costs around its walk, and how long it waits to share that.
 - [client-batches.md](client-batches.md): when a busy client lets searches linger, what the generator costs, and the batch call.
 - [client-protocol.md](client-protocol.md): streaming searches over gRPC, and failing over without making an overload worse.

@@ -1,6 +1,6 @@
 # What a search costs around its walk
 
-**Problem.** At 100M the search threads spent 143 µs a search outside walks. Figures are as in [lending-cores.md](lending-cores.md).
+**Problem.** At 100M the search threads spent 143 µs a search outside walks. Figures are as in [near-saturation.md](near-saturation.md).
 
 A driver that was kept from walking still took 80 to 87 µs a search. The kernel had a quarter of that. The rest was flat, and looked like cache lines moving between cores: allocating and
 freeing took 21 µs over all search threads, taking and checking leases 9, and the router about 9.
@@ -41,3 +41,4 @@ Only the longer wait for a worker and the naps show in the count of switches. Th
 | HTTP, one at a time | 890 and 980 | 1,250 and 1,340 |
 
 So the wait for a round is now 12 ms times the square of the search threads' load, up to 3 ms. The wait for a worker is half of that, from 0.25 to 1 ms.
+Two later runs, on a busier host and with a faster walk, gave 12,900 and 10,500 with 20 in flight, and 35,200 and 41,400 with 320.

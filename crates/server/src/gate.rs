@@ -12,8 +12,6 @@ use std::time::{Duration, Instant};
 
 use trellis_store::Gate;
 
-use crate::cores::{KernelThread, lend_core};
-
 /// How long the gate keeps new walks out while it waits for running walks to end. After that it
 /// reopens until those stragglers have ended, and tries again. Each further try waits four times as
 /// long, since all of a collection's walks may be slow.
@@ -40,10 +38,10 @@ struct GateState {
     waiting: usize,
     /// The linking walks that wait too.
     unhurried: usize,
-    /// The threads that are walking, in two groups. New walks join `walks[shift]`. When the gate
+    /// The running walks, counted in two groups. New walks join `walks[shift]`. When the gate
     /// reopens behind stragglers, `shift` flips, so that the control thread can wait for the
     /// stragglers alone.
-    walks: [Vec<KernelThread>; 2],
+    walks: [usize; 2],
     shift: usize,
     is_control_waiting: bool,
     /// What the control thread is doing, and since when it has done so with the gate closed.
@@ -82,13 +80,10 @@ impl WalkGate {
         let mut state = self.lock();
         let kept_out_since = state.closed_since.map(|_| Instant::now());
         state.waiting += 1;
-        if kept_out_since.is_some() {
-            state = self.lend_core_of(state);
-        }
         state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
         state.waiting -= 1;
         let shift = state.shift;
-        state.walks[shift].push(KernelThread::current());
+        state.walks[shift] += 1;
         let waited = kept_out_since.map_or(Duration::ZERO, |since| since.elapsed());
         Pass { gate: self, shift, waited, waited_for: state.last_closed_for }
     }
@@ -97,20 +92,8 @@ impl WalkGate {
     pub fn try_enter(&self) -> Option<Pass<'_>> {
         let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none())?;
         let shift = state.shift;
-        state.walks[shift].push(KernelThread::current());
+        state.walks[shift] += 1;
         Some(Pass { gate: self, shift, waited: Duration::ZERO, waited_for: "" })
-    }
-
-    /// Gives the core of a thread that is about to sleep to a walk that has lost its own, if any has.
-    pub fn lend_core(&self) {
-        let walking = self.lock().walks.concat();
-        lend_core(walking);
-    }
-
-    fn lend_core_of(&self, state: MutexGuard<GateState>) -> MutexGuard<'_, GateState> {
-        drop(state);
-        self.lend_core();
-        self.lock()
     }
 
     fn admit(&self, mut state: MutexGuard<GateState>) {
@@ -149,17 +132,15 @@ impl Gate for WalkGate {
         let activity = state.activity;
         loop {
             let shift = state.shift;
-            let has_walks = |state: &mut GateState| !state.walks[shift].is_empty();
+            let has_walks = |state: &mut GateState| state.walks[shift] > 0;
             state.closed_since = Some(Instant::now());
             state.begin_activity("waiting for a walk");
-            state = self.lend_core_of(state);
             state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
             if !has_walks(&mut state) {
                 break;
             }
             state.shift = 1 - shift;
             self.admit(state);
-            self.lend_core();
             state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
             patience *= 4;
         }
@@ -200,10 +181,8 @@ const SOUND: &str = "nothing panics with the gate's state locked";
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.lock();
-        let walks = &mut state.walks[self.shift];
-        let own = walks.iter().position(|&thread| thread == KernelThread::current());
-        walks.remove(own.expect("a pass stays on its thread"));
-        let is_awaited = state.is_control_waiting && state.walks[self.shift].is_empty();
+        state.walks[self.shift] -= 1;
+        let is_awaited = state.is_control_waiting && state.walks[self.shift] == 0;
         drop(state);
         if is_awaited {
             self.gate.emptied.notify_one();

@@ -108,7 +108,7 @@ impl<J> Pool<J> {
     }
 
     /// Sleeps until a worker has a job, and says whether it is long. `was_long` is that of its last.
-    pub fn next(&self, mut was_long: bool, before_sleep: impl Fn()) -> (J, bool) {
+    pub fn next(&self, mut was_long: bool) -> (J, bool) {
         let me = thread::current();
         loop {
             let next = self.change(|state| {
@@ -123,7 +123,6 @@ impl<J> Pool<J> {
             if let Some(Queued { job, urgency, .. }) = next {
                 return (job, urgency == Long);
             }
-            before_sleep();
             thread::park();
         }
     }
@@ -160,9 +159,9 @@ mod tests {
             let pool = Arc::new(Pool::<TestJob>::new(2));
             let workers = [pool.clone(), pool.clone()].map(|pool| {
                 thread::spawn(move || {
-                    let (mut job, mut is_long) = pool.next(false, || ());
+                    let (mut job, mut is_long) = pool.next(false);
                     while job() {
-                        (job, is_long) = pool.next(is_long, || ());
+                        (job, is_long) = pool.next(is_long);
                     }
                 })
             });

@@ -40,8 +40,7 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
     let (handle, mut walker, mut was_long) = (&shared.handle, None, false);
     let mut unyielded = Duration::ZERO;
     loop {
-        let (Lent { job, view, driver }, is_long) =
-            shared.pool.next(was_long, || shared.gate.lend_core());
+        let (Lent { job, view, driver }, is_long) = shared.pool.next(was_long);
         was_long = is_long;
         let walker = walker.get_or_insert_with(|| {
             let (_, server) = handle.identity().expect("only a member has an engine");

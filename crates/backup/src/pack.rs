@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trellis_store::CutRecord;
 use trellis_types::PointKey;
@@ -32,9 +33,9 @@ pub struct Key {
 pub struct Keys(pub Vec<Key>);
 
 #[derive(Serialize, Deserialize)]
-pub struct Pack {
-    pub keys: ObjectId,
-    pub bodies: ObjectId,
+pub struct Pack<Id = ObjectId> {
+    pub keys: Id,
+    pub bodies: Id,
     pub rows: u32,
     /// A bit for each row, set if the backup does not have it. Trailing zeros are left off.
     gone: Vec<u8>,
@@ -42,14 +43,14 @@ pub struct Pack {
 
 /// One partition's records.
 #[derive(Serialize, Deserialize)]
-pub struct Part(pub Vec<Pack>);
+pub struct Part<Id = ObjectId>(pub Vec<Pack<Id>>);
 
 impl Format for Keys {
     const NAME: &'static str = "backup keys";
     const READ_FROM: FormatVersion = FormatVersion(7);
 }
 
-impl Format for Part {
+impl<Id: Serialize + DeserializeOwned> Format for Part<Id> {
     const NAME: &'static str = "backup part";
     const READ_FROM: FormatVersion = FormatVersion(7);
 }
@@ -121,5 +122,7 @@ mod tests {
     #[test]
     fn golden_bytes_are_unchanged() {
         trellis_golden::check::<super::Keys>();
+        // An id is stored as text, but a sample's text names no object.
+        trellis_golden::check::<super::Part<String>>();
     }
 }

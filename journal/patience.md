@@ -42,3 +42,15 @@ Only the longer wait for a worker and the naps show in the count of switches. Th
 
 So the wait for a round is now 12 ms times the square of the search threads' load, up to 3 ms. The wait for a worker is half of that, from 0.25 to 1 ms.
 Two later runs, on a busier host and with a faster walk, gave 12,900 and 10,500 with 20 in flight, and 35,200 and 41,400 with 320.
+
+## Together
+14884cc0 against 9916ddd9 with the wait that follows the load, alternately, twice, for 3 or 4 s. The newer build also has a faster walk and cheaper writes, still lent cores, and had no LTO, which the older had.
+
+| | Before | After |
+|---|---|---|
+| 320 in flight: searches a second; search threads' µs | 58,000 and 52,000; 219 and 210 | 63,000 twice; 172 and 178 |
+| 30,000 a second with writes: search threads' µs; p99 in ms | 282 and 270; 11.1 and 19.6 | 239 and 252; 15.0 and 6.7 |
+| ... the generator's searching and connection threads, µs | 41 and 36 | 37 and 41 |
+| 38,000 a second: full replies a second; p99 | 34,000 and 31,000; the deadline | 36,000 and 38,000; 66 and 23 |
+
+So a p99 under 15 ms with 85% of the cores busy has not been shown.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
 use trellis_types::format::{self, Format, FormatVersion};
@@ -14,16 +15,16 @@ use crate::error::{Error, Result, expect};
 
 /// Its servers are numbered from 0, and take their zones in turn.
 #[derive(Serialize, Deserialize)]
-pub struct AdvancePlan {
+pub struct AdvancePlan<R = Arc<Router>> {
     schema: Schema,
     rows: u64,
     servers: u16,
-    router: Arc<Router>,
+    router: R,
     placement: Vec<Vec<ServerId>>,
     shares: Vec<f64>,
 }
 
-impl Format for AdvancePlan {
+impl<R: Serialize + DeserializeOwned> Format for AdvancePlan<R> {
     const NAME: &'static str = "import plan";
     const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
@@ -145,5 +146,11 @@ mod tests {
         ] {
             assert!(outcome.unwrap_err().to_string().contains(reason), "{reason}");
         }
+    }
+
+    /// The router has a layout of its own.
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<AdvancePlan<u8>>();
     }
 }

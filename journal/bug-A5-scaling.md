@@ -75,3 +75,16 @@ A server sends lease probes and log entries to each server with which it shares 
 
 Twenty servers with 1M vectors ran alternately with no penalty and with 0.011, on 16 cores of a busy host. With it a search took about 5% less CPU, and 14% less in the search thread's kernel.
 But the median latency was a tenth or more higher in all six paced pairs, and the busiest server a little busier. That does not show a higher rated load, so only the small penalty is used. Its own effect was not timed.
+
+## At 435f49a
+[docs/benchmarks.md](../docs/benchmarks.md#scaling) has the rates. The machine's cores waited for its host for 1,365 and 191 s in the first round's two runs, 275 and 122 in the second's, and under a second in the third's.
+The second round gives 1.26 and the third **1.50**, with recalls 0.006 apart. One clean round cannot show a change from 1.46.
+
+| µs for a search with its writes, in the third round | 10 servers | 20 servers |
+|---|---|---|
+| All | 481 | 659 |
+| The search thread's, in user mode | 295 | 403 |
+| ... and in the kernel | 60 | 94 |
+| The control thread's | 85 | 112 |
+
+1.7 allows 18% more, and this is 37%. A cheaper walk helps both sizes, and not their ratio. What is left to try is a halo: copies of the vertices just beyond a server's borders, in the memory that a larger cluster has to spare.

@@ -33,6 +33,7 @@ Midpoints became dearer: 570 steps instead of 410, though 5.2% fall back instead
 | The 48 weakest fitted, k = 1; 100, before the last two rules for reads and far queries | 48 | 0.963; 0.955 | 0.977; 0.970 | 1.08; 1.04 times |
 
 **So hard data is no cheaper.** It is safer: `mostly-deleted` was under the target before.
+At k = 1 and 100 the unseen kinds have at least 0.965. So have 56 kinds that were grown by upserts, at all three.
 
 ## Each change
 
@@ -50,6 +51,22 @@ To compare them, a search costs its steps, 100 for a hand-off and a little for i
 | ... but only if the search has scanned nothing | With dot products whose large components cancel, a test fell to 0.925. | Back to 14.8 |
 | A query that is twice as far as the trigger needs falls back after 48 steps, not 250 | | Nothing here. 4% less work on 55 hard kinds, at the same recall. |
 | A walk that has reached all of its near cells needs 16 sightings to be an island, and 9 at k = 1 | Real text is flat, and not cut into islands. | Held-out sentences fall back in 24% of searches, not 52%, and scan 39,000 codes, not 87,000. Rare words do so more: 32%, not 27%. |
+
+## Few dimensions, found late
+
+The higher threshold for large collections had been tried only on the stand-in. So after it landed we made a case against it: 2.5M uniform vectors of 12 dimensions, on twenty servers.
+
+| Recall of 500 queries | Ordinary | Midpoints |
+|---|---|---|
+| The old rules | 0.968 | 0.928 |
+| ... with the threshold of 10M | 0.961 | 0.914 |
+| The new rules | 0.960 | 0.910 |
+| ... with the threshold of 10M, and fewer reads | 0.930 | 0.846 |
+| **The new rules, and more votes where cells are deep** (91a11848) | 0.980 | 0.950 |
+
+A walk there takes some 60 steps and meets few candidates, and the home's centroid is two scales away, where the stand-in's is 1.3. Votes now grow with that ratio.
+The stand-in's hand-offs rose by 2%, which the tables above do not include. This rule was fitted to that one case, in a build with probes, and the hard cases were not run again.
+**At 10M such midpoints are probably still short,** as they were before. No case that we ran from `tests/hard` is both large and of few dimensions, and it needs one.
 
 ## What failed
 

@@ -81,3 +81,22 @@ The run with 87% had 20,000 replies that it read too late, and the other 400. Ea
 | Shedding in the client, by the share that servers refuse | Not built. By those figures it saves under a tenth. Servers shed writes by the share of searches that they refuse, so they would take more writes. And a few hot servers would get every region's searches dropped, unless each search were routed first, which is much of the client's cost. |
 | A quarter of the queue in a lasting overload (the commit "Cut the queue shorter in a lasting overload") | 12,100 and 16,700 full replies a second, against 21,100 and 8,400. The busy host's noise hid any gain, and the servers used less CPU. |
 | A generator that sends a late search with what is left of its deadline | 7,600 and 17,300, against 7,900 and 14,000. Not kept. |
+
+## The last measurement
+[docs/benchmarks.md](../docs/benchmarks.md#faults-and-overload) has the faults at e7a5fe83. The same runs alternated with d7f54cc, on an idle 32-core EPYC, with 10M of seed 270372 and no shared files.
+Each cluster was loaded once, so later runs had the earlier ones' writes, and e7a5fe83's also their faults.
+
+| | d7f54cc | e7a5fe83 |
+|---|---|---|
+| Rated load, skewed, held for 60 s | 11,582; 10,138; 11,582 | none within 270 s, from 42,000; 38,514; 37,404 |
+| ... p99, ms | 12.9; 12.2; 13.6 | 10.6; 12.4 |
+| ... a write's p99, ms | 66; 59; 78 | 68; 76 |
+| ... failed searches | none | 144; 173 |
+| Holds that failed first, and their p99 | 11,924 (16.7) and 11,088 (15.7), in run 2 | not recorded in run 1; 40,220 (26.4) in run 3 |
+| Flat out, 640 in flight | 29,454; 29,542; 28,678 | 87,253; 77,447; 86,813 |
+| ... recall | 0.978; 0.975; 0.974 | 0.976; 0.981; 0.981 |
+| ... servers' µs a search | 893; 891; 923 | 299; 344; 306 |
+| ... steps | 92; 92; 92 | 117; 149; 151 |
+
+Three things were not traced. Steps rose by a quarter after the first run's writes. About 0.005% of searches failed in every window, with or without a fault, where under 0.0005% had in the first table.
+And the last 10 s of doubling failed two searches in three. A generation that proceeds at its floor could explain the first two. Doubling onto new cores (`--new-cores`) was not measured at this size.

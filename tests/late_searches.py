@@ -1,4 +1,4 @@
-"""A Schemathesis hook that repeats a search which ran out of time, with a long deadline.
+"""A Schemathesis hook that repeats a call which ran out of time, with a long deadline.
 
 No server can promise to meet a short deadline on a busy host. If a 504 is the one that the API
 documents and did not come early, the checks judge the second reply. Any other is left to fail them.
@@ -18,9 +18,10 @@ from schemathesis.errors import FailureGroup
 DEFAULT_DEADLINE_MS = 50
 LONG_DEADLINE_MS = 30_000
 TIMEOUT_S = 60
+WITH_A_DEADLINE = r"/(search|scroll|count|delete-by-filter)$"
 
 
-@schemathesis.hook("after_call").apply_to(path="/v1/collections/{collection}/search")
+@schemathesis.hook("after_call").apply_to(path_regex=WITH_A_DEADLINE)
 def repeat_a_late_search(context, case, response):
     if response.status_code != 504 or not is_documented(case, response) or not is_late(response):
         return
@@ -75,7 +76,9 @@ def conforms(case, response):
 
 def is_late(response):
     deadline_ms = json.loads(response.request.body).get("deadline_ms")
-    deadline_ms = DEFAULT_DEADLINE_MS if deadline_ms is None else deadline_ms
+    if deadline_ms is None:
+        is_search = response.request.url.endswith("/search")
+        deadline_ms = DEFAULT_DEADLINE_MS if is_search else LONG_DEADLINE_MS
     # A server keeps back time for its reply (`limits::search_time`) and timers (`Engine::search`).
     search_time_ms = (deadline_ms - min(deadline_ms / 12, 40)) * 39 / 40
     return 0 < deadline_ms < LONG_DEADLINE_MS and response.elapsed * 1000 >= search_time_ms

@@ -53,6 +53,8 @@ At most two are from a zone, and at most two are voters of the metadata, since t
 At first those voters only came last among partners, and [the audit](audit-of-notaries-and-filters.md) still found committees with three. We suspected restarts, but a test shows it without any. The metadata is a group too, so its voters are
 each other's partners, even within a zone, where no partition makes any. Now a third gives way to a server that is no partner, but only if that brings the committee down to two, which takes nine servers.
 In smaller clusters it would cost the slack against a second bad disk, and gain nothing.
+Only the test in virtual time shows that gain. The audit had in fact been killing [any three servers that stopped the metadata](audit-of-aliases-and-backups.md), and with true voters it passes either way.
+Three notaries of one server that die together still stop its partitions that have lost a replica.
 A notary that is down gives way to a running server at once. With nobody to replace it:
 
 | Committee | It is dropped after | Why |

@@ -41,3 +41,27 @@ A hold at 21,000 followed on the same servers, with a third as many pauses, and 
 3. **Overload begins with only 25 of 32 cores busy in the servers.** Each server's one driver took more CPU than its three workers together.
 4. **A write's p99 is over 100 ms** from about 27,000 searches a second on. The beat bought CPU with latency.
 5. **The files grew by 9 GiB in twenty minutes,** so half an hour at 50,000 needs some 30 GiB beyond the import. Tombstones passed 995,000 in the second hold, and then fell to 866,000.
+
+## The rated load at 10M then
+**By the medians, the rated load is 3.7 times d7f54cc's, and the aim of 6 times is missed.** The builds ran alternately on ten warm servers,
+with AVX2 and no AVX-512. During the first two runs of each, the machine often waited for its own host's cores.
+
+    trellis cluster up --dir c --servers 10 --base-port 7700 --memory 4GiB --share-files
+    trellis bench load --rows 10M --seed 270131      # once; each run then restarts the cluster
+    trellis bench run --concurrency 640 --inserts 0 --deletes 0 --deadline-ms 1000 --warm-up 20 --seconds 8 --samples 2000
+    trellis bench run --rate 10 --inserts 4000 --deletes 0 --seconds 6 --samples 0
+    trellis bench rated --traffic skewed --from 32k --prime-seconds 1 --probe-seconds 4 --warm-up 1 --samples 2000   # d7f54cc: --from 10k
+
+| | d7f54cc | 108c111 |
+|---|---|---|
+| **Rated load,** skewed, held for 60 s | 7,820, 7,464, 11,315 | **28,846, 28,011, 38,695** |
+| ... p99 of a search, ms | 14.1, 14.8, 13.4 | 11.0, 10.8, 12.2 |
+| ... p99 of a write, ms | 60, 63, 71 | 108, 103, 138 |
+| Searches alone, flat out: searches a second | 27,726, 27,870, 35,539 | 73,140, 63,189, 84,249 |
+| ... recall | 0.977, 0.976, 0.977 | 0.986, 0.985, 0.981 |
+| ... servers' CPU a search, µs | 903, 910, 731 | 348, 381, 314 |
+| ... client's and generator's, µs | 154, 154, 132 | 42, 43, 38 |
+| ... steps; hand-offs | 81; 0.51 | 126; 0.41 |
+| Inserts alone: CPU an insert over all replicas, µs | 2,330, 2,243, 1,972 | 1,026, 1,109, 970 |
+| ... p99 of a batch of ten, ms | 42, 38, 28 | 54, 56, 53 |
+| Import, once, in seconds | 222 | 113 |

@@ -65,3 +65,8 @@ with AVX2 and no AVX-512. During the first two runs of each, the machine often w
 | Inserts alone: CPU an insert over all replicas, µs | 2,330, 2,243, 1,972 | 1,026, 1,109, 970 |
 | ... p99 of a batch of ten, ms | 42, 38, 28 | 54, 56, 53 |
 | Import, once, in seconds | 222 | 113 |
+
+## Half an hour, at e7a5fe8
+After [less effort](even-effort.md), [a query rounded once](query-rounded-once.md), [fewer stalls](near-saturation.md) and [cheaper linking](writes-under-load.md), searches alone ran at 78,600 a second and 314 µs,
+with 132 steps. Six seconds at 40,000 with writes gave a p99 of 18.7 ms, with only 21 cores busy in the servers. There was time for one long hold, and a short trial had misled us before, so it ran at 26,000.
+It failed, with a p99 of 20.1 ms. The import took 29% more CPU than before, and we do not know why.

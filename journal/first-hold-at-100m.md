@@ -70,3 +70,5 @@ with AVX2 and no AVX-512. During the first two runs of each, the machine often w
 After [less effort](even-effort.md), [a query rounded once](query-rounded-once.md), [fewer stalls](near-saturation.md) and [cheaper linking](writes-under-load.md), searches alone ran at 78,600 a second and 314 µs,
 with 132 steps. Six seconds at 40,000 with writes gave a p99 of 18.7 ms, with only 21 cores busy in the servers. There was time for one long hold, and a short trial had misled us before, so it ran at 26,000.
 It failed, with a p99 of 20.1 ms. The import took 29% more CPU than before, and we do not know why.
+The hold's p99 by minute was 21, 26, 20, 21, 18, 14, 11, 15, 17, 9, 9, 8, 8, 8, 8, 9, 7, 4, 5, 7, 12, 14, 11, 8, 8, 10, 27, 33, 31, 24 ms. Of 46.8M searches 0.010% failed, and none was wrong.
+A search's CPU time was 630 to 695 µs in most minutes, but 460 in two. We guess that the host's other tenants make the difference.

@@ -38,3 +38,10 @@ A search still clones its baton for its coordinator, for 0.9 µs, and for each w
 
 Fat LTO with one codegen unit gained 6% at d7f54cc, but is off. Its last step runs on one core, and had not ended after 7 minutes of CPU on a busy host, which every user's first build and CI would pay.
 To use it, build with `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
+
+Thin LTO with one codegen unit looked like a cheaper way to the same gain, and is off too. On 24 seeds of the simulator, which runs the servers' own logic, it took 74 s of CPU against 83.
+But two clusters of four servers, with 500,000 vectors each, then ran the main job at 6,000 a second at the same time on a busy host. In four runs they took 473 to 485 µs a search with it, and 476 to 490 without.
+Real servers spend a quarter of their time in the kernel, and wait for memory where the simulator's small collections do not. The build took 5.5 minutes there.
+
+Profile-guided optimisation took the same seeds to 61 s, with the same digest of their traces, so it is worth having for a long run of seeds. It was not tried on servers again: it gained 3% at d7f54cc,
+and a profile belongs to one compiler and one `Cargo.lock`.

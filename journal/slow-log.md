@@ -5,7 +5,7 @@ servers that were changed to print. That takes hours, and an operator cannot do 
 failed searches and every holder of a baton, and that costs well under 1% of a search.
 
 [docs/operations.md](../docs/operations.md#slow-searches) describes the log, and
-[docs/benchmarks.md](../docs/benchmarks.md#bursts-and-their-causes) how a burst gets its cause.
+[docs/benchmarks.md](../docs/bench.md#bursts-and-their-causes) how a burst gets its cause.
 
 ## Where the times are kept
 

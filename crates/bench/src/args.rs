@@ -7,7 +7,8 @@ use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
 use trellis_client::{Access, Part, SearchRequest};
-use trellis_types::{Datatype, Metric};
+use trellis_standin::DIM;
+use trellis_types::{Datatype, MAX_DIM, Metric};
 
 use crate::data::catalogue::FilterShape;
 use crate::data::{StateFile, TrafficShape};
@@ -26,7 +27,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BenchCommand {
-    /// Write the stand-in to base.fbin, queries.fbin and truth.ibin.
+    /// Write the stand-in to base.fbin, queries.fbin and truth.ibin, and each row's region to regions.fbin.
     Generate(Generate),
     /// Import the stand-in straight from its generator, with no file.
     Load(Load),
@@ -112,6 +113,9 @@ pub struct Generate {
     /// Vectors in the base, such as 500k or 10M.
     #[arg(long, default_value = "1M", value_parser = count)]
     pub rows: u64,
+    /// Components in each vector.
+    #[arg(long, default_value_t = DIM, value_parser = dimensions)]
+    pub dim: usize,
     #[arg(long, default_value = "10k", value_parser = count)]
     pub queries: u64,
     #[arg(long, default_value_t = 1)]
@@ -145,6 +149,9 @@ pub struct DataArgs {
     /// Vectors to import, such as 500k or 10M.
     #[arg(long, value_parser = count)]
     pub rows: u64,
+    /// Components in each vector.
+    #[arg(long, default_value_t = DIM, value_parser = dimensions)]
+    pub dim: usize,
     /// l2, cosine or dot.
     #[arg(long, default_value = "l2", value_parser = named::<Metric>)]
     pub metric: Metric,
@@ -376,6 +383,11 @@ fn count(text: &str) -> Result<u64, String> {
         0 => Err("use at least 1".into()),
         count => Ok(count),
     }
+}
+
+fn dimensions(text: &str) -> Result<usize, String> {
+    let dim = text.parse().ok().filter(|dim| (2..=MAX_DIM).contains(dim));
+    dim.ok_or(format!("use 2 to {MAX_DIM}"))
 }
 
 fn seconds(text: &str) -> Result<Duration, String> {

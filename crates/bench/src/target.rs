@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::runtime::{Builder, Runtime};
 use trellis_client::{Access, Client, ClusterStatus, Collection};
-use trellis_standin::{DIM, Fbin, Standin};
+use trellis_standin::{Fbin, Standin};
 use trellis_types::{Metric, Schema};
 
 use crate::args::CollectionArgs;
@@ -77,8 +77,9 @@ impl Target {
     pub fn of_standin(place: &CollectionArgs) -> Result<Self> {
         let (control, collection) = describe(place)?;
         let state_file = place.state_file();
-        let population =
+        let mut population =
             state_file.load()?.unwrap_or_else(|| Population::new(place.seed, collection.count));
+        population.dim = collection.dim as usize;
         let advice = format!(
             "`{}` does not hold the stand-in of seed {} as {} describes it; \
              check --seed and --state, or start again with `trellis bench load`",
@@ -86,7 +87,6 @@ impl Target {
             population.seed,
             state_file.0.display(),
         );
-        ensure!(collection.dim as usize == DIM, advice);
         let target = Self::new(place, control, &collection, None, population);
         target.verify().context(advice)?;
         Ok(target)
@@ -115,7 +115,7 @@ impl Target {
         base: Option<Fbin>,
         population: Population,
     ) -> Self {
-        let standin = || Vectors::Standin(Arc::new(Standin::new(population.seed)));
+        let standin = || Vectors::Standin(population.standin());
         Self {
             access: place.access.clone(),
             name: place.collection.clone(),

@@ -3,65 +3,78 @@
 //! Every sum runs in a fixed order with no fused multiply-add, so that wider registers change the
 //! speed and not the result.
 
-use crate::recipe::DIM;
-
 pub const LATENT: usize = 28;
-pub const HIDDEN: usize = 192;
+const HIDDEN: usize = 192;
+/// How many sums are computed at a time: few enough to stay in registers.
+const STRIP: usize = 48;
 
 pub struct Bend {
-    pub spread: [[f32; HIDDEN]; LATENT],
-    pub project: [[f32; DIM]; HIDDEN],
+    spread: Matrix<LATENT>,
+    project: Matrix<HIDDEN>,
 }
 
 impl Bend {
+    /// Draws a network with `dim` outputs from standard normal numbers.
+    pub fn new(dim: usize, mut normal: impl FnMut() -> f32) -> Self {
+        Self {
+            spread: Matrix::new(HIDDEN, |_| normal() / (LATENT as f32).sqrt()),
+            project: Matrix::new(dim, |axis| normal() / (1.0 + axis as f32 / 8.0).sqrt()),
+        }
+    }
+
     #[allow(unsafe_code)]
-    pub fn onto_sphere(&self, latent: &[f32; LATENT]) -> [f32; DIM] {
+    pub fn onto_sphere(&self, latent: &[f32; LATENT], out: &mut [f32]) {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the CPU has just been seen to support AVX2.
-            return unsafe { self.apply_with_avx2(latent) };
+            return unsafe { self.apply_with_avx2(latent, out) };
         }
-        self.apply(latent)
+        self.apply(latent, out);
     }
 
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "avx2")]
-    fn apply_with_avx2(&self, latent: &[f32; LATENT]) -> [f32; DIM] {
-        self.apply(latent)
+    fn apply_with_avx2(&self, latent: &[f32; LATENT], out: &mut [f32]) {
+        self.apply(latent, out);
     }
 
     #[inline(always)]
-    fn apply(&self, latent: &[f32; LATENT]) -> [f32; DIM] {
-        let mut hidden = multiply(latent, &self.spread);
+    fn apply(&self, latent: &[f32; LATENT], out: &mut [f32]) {
+        let mut hidden = [0.0; HIDDEN];
+        self.spread.multiply(latent, &mut hidden);
         for value in &mut hidden {
             *value = tanh(*value);
         }
-        let mut vector = multiply(&hidden, &self.project);
-        normalise(&mut vector);
-        vector
+        self.project.multiply(&hidden, out);
+        normalise(out);
     }
 }
 
-#[inline(always)]
-fn multiply<const IN: usize, const OUT: usize>(
-    vector: &[f32; IN],
-    matrix: &[[f32; OUT]; IN],
-) -> [f32; OUT] {
-    // How many sums are computed at a time: few enough to stay in registers.
-    const STRIP: usize = 48;
-    const { assert!(OUT.is_multiple_of(STRIP)) };
-    let mut product = [0.0; OUT];
-    for (strip, out) in product.as_chunks_mut::<STRIP>().0.iter_mut().enumerate() {
-        let mut sums = [0.0; STRIP];
-        for (value, row) in vector.iter().zip(matrix) {
-            let weights = &row.as_chunks::<STRIP>().0[strip];
-            for (sum, weight) in sums.iter_mut().zip(weights) {
-                *sum += value * weight;
-            }
+/// A matrix of `IN` rows, in strips of columns. The last strip is padded with zeros.
+struct Matrix<const IN: usize>(Vec<[[f32; STRIP]; IN]>);
+
+impl<const IN: usize> Matrix<IN> {
+    /// Calls `weight` with each column's number, row after row.
+    fn new(columns: usize, mut weight: impl FnMut(usize) -> f32) -> Self {
+        let mut strips = vec![[[0.0; STRIP]; IN]; columns.div_ceil(STRIP)];
+        for (row, column) in (0..IN * columns).map(|at| (at / columns, at % columns)) {
+            strips[column / STRIP][row][column % STRIP] = weight(column);
         }
-        *out = sums;
+        Self(strips)
     }
-    product
+
+    #[inline(always)]
+    fn multiply(&self, vector: &[f32; IN], product: &mut [f32]) {
+        for (strip, out) in self.0.iter().zip(product.chunks_mut(STRIP)) {
+            let mut sums = [0.0; STRIP];
+            for (value, weights) in vector.iter().zip(strip) {
+                for (sum, weight) in sums.iter_mut().zip(weights) {
+                    *sum += value * weight;
+                }
+            }
+            out.copy_from_slice(&sums[..out.len()]);
+        }
+    }
 }
 
 /// An approximation of `tanh` by Lambert's continued fraction. Unlike the library's `tanh`, it
@@ -75,7 +88,7 @@ fn tanh(x: f32) -> f32 {
 }
 
 #[inline(always)]
-pub fn normalise(vector: &mut [f32; DIM]) {
+pub fn normalise(vector: &mut [f32]) {
     let scale = vector.iter().map(|value| value * value).sum::<f32>().sqrt().recip();
     for value in vector {
         *value *= scale;
@@ -88,10 +101,12 @@ mod tests {
 
     #[test]
     fn the_widest_registers_give_the_same_vector_as_the_narrowest() {
-        let spread = [std::array::from_fn(|at| at as f32 / 500.0); LATENT];
-        let project = [std::array::from_fn(|at| at as f32 - 40.0); HIDDEN];
-        let (bend, latent) = (Bend { spread, project }, [0.1; LATENT]);
-        assert_eq!(bend.onto_sphere(&latent), bend.apply(&latent));
+        let mut weights = (0..).map(|at| (at as f32).sin());
+        let bend = Bend::new(100, || weights.next().unwrap());
+        let (mut wide, mut narrow) = ([0.0; 100], [1.0; 100]);
+        bend.onto_sphere(&[0.1; LATENT], &mut wide);
+        bend.apply(&[0.1; LATENT], &mut narrow);
+        assert_eq!(wide, narrow);
     }
 
     #[test]

@@ -13,8 +13,9 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
-use crate::bend::{Bend, HIDDEN, LATENT, normalise};
+use crate::bend::{Bend, LATENT, normalise};
 
+/// How many components a row has, unless [`Standin::with_dim`] says otherwise.
 pub const DIM: usize = 96;
 /// How many regions there are. A region is the clusters around one random centre, its topic. Skewed
 /// traffic favours some regions.
@@ -42,10 +43,11 @@ impl RowStream {
 /// any range can be made on its own and a large set needs no file.
 pub struct Standin {
     seed: u64,
+    dim: usize,
     clusters: Vec<Gaussian>,
     everywhere: WeightedIndex<f64>,
     regions: Vec<Region>,
-    bend: Box<Bend>,
+    bend: Bend,
 }
 
 struct Gaussian {
@@ -61,6 +63,11 @@ struct Region {
 
 impl Standin {
     pub fn new(seed: u64) -> Self {
+        Self::with_dim(seed, DIM)
+    }
+
+    /// The same clusters and latent points, bent into `dim` dimensions.
+    pub fn with_dim(seed: u64, dim: usize) -> Self {
         let random = &mut Random::seed_from_u64(seed);
         let topics: Vec<[f32; LATENT]> =
             (0..REGIONS).map(|_| array::from_fn(|_| normal(random))).collect();
@@ -71,19 +78,24 @@ impl Standin {
                 Region { choice: by_popularity(own.iter().copied()), clusters: own }
             })
             .collect();
-        let spread = array::from_fn(|_| -> [f32; HIDDEN] {
-            array::from_fn(|_| normal(random) / (LATENT as f32).sqrt())
-        });
-        let project = array::from_fn(|_| {
-            array::from_fn(|axis| normal(random) / (1.0 + axis as f32 / 8.0).sqrt())
-        });
-        let bend = Box::new(Bend { spread, project });
-        Self { seed, clusters, everywhere: by_popularity(0..CLUSTERS), regions, bend }
+        let bend = Bend::new(dim, || normal(random));
+        Self { seed, dim, clusters, everywhere: by_popularity(0..CLUSTERS), regions, bend }
     }
 
+    pub fn dim(&self) -> usize {
+        self.dim
+    }
+
+    /// One row, drawn from everywhere or from one of the [`REGIONS`] alone.
+    pub fn vector(&self, stream: RowStream, row: u64, region: Option<usize>) -> Vec<f32> {
+        let mut vector = vec![0.0; self.dim];
+        self.draw(stream, row, region, &mut vector);
+        vector
+    }
+
+    /// [`Self::vector`] as an array, for a stand-in of [`DIM`] dimensions.
     pub fn row(&self, stream: RowStream, row: u64) -> [f32; DIM] {
-        let random = &mut self.random_for(stream, row);
-        self.draw_from(random.sample(&self.everywhere), random)
+        self.vector(stream, row, None).try_into().expect("rows of the usual length")
     }
 
     /// Which of the [`REGIONS`] [`Self::row`] draws a row from.
@@ -93,24 +105,22 @@ impl Standin {
 
     /// Like [`Self::row`], but drawn from one of the [`REGIONS`] alone.
     pub fn row_in_region(&self, stream: RowStream, row: u64, region: usize) -> [f32; DIM] {
-        let random = &mut self.random_for(stream, row);
-        let region = &self.regions[region];
-        self.draw_from(region.clusters[random.sample(&region.choice)], random)
+        self.vector(stream, row, Some(region)).try_into().expect("rows of the usual length")
     }
 
     /// Fills `out` with consecutive rows, on the calling thread.
     pub fn fill(&self, stream: RowStream, first_row: u64, out: &mut [f32]) {
-        assert!(out.len().is_multiple_of(DIM), "room for whole rows only");
-        for (vector, row) in out.chunks_exact_mut(DIM).zip(first_row..) {
-            vector.copy_from_slice(&self.row(stream, row));
+        assert!(out.len().is_multiple_of(self.dim), "room for whole rows only");
+        for (vector, row) in out.chunks_exact_mut(self.dim).zip(first_row..) {
+            self.draw(stream, row, None, vector);
         }
     }
 
     /// A range of rows, one after another, made on all of rayon's threads.
     pub fn rows(&self, stream: RowStream, rows: Range<u64>) -> Vec<f32> {
         const TASK_ROWS: usize = 256;
-        let mut out = vec![0.0; (rows.end - rows.start) as usize * DIM];
-        out.par_chunks_mut(TASK_ROWS * DIM).enumerate().for_each(|(task, out)| {
+        let mut out = vec![0.0; (rows.end - rows.start) as usize * self.dim];
+        out.par_chunks_mut(TASK_ROWS * self.dim).enumerate().for_each(|(task, out)| {
             self.fill(stream, rows.start + (task * TASK_ROWS) as u64, out);
         });
         out
@@ -120,15 +130,20 @@ impl Standin {
         Random::seed_from_u64(mix(mix(mix(self.seed) ^ stream.0) ^ row))
     }
 
-    fn draw_from(&self, cluster: usize, random: &mut Random) -> [f32; DIM] {
+    fn draw(&self, stream: RowStream, row: u64, region: Option<usize>, out: &mut [f32]) {
+        let random = &mut self.random_for(stream, row);
+        let cluster = match region.map(|region| &self.regions[region]) {
+            Some(region) => region.clusters[random.sample(&region.choice)],
+            None => random.sample(&self.everywhere),
+        };
         let Gaussian { centre, scale, .. } = &self.clusters[cluster];
         let latent = array::from_fn(|axis| centre[axis] + scale[axis] * normal(random));
-        let mut vector = self.bend.onto_sphere(&latent);
-        for component in &mut vector {
-            *component += NOISE / (DIM as f32).sqrt() * normal(random);
+        self.bend.onto_sphere(&latent, out);
+        let noise = NOISE / (self.dim as f32).sqrt();
+        for component in &mut *out {
+            *component += noise * normal(random);
         }
-        normalise(&mut vector);
-        vector
+        normalise(out);
     }
 }
 
@@ -172,6 +187,15 @@ mod tests {
     fn a_row_is_the_same_in_whichever_range_it_is_made() {
         let whole = Standin::new(7).rows(RowStream::BASE, 0..1000);
         assert_eq!(Standin::new(7).rows(RowStream::BASE, 333..700), whole[333 * DIM..700 * DIM]);
+    }
+
+    #[test]
+    fn rows_of_any_length_are_unit_vectors_that_use_every_axis() {
+        for dim in [2, 47, 256] {
+            let vector = Standin::with_dim(1, dim).vector(RowStream::BASE, 0, None);
+            assert_eq!(vector.iter().filter(|&&component| component != 0.0).count(), dim);
+            assert!((distance(Metric::Dot, &vector, &vector) + 1.0).abs() < 1e-5);
+        }
     }
 
     #[test]

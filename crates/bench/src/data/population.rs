@@ -8,9 +8,11 @@ use std::fs;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use trellis_standin::{DIM, Standin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteKind {
@@ -27,6 +29,8 @@ impl WriteKind {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Population {
     pub seed: u64,
+    #[serde(default = "usual_dim")]
+    pub dim: usize,
     imported: u64,
     shuffle: Shuffle,
     inserts: WriteProgress,
@@ -34,6 +38,10 @@ pub struct Population {
     query_sets_used: u32,
     #[serde(default)]
     pub has_payloads: bool,
+}
+
+fn usual_dim() -> usize {
+    DIM
 }
 
 /// How far one kind of write has come. Each kind is numbered from zero.
@@ -63,6 +71,7 @@ impl Population {
         let query_sets_used = 1;
         Self {
             seed,
+            dim: DIM,
             imported,
             shuffle: Shuffle::new(imported),
             inserts,
@@ -70,6 +79,10 @@ impl Population {
             query_sets_used,
             has_payloads: false,
         }
+    }
+
+    pub fn standin(&self) -> Arc<Standin> {
+        Arc::new(Standin::with_dim(self.seed, self.dim))
     }
 
     pub fn imported(&self) -> u64 {

@@ -68,11 +68,7 @@ impl Traffic {
     }
 
     fn query(&self, number: u64, due: Duration) -> Vec<f32> {
-        let stream = RowStream::queries(self.set);
-        match self.region(number, due) {
-            Some(region) => self.standin.row_in_region(stream, number, region).to_vec(),
-            None => self.standin.row(stream, number).to_vec(),
-        }
+        self.standin.vector(RowStream::queries(self.set), number, self.region(number, due))
     }
 
     fn region(&self, number: u64, due: Duration) -> Option<usize> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trellis_client::{RowSource, RowTexts, Rows, SourceError};
-use trellis_standin::{DIM, Fbin, RowStream, Standin};
+use trellis_standin::{Fbin, RowStream, Standin};
 use trellis_types::PointSchema;
 
 use super::Population;
@@ -18,7 +18,7 @@ pub enum Vectors {
 impl Vectors {
     pub fn dim(&self) -> usize {
         match self {
-            Self::Standin(_) => DIM,
+            Self::Standin(standin) => standin.dim(),
             Self::File(file) => file.dim,
         }
     }
@@ -53,7 +53,7 @@ pub struct LiveRows {
 
 impl RowSource for LiveRows {
     fn dim(&self) -> usize {
-        DIM
+        self.standin.dim()
     }
 
     fn len(&self) -> u64 {
@@ -63,8 +63,8 @@ impl RowSource for LiveRows {
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
         let ids: Vec<u64> =
             range.map(|index| self.population.live_id(self.range.start + index)).collect();
-        let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(RowStream::BASE, id)).collect();
-        Ok(Rows { ids, vectors: rows.into_flattened() })
+        let rows: Vec<_> = ids.iter().map(|&id| self.standin.vector(RowStream::BASE, id, None)).collect();
+        Ok(Rows { ids, vectors: rows.concat() })
     }
 
     fn point_schema(&self) -> PointSchema {

@@ -29,6 +29,7 @@ use crate::target::Target;
 struct Assignment {
     collection: String,
     seed: u64,
+    dim: usize,
     query_set: u32,
     shape: TrafficShape,
     trial: Trial,
@@ -50,6 +51,7 @@ impl Connection {
             connection.send(&Assignment {
                 collection: target.name.clone(),
                 seed: target.population.seed,
+dim: target.population.dim,
                 query_set: traffic.set,
                 shape: traffic.shape,
                 trial: Trial { samples: 0, ..*trial },
@@ -97,9 +99,9 @@ pub fn assist(access: &Access, address: &str) -> Result<()> {
 
 fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
     let mut connection = Connection::new(stream)?;
-    let Assignment { collection, seed, query_set, shape, trial, generator } =
+    let Assignment { collection, seed, dim, query_set, shape, trial, generator } =
         connection.receive()?;
-    let traffic = Traffic::new(Arc::new(Standin::new(seed)), query_set, shape);
+    let traffic = Traffic::new(Arc::new(Standin::with_dim(seed, dim)), query_set, shape);
     let connections = connect_threads(&trial, access, &collection)?;
     connection.signal()?;
     connection.receive::<()>()?;

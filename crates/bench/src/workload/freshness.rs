@@ -136,7 +136,7 @@ impl FreshnessRound<'_> {
         let Prober { standin, set, .. } = self.prober;
         // The two vectors are drawn independently, so they usually belong to different partitions.
         let [old, new] =
-            &[0, 1].map(|n| standin.row(RowStream::queries(*set), 2 * self.number + n));
+            &[0, 1].map(|n| standin.vector(RowStream::queries(*set), 2 * self.number + n, None));
         self.write(Some(old)).await?;
         self.search(old, Some(old)).await?;
         self.write(Some(new)).await?;

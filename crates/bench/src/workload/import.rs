@@ -7,7 +7,6 @@ use std::time::Instant;
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::{ImportOptions, ImportRole, Progress};
-use trellis_standin::Standin;
 
 use super::WorkloadReport;
 use crate::args::{DataArgs, Load};
@@ -24,11 +23,11 @@ pub struct Imported {
 
 pub fn run(options: &Load) -> Result<Imported> {
     let Load { place, data, sender, plan, target_recall, payloads } = options;
-    let DataArgs { rows, metric, datatype } = data;
+    let DataArgs { rows, dim, metric, datatype } = data;
     let role = ImportRole::new(*sender, plan.as_deref())?;
     let control = BenchClient::shared(&place.access)?;
     let mut population = Population::new(place.seed, *rows);
-    population.has_payloads = *payloads;
+    (population.dim, population.has_payloads) = (*dim, *payloads);
     let settings =
         ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };
     let imported = import_live_rows(&control, &place.collection, settings, role, &population)?;
@@ -44,7 +43,7 @@ pub fn import_live_rows(
     role: ImportRole,
     population: &Population,
 ) -> Result<Imported> {
-    let standin = Arc::new(Standin::new(population.seed));
+    let standin = population.standin();
     let range = role.sender.range_of(population.live());
     let source = Arc::new(LiveRows { standin, population: population.clone(), range });
     let (started, current) = (Instant::now(), Mutex::new(""));

@@ -9,7 +9,7 @@ use anyhow::{Context, Error, Result, ensure};
 use bytesize::ByteSize;
 use trellis_client::{RowSource, Rows};
 use trellis_import::{AdvancePlan, Shape};
-use trellis_standin::{DIM, Standin};
+use trellis_standin::Standin;
 use trellis_types::Schema;
 
 use crate::args::{DataArgs, PlanArgs};
@@ -50,8 +50,8 @@ impl Planning {
 }
 
 pub fn run(PlanArgs { data, seed, planning }: &PlanArgs) -> Result<()> {
-    let DataArgs { rows, metric, datatype } = *data;
-    let (standin, population) = (Arc::new(Standin::new(*seed)), Population::new(*seed, rows));
+    let DataArgs { rows, dim, metric, datatype } = *data;
+    let (standin, population) = (Arc::new(Standin::with_dim(*seed, dim)), Population::new(*seed, rows));
     let source = LiveRows { standin, population, range: 0..rows };
-    planning.run(Schema { dim: DIM, metric, datatype }, rows, &source)
+    planning.run(Schema { dim, metric, datatype }, rows, &source)
 }

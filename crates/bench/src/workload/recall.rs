@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use trellis_standin::{DIM, Fbin, RowStream, distance, read_truth};
+use trellis_standin::{Fbin, RowStream, distance, read_truth};
 
 use super::WorkloadReport;
 use crate::args::RecallArgs;
@@ -56,7 +56,7 @@ pub fn run(options: &RecallArgs) -> Result<Recalled> {
 /// Stand-in queries that no earlier run has asked.
 pub fn new_queries(target: &mut Target, count: u64) -> Result<Queries> {
     let stream = RowStream::queries(target.take_query_set()?);
-    Ok(Queries::Listed { dim: DIM, vectors: target.standin().rows(stream, 0..count) })
+    Ok(Queries::Listed { dim: target.schema.dim, vectors: target.standin().rows(stream, 0..count) })
 }
 
 fn open(path: &Path) -> Result<Fbin> {

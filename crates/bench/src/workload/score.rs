@@ -74,10 +74,10 @@ pub fn run(files: &[PathBuf]) -> Result<Scores> {
         |file: &PathBuf| -> Result<SavedRun> { Ok(serde_json::from_slice(&fs::read(file)?)?) };
     let read = |file| read(file).with_context(|| format!("reading {}", file.display()));
     let runs: Vec<_> = files.iter().map(read).collect::<Result<_>>()?;
-    let data = |run: &SavedRun| (run.seed, run.schema.metric);
-    ensure!(runs.iter().all(|run| data(run) == data(&runs[0])), "give runs of one seed and metric");
+    let data = |run: &SavedRun| (run.seed, run.schema.dim, run.schema.metric);
+    ensure!(runs.iter().all(|run| data(run) == data(&runs[0])), "give runs of one seed, dimension and metric");
 
-    let standin = Arc::new(Standin::new(runs[0].seed));
+    let standin = Arc::new(Standin::with_dim(runs[0].seed, runs[0].schema.dim));
     let traffic = |run: &SavedRun| Traffic::new(standin.clone(), run.query_set, run.shape);
     let queries = Vec::from_iter(runs.iter().map(traffic).map(Queries::Endless));
     let histories = Vec::from_iter(runs.iter().map(|run| WriteHistory::from(&run.history)));

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{CollectionId, PartitionId};
+use trellis_types::{CollectionId, Fence, PartitionId};
 
 use crate::command::Result;
 use crate::{CollectionMetadata, Metadata, ProposalTicket, Rejection};
@@ -54,6 +54,19 @@ impl Metadata {
             Some(&id) => Some((id, self.collections.get(&id)?)),
             None => self.published_as(name),
         }
+    }
+
+    /// The collection whose replicas can vouch for this name. They cannot tell when a switch has ended.
+    pub fn known_as(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
+        self.meaning_of(name).filter(|_| !self.aliases.is_switching(name))
+    }
+
+    /// Whether a lease that was held with this fence proves that this copy was then right about `name`.
+    pub fn is_vouched_for(&self, name: &str, fence: Fence) -> bool {
+        let is_fenced_out = self.version < fence.version && self.aliases.targets.contains_key(name);
+        // A partition that the copy lacks may be newer than a switch, and so never have been fenced.
+        let known = self.partitions.get(&fence.partition).zip(self.known_as(name));
+        !is_fenced_out && known.is_some_and(|(partition, (id, _))| partition.collection == id)
     }
 
     pub(crate) fn begin_switch(

@@ -51,6 +51,7 @@ pub enum GroupEvent {
     Readable { read: ReadId },
     /// The replica may answer searches until this moment. It replaces the last one, and may be
     /// earlier. An answer is certain to be up to date only once the `grantors` have confirmed it.
+    /// It is repeated when the [fence](crate::Groups::fence) rises.
     Lease { until: Moment, grantors: Arc<Grantors> },
     /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
     /// `is_awaited` is set if a member cannot catch up until the checkpoint has been taken.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{InlineGrantors, PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{CollectionId, MAX_K, PartitionId, PointKey};
+use trellis_types::{CollectionId, Fence, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -148,7 +148,8 @@ impl Baton {
         replica.read()
     }
 
-    pub fn rely_on(&mut self, ReplicaRead { grantors, position }: ReplicaRead) {
+    pub fn rely_on(&mut self, ReplicaRead { grantors, position, fence }: ReplicaRead) {
+        self.progress.results.fence = Some(Fence { partition: position.partition, version: fence });
         if self.progress.read.note(position) && !self.visit.leases_used.contains(&grantors) {
             self.visit.leases_used.push(grantors);
         }

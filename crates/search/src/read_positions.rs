@@ -41,13 +41,14 @@ impl ReadPositions {
 pub(crate) struct ReplicaRead {
     pub grantors: InlineGrantors,
     pub position: LogPosition,
+    pub fence: u64,
 }
 
 impl ReplicaRead {
     /// Call this after checking the replica's lease, and before locking its index.
     pub fn begin(partition: PartitionId, replica: &SharedIndex) -> Self {
-        let grantors = replica.inline_grantors();
-        Self { grantors, position: LogPosition { partition, index: replica.applied() } }
+        let (grantors, fence) = (replica.inline_grantors(), replica.fence());
+        Self { grantors, position: LogPosition { partition, index: replica.applied() }, fence }
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::Route;
 use trellis_store::PayloadWish;
-use trellis_types::{CollectionId, PartitionId, PointKey, ServerId};
+use trellis_types::{CollectionId, Fence, PartitionId, PointKey, ServerId};
 
 use crate::payloads::CarriedPayload;
 use crate::shares::KeyTag;
@@ -71,6 +71,8 @@ pub struct Answer {
     /// The partitions that the search needed and could not reach.
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
+    /// That of a replica whose lease was confirmed during the search, if any was read.
+    pub fence: Option<Fence>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
-use trellis_types::{CellId, PartitionId, PointKey};
+use trellis_types::{CellId, Fence, PartitionId, PointKey};
 use trellis_vector::Ranked;
 
 use crate::lease_checks::CheckId;
@@ -32,6 +32,8 @@ pub(crate) struct ResultSet {
     pub ranked_between: Option<(f64, f64)>,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
+    /// That of the last replica read.
+    pub fence: Option<Fence>,
     /// The checks of leases that were undecided when the baton left their holders.
     pub unconfirmed: Vec<CheckId>,
 }
@@ -99,9 +101,9 @@ impl ResultSet {
     pub fn into_answer(mut self, k: usize) -> Answer {
         self.trim_payloads();
         let partial = self.is_partial();
-        let Self { hits, payloads, missing_partitions, trace, .. } = self;
+        let Self { hits, payloads, missing_partitions, trace, fence, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
-        Answer { hits, payloads, partial, missing_partitions, trace }
+        Answer { hits, payloads, partial, missing_partitions, trace, fence }
     }
 
     pub fn add_ranked(&mut self, k: usize) {

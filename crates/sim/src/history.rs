@@ -112,6 +112,7 @@ pub struct AliasOperation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AliasCall {
     Lookup,
+    Search,
     Switch(Option<CollectionId>),
 }
 

@@ -3,6 +3,7 @@
 //! Random runs have such pauses too. Here the machines wake while they are cut off from the others,
 //! so that nothing tells them what has happened.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -142,10 +143,6 @@ fn a_machine_that_wakes_cut_off_does_not_describe_a_dropped_collection() {
 #[test]
 fn a_machine_whose_disk_has_stalled_does_not_use_an_alias_that_has_been_removed() {
     let mut world = busy_world(1, 4);
-    let switch = |world: &mut World, target| {
-        let command = MetadataCommand::SwitchAliases([("live".into(), target)].into());
-        assert!(matches!(world.ask(1, Request::Change(command)), Ok(Reply::Changed { .. })));
-    };
     let is_found = |world: &mut World| {
         let reply = world.ask(0, Request::Lookup { name: Some("live".into()), timeout: PAUSE });
         matches!(reply, Ok(Reply::Metadata(copy)) if copy.meaning_of("live").is_some())
@@ -158,6 +155,38 @@ fn a_machine_whose_disk_has_stalled_does_not_use_an_alias_that_has_been_removed(
     assert!(is_found(&mut world));
     switch(&mut world, None);
     assert!(!is_found(&mut world));
+}
+
+#[test]
+fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_removed() {
+    let mut world = busy_world(1, 4);
+    let collection = world.workload.collection;
+    let verdicts = |world: &mut World| {
+        let first = world.history.operations.len();
+        for _ in 0..20 {
+            let vector = vec![1.0; world.scenario.schema.dim];
+            world.call_about(collection, ClientCall::Search { vector, k: 1 });
+        }
+        world.run_for(Duration::from_millis(200));
+        let copy = &world.api_view(0).unwrap().metadata;
+        let fences =
+            world.history.operations[first..].iter().filter_map(|it| match it.response() {
+                Some((_, Response::Hits(answer))) => answer.fence,
+                _ => None,
+            });
+        BTreeSet::from_iter(fences.map(|fence| copy.is_vouched_for("live", fence)))
+    };
+    switch(&mut world, Some(collection));
+    world.set_stall(0, Some(Stall::Disk));
+    world.run_for(PAUSE);
+    assert_eq!(verdicts(&mut world), [true].into());
+    switch(&mut world, None);
+    assert_eq!(verdicts(&mut world), [false].into());
+}
+
+fn switch(world: &mut World, target: Option<trellis_types::CollectionId>) {
+    let command = MetadataCommand::SwitchAliases([("live".into(), target)].into());
+    assert!(matches!(world.ask(1, Request::Change(command)), Ok(Reply::Changed { .. })));
 }
 
 /// Ids are overwritten in every partition during the pause, and their pointers expire.

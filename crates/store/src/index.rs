@@ -91,6 +91,7 @@ pub struct SharedIndex {
     grantors: ArcSwap<(InlineGrantors, Arc<Grantors>)>,
     /// Searches do not trust a lease that ends by this time.
     doubted_until_nanos: AtomicU64,
+    fence: AtomicU64,
     settled: AtomicU64,
     applied: AtomicU64,
     leads: AtomicBool,
@@ -116,6 +117,7 @@ impl SharedIndex {
             lease_until_nanos: AtomicU64::new(0),
             grantors: ArcSwap::default(),
             doubted_until_nanos: AtomicU64::new(0),
+            fence: AtomicU64::new(u64::MAX),
             settled: AtomicU64::new(0),
             applied: AtomicU64::new(0),
             leads: AtomicBool::new(false),
@@ -250,6 +252,16 @@ impl SharedIndex {
     /// Call this before [`Self::set_lease_until`].
     pub fn set_grantors(&self, grantors: Arc<Grantors>) {
         self.grantors.store(Arc::new((InlineGrantors::from(&*grantors), grantors)));
+    }
+
+    /// The partition's [fence](trellis_types::Fence). Ask after checking the lease.
+    #[inline]
+    pub fn fence(&self) -> u64 {
+        self.fence.load(Ordering::SeqCst)
+    }
+
+    pub fn set_fence(&self, version: u64) {
+        self.fence.store(version, Ordering::SeqCst);
     }
 
     /// Whether a search that began by `now` may read the index.

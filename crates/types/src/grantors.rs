@@ -63,6 +63,14 @@ impl Quorum {
     }
 }
 
+/// The fence with which a replica has held its partition's lease. It can prove that a copy of an alias is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub partition: crate::PartitionId,
+    /// The version of the metadata at which an alias of its collection last began to be switched.
+    pub version: u64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

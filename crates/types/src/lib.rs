@@ -12,7 +12,7 @@ mod schema;
 mod time;
 pub mod timing;
 
-pub use grantors::{ClockReading, Grantors, Quorum};
+pub use grantors::{ClockReading, Fence, Grantors, Quorum};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use layout_version::{LayoutVersion, Phase};
 pub use point_key::PointKey;

@@ -63,7 +63,8 @@ impl RowSource for LiveRows {
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
         let ids: Vec<u64> =
             range.map(|index| self.population.live_id(self.range.start + index)).collect();
-        let rows: Vec<_> = ids.iter().map(|&id| self.standin.vector(RowStream::BASE, id, None)).collect();
+        let rows: Vec<_> =
+            ids.iter().map(|&id| self.standin.vector(RowStream::BASE, id, None)).collect();
         Ok(Rows { ids, vectors: rows.concat() })
     }
 

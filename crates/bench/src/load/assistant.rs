@@ -51,7 +51,7 @@ impl Connection {
             connection.send(&Assignment {
                 collection: target.name.clone(),
                 seed: target.population.seed,
-dim: target.population.dim,
+                dim: target.population.dim,
                 query_set: traffic.set,
                 shape: traffic.shape,
                 trial: Trial { samples: 0, ..*trial },

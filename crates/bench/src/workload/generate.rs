@@ -25,7 +25,8 @@ pub struct Generated {
 
 pub fn run(options: &Generate) -> Result<Generated> {
     let (Generate { dir, rows, seed, .. }, dim) = (options, options.dim);
-    let [base, queries, truth, regions] = ["base.fbin", "queries.fbin", "truth.ibin", "regions.fbin"].map(|f| dir.join(f));
+    let [base, queries, truth, regions] =
+        ["base.fbin", "queries.fbin", "truth.ibin", "regions.fbin"].map(|f| dir.join(f));
     let standin = Standin::with_dim(*seed, dim);
     let blocks = (0..*rows)
         .step_by(BLOCK_ROWS as usize)
@@ -50,6 +51,6 @@ impl Display for Generated {
         row!(f, "base", "{}", self.base.display())?;
         row!(f, "queries", "{}", self.queries.display())?;
         row!(f, "truth", "{}", self.truth.display())?;
-row!(f, "regions", "{}", self.regions.display())
+        row!(f, "regions", "{}", self.regions.display())
     }
 }

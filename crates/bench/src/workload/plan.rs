@@ -51,7 +51,8 @@ impl Planning {
 
 pub fn run(PlanArgs { data, seed, planning }: &PlanArgs) -> Result<()> {
     let DataArgs { rows, dim, metric, datatype } = *data;
-    let (standin, population) = (Arc::new(Standin::with_dim(*seed, dim)), Population::new(*seed, rows));
+    let (standin, population) =
+        (Arc::new(Standin::with_dim(*seed, dim)), Population::new(*seed, rows));
     let source = LiveRows { standin, population, range: 0..rows };
     planning.run(Schema { dim, metric, datatype }, rows, &source)
 }

@@ -75,7 +75,10 @@ pub fn run(files: &[PathBuf]) -> Result<Scores> {
     let read = |file| read(file).with_context(|| format!("reading {}", file.display()));
     let runs: Vec<_> = files.iter().map(read).collect::<Result<_>>()?;
     let data = |run: &SavedRun| (run.seed, run.schema.dim, run.schema.metric);
-    ensure!(runs.iter().all(|run| data(run) == data(&runs[0])), "give runs of one seed, dimension and metric");
+    ensure!(
+        runs.iter().all(|run| data(run) == data(&runs[0])),
+        "give runs of one seed, dimension and metric"
+    );
 
     let standin = Arc::new(Standin::with_dim(runs[0].seed, runs[0].schema.dim));
     let traffic = |run: &SavedRun| Traffic::new(standin.clone(), run.query_set, run.shape);

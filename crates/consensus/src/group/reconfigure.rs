@@ -176,6 +176,10 @@ impl Group {
         self.wiped.retain(|&id| !next.has_removed(id));
         // Removing one learner does not make another linger for longer.
         let is_removal = next.ids().count() < self.membership.ids().count();
+        if next.fence != self.membership.fence {
+            // Searches must see the new fence before this replica reports that it has applied it.
+            self.publish_lease(self.published_lease, effects);
+        }
         self.membership = next;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !is_removal) {
             leadership.ticks_since_change = 0;

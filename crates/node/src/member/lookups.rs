@@ -17,7 +17,7 @@ use std::time::Duration;
 use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::ReadId;
 use trellis_types::timing::LEASE;
-use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Fence, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use crate::wire::{Message, MetadataMessage};
@@ -212,11 +212,7 @@ fn vouch(cx: &mut MemberContext, asker: ServerId, lookup: u64, partition: Partit
 
 /// Whether a lease of `partition`, held with this fence, proves that this server's copy is right about `name`.
 fn vouches_for(cx: &MemberContext, name: Option<&str>, partition: PartitionId, fence: u64) -> bool {
-    let is_alias = name.is_some_and(|name| cx.metadata.aliases.targets.contains_key(name));
-    let is_fenced_out = is_alias && cx.metadata.version < fence;
-    // A partition that the copy lacks may be newer than a switch, and so never have been fenced.
-    let known = cx.metadata.partitions.get(&partition);
-    !is_fenced_out && known.is_some_and(|known| Some(known.collection) == known_as(cx, name))
+    name.is_some_and(|name| cx.metadata.is_vouched_for(name, Fence { partition, version: fence }))
 }
 
 fn vouches_alone(cx: &MemberContext, name: Option<&str>, partition: PartitionId) -> bool {
@@ -224,11 +220,8 @@ fn vouches_alone(cx: &MemberContext, name: Option<&str>, partition: PartitionId)
         && cx.groups.fence(partition).is_some_and(|fence| vouches_for(cx, name, partition, fence))
 }
 
-/// The collection whose replicas can vouch for this name, according to this server's copy of the metadata.
-/// They cannot tell when a switch has ended.
 fn known_as(cx: &MemberContext, name: Option<&str>) -> Option<CollectionId> {
-    let name = name.filter(|name| !cx.metadata.aliases.is_switching(name))?;
-    Some(cx.metadata.meaning_of(name)?.0)
+    Some(cx.metadata.known_as(name?)?.0)
 }
 
 fn leased_partition(cx: &MemberContext, collection: Option<CollectionId>) -> Option<PartitionId> {

@@ -48,7 +48,11 @@ impl Server {
         for (partition, pair) in (0..).map(PartitionId).zip(pairs) {
             let ends = pair.map(|server| reading(server, 1000)).into();
             let grantors = (&Grantors(vec![Quorum { needed: 1, ends }])).into();
-            baton.rely_on(ReplicaRead { grantors, position: LogPosition { partition, index: 1 } });
+            baton.rely_on(ReplicaRead {
+                grantors,
+                position: LogPosition { partition, index: 1 },
+                fence: 0,
+            });
         }
         self.threads[thread].add(&mut baton, &self.view, &mut Timers::default(), self.now);
         baton

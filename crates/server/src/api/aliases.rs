@@ -1,8 +1,8 @@
-//! The calls on aliases, and the lookups that every request through one needs.
+//! The calls on aliases, and the lookups that requests through one need.
 //!
 //! A partition cannot tell by which name a request came, and an alias's former collection goes on serving.
-//! So this server's copy of an alias may not even accept a request. Each waits for a lookup that began
-//! after it came, and all that are waiting share one.
+//! So only a search may [begin on this server's copy](super::presumption) of an alias. Any other request
+//! waits for a lookup that began after it came, and all that are waiting share one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

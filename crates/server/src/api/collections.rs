@@ -4,7 +4,7 @@
 //! may accept a request, but never answers one.** An accepted request goes to the collection's
 //! partitions, which reject it if the collection has been dropped. Any reply that would rest on the
 //! metadata alone, such as a 404 or a complaint about a vector's length, waits for a linearizable
-//! lookup. So does every request through an [alias](super::aliases).
+//! lookup. So do most calls through an [alias](super::aliases).
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::time::timeout_at;
-use trellis_api::{Error, Hit, Result, SearchReply};
+use trellis_api::{Error, ErrorCode, Hit, Result, SearchReply};
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::StoredVector;
 use trellis_search::{Answer, EngineHit, EngineRequest};
@@ -16,6 +16,7 @@ use trellis_types::payload::PayloadRef;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
+use super::presumption::Presumption;
 use super::reads::{PAYLOAD_COPIES, unpack};
 use super::refinements::Refinements;
 use super::search::{refusal, reply, submit};
@@ -33,6 +34,7 @@ pub struct ReplyShape {
     pub with_payload: bool,
     pub trace: bool,
     pub refinements: Option<Box<Refinements>>,
+    pub presumption: Option<Box<Presumption>>,
 }
 
 impl ReplyShape {
@@ -58,11 +60,41 @@ impl Service {
         began: Instant,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
-        let collection = request.collection;
-        let found = match shape.refinements.take() {
-            Some(how) => Box::pin(self.find_refined(call, request, *how, shape.clone())).await,
-            None => self.find_with_payloads(call, request, &shape).await,
+        let (collection, presumption) = (request.collection, shape.presumption.take());
+        let found = self.find(call, request, shape.clone()).await;
+        let is_unproved = |presumption: &Presumption| match &found {
+            Ok((answer, _)) => !presumption.is_proved_by(answer),
+            Err(error) => {
+                !matches!(error.code, ErrorCode::Overloaded | ErrorCode::DeadlineExceeded)
+            }
         };
+        match presumption.filter(|presumption| is_unproved(presumption)) {
+            Some(unproved) => Box::pin(self.search_again(call, *unproved, began, charge)).await,
+            None => self.complete(collection, found, &shape, began, charge),
+        }
+    }
+
+    pub(super) async fn find(
+        &self,
+        call: &Call,
+        request: EngineRequest,
+        mut shape: ReplyShape,
+    ) -> Result<(Answer, Payloads)> {
+        match shape.refinements.take() {
+            Some(how) => Box::pin(self.find_refined(call, request, *how, shape)).await,
+            None => self.find_with_payloads(call, request, &shape).await,
+        }
+    }
+
+    /// Counts a search, and makes its reply.
+    pub(super) fn complete(
+        &self,
+        collection: CollectionId,
+        found: Result<(Answer, Payloads)>,
+        shape: &ReplyShape,
+        began: Instant,
+        charge: &mut Charge,
+    ) -> Result<SearchReply> {
         self.count_search(
             collection,
             found.as_ref().ok().map(|(answer, _)| answer),

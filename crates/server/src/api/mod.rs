@@ -17,6 +17,7 @@ mod maps;
 mod matches;
 mod metrics;
 mod pieces;
+mod presumption;
 mod reads;
 mod refinements;
 mod reports;

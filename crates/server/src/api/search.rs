@@ -16,6 +16,7 @@ use trellis_vector::Space;
 
 use super::call::Call;
 use super::hits::ReplyShape;
+use super::presumption::{AliasCopy, Presumption};
 use super::refinements::Refinements;
 use super::service::Service;
 use crate::handle::from_node;
@@ -32,6 +33,8 @@ pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
     id_type: IdType,
+    /// Present if it is only [presumed](super::presumption) to be what an alias stands for.
+    presumed: Option<Arc<AliasCopy>>,
 }
 
 impl SearchTarget {
@@ -52,11 +55,20 @@ impl SearchTarget {
         }
         let filter = search.parse_filter(self.id_type)?.map(Arc::new);
         let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
+        if self.presumed.is_some() && filter.as_ref().is_some_and(|it| it.listed_ids().is_some()) {
+            // Its caller now makes a lookup.
+            return Err(Error::internal("getting listed ids brings no fence"));
+        }
+        let presume = |copy| {
+            let ends_at = Instant::now() + time_left;
+            Box::new(Presumption { copy, search: search.clone(), ends_at })
+        };
         let shape = ReplyShape {
             id_type: self.id_type,
             with_payload: search.with_payload,
             trace: search.trace,
             refinements,
+            presumption: self.presumed.clone().map(presume),
         };
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
         let request = EngineRequest {
@@ -107,13 +119,16 @@ impl<'a> CallSearches<'a> {
                 admit(target.await.as_ref().map_err(Error::clone)?)?
             }
         };
-        if shape.is_plain() {
-            let collection = request.collection;
-            return service.conclude(collection, submit(call, request)?.await, shape.trace, began);
-        }
         let mut charge = call.new_charge();
-        let reply =
-            Box::pin(service.search_and_read(call, request, shape, began, &mut charge)).await;
+        let reply = if shape.is_plain() {
+            let (collection, answer) = (request.collection, submit(call, request)?.await);
+            let Some(unproved) = shape.presumption.filter(|it| !it.allows(&answer)) else {
+                return service.conclude(collection, answer, shape.trace, began);
+            };
+            Box::pin(service.search_again(call, *unproved, began, &mut charge)).await
+        } else {
+            Box::pin(service.search_and_read(call, request, shape, began, &mut charge)).await
+        };
         call.keep(charge);
         reply
     }
@@ -169,9 +184,11 @@ impl Service {
     /// it may be used to accept a search, but never to reject one.
     pub fn known_target(&self, name: &str) -> Option<SearchTarget> {
         let metadata = self.handle.metadata().ok()?;
-        let (id, collection) = metadata.collection_named(name)?;
+        let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
-        Some(SearchTarget { id, space, id_type: collection.point_schema.id_type })
+        let (id_type, is_alias) = (collection.point_schema.id_type, collection.name != name);
+        let presumed = is_alias.then(|| Arc::new(AliasCopy { alias: name.to_owned(), metadata }));
+        Some(SearchTarget { id, space, id_type, presumed })
     }
 
     /// Finds the collection `name` by a linearizable lookup.
@@ -190,6 +207,7 @@ impl Service {
             id,
             space: open.unwrap_or_else(|| Arc::new(Space::new(collection.schema))),
             id_type: collection.point_schema.id_type,
+            presumed: None,
         })
     }
 

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::coop;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
-use trellis_api::{Error, Id, Result, SearchRequest, limits, unpack_vector};
+use trellis_api::{Error, Id, Result, SearchReply, SearchRequest, limits, unpack_vector};
 use trellis_search::Route;
 
 use super::call::Call;
@@ -269,20 +269,27 @@ impl Starter {
                     .service
                     .search_and_read(&starter.call, request, shape, began, &mut charge)
                     .await;
-                starter
-                    .answers
-                    .send((TaggedAnswer::new(tag, reply), Some(charge), starter.clone()))
-                    .ok();
+                starter.answer(tag, reply, charge);
             }));
             return Ok(());
         }
         let collection = request.collection;
         self.call.searcher().submit(request, move |answer| {
-            let answer =
-                TaggedAnswer::new(tag, starter.service.conclude(collection, answer, trace, began));
-            starter.answers.send((answer, Some(charge), starter.clone())).ok();
+            let Some(unproved) = shape.presumption.filter(|it| !it.allows(&answer)) else {
+                let reply = starter.service.conclude(collection, answer, trace, began);
+                return starter.answer(tag, reply, charge);
+            };
+            tokio::spawn(starter.call.clone().scope(async move {
+                let Self { service, call, .. } = &*starter;
+                let reply = service.search_again(call, *unproved, began, &mut charge).await;
+                starter.answer(tag, reply, charge);
+            }));
         });
         Ok(())
+    }
+
+    fn answer(self: &Arc<Self>, tag: u64, reply: Result<SearchReply>, charge: Charge) {
+        self.answers.send((TaggedAnswer::new(tag, reply), Some(charge), self.clone())).ok();
     }
 
     fn refuse(self: &Arc<Self>, tag: u64, error: Error) {

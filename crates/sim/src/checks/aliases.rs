@@ -40,13 +40,13 @@ pub(super) fn check(history: &History) -> Result<(), Breach> {
     let operations = || history.alias_operations.values();
     let switches = operations().filter_map(|operation| match operation.call {
         AliasCall::Switch(target) => write(target, operation.sent, operation.response),
-        AliasCall::Lookup => None,
+        AliasCall::Lookup | AliasCall::Search => None,
     });
     let drops =
         history.name_operations.iter().filter(|o| matches!(o.call, NameCall::Drop(Some(_))));
     let drops = drops.filter_map(|drop| write(None, drop.sent, drop.response));
     let writes = Vec::from_iter(switches.chain(drops).chain([(None, Time::ZERO, Time::ZERO)]));
-    for lookup in operations().filter(|operation| operation.call == AliasCall::Lookup) {
+    for lookup in operations().filter(|o| !matches!(o.call, AliasCall::Switch(_))) {
         let Some((answered, value)) = shown(lookup) else { continue };
         let sources = writes.iter().filter(|&&(of, sent, _)| of == value && sent <= answered);
         let Some(written_by) = sources.map(|&(.., by)| by).max() else {

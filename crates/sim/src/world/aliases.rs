@@ -1,14 +1,16 @@
-//! An alias that is switched between the run's two collections, and removed, amid the faults. The API
-//! makes a lookup for every request through an alias, so lookups stand for its clients here.
+//! An alias that is switched between the run's two collections, and removed, amid the faults. Lookups
+//! stand for its clients here, and so does every search whose fence would let the API answer through it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::MetadataCommand;
+use trellis_cluster::{Metadata, MetadataCommand};
 use trellis_node::{Error, Reply, Request, RequestId};
+use trellis_types::Fence;
 
-use super::event_queue::WorldEvent;
+use super::event_queue::{SearchEvent, WorldEvent};
 use super::{SECOND_NAME, World};
-use crate::history::{AliasCall, AliasOperation, NameResponse};
+use crate::history::{AliasCall, AliasOperation, NameResponse, Time};
 
 const ALIAS: &str = "live";
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
@@ -43,6 +45,7 @@ impl World {
             return;
         }
         let request = match call {
+            AliasCall::Search => unreachable!("searches are only observed"),
             AliasCall::Lookup => {
                 Request::Lookup { name: Some(ALIAS.into()), timeout: LOOKUP_TIMEOUT }
             }
@@ -55,6 +58,32 @@ impl World {
             .alias_operations
             .insert(id, AliasOperation { server, call, sent, response: None });
         self.record_alias_reply(id);
+    }
+
+    /// For a new search, the copy of the metadata by which the API would resolve the alias.
+    pub(super) fn copy_for_alias(
+        &self,
+        server: usize,
+        event: &SearchEvent,
+    ) -> Option<Arc<Metadata>> {
+        let is_wanted = self.scenario.has_alias && matches!(event, SearchEvent::Request { .. });
+        Some(self.api_view(server).filter(|_| is_wanted)?.metadata.clone())
+    }
+
+    /// Records a search as one through the alias, if its fence vouches for that copy.
+    pub(super) fn record_search_by_alias(
+        &mut self,
+        server: usize,
+        (sent, copy): (Time, Arc<Metadata>),
+        fence: Option<Fence>,
+    ) {
+        let is_proved = fence.is_some_and(|fence| copy.is_vouched_for(ALIAS, fence));
+        if let Some((id, _)) = copy.meaning_of(ALIAS).filter(|_| is_proved) {
+            let (call, response) = (AliasCall::Search, Some((self.now(), NameResponse::Done(id))));
+            let all = &mut self.history.alias_operations;
+            let unused = RequestId(u64::MAX - all.len() as u64);
+            all.insert(unused, AliasOperation { server, call, sent, response });
+        }
     }
 
     /// Records the reply to a request, if it has come and is about the alias.

@@ -135,6 +135,8 @@ pub struct SimSearcher {
     pub alarm: Time,
     pub is_resume_scheduled: bool,
     pub searches: BTreeMap<SearchTicket, usize>,
+    /// If there is an alias: when each search came, and the copy of the metadata then.
+    pub copies: BTreeMap<SearchTicket, (Time, Arc<trellis_cluster::Metadata>)>,
 }
 
 impl Process {

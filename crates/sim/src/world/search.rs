@@ -34,6 +34,7 @@ impl World {
                 alarm: Time::MAX,
                 is_resume_scheduled: false,
                 searches,
+                copies: BTreeMap::new(),
             });
         }
     }
@@ -41,6 +42,7 @@ impl World {
     pub(super) fn search_turn(&mut self, server: usize, search: SearchEvent) {
         let now = self.now();
         let moment = self.machines[server].clock.read(now);
+        let copy = self.copy_for_alias(server, &search);
         let process = self.process(server);
         let (view, Some(searcher)) = (&process.view, &mut process.searcher) else {
             if let SearchEvent::Request { operation, .. } = search {
@@ -51,7 +53,9 @@ impl World {
         let (engine, mut finished) = (&mut searcher.engine, None);
         match search {
             SearchEvent::Request { operation, request } => {
-                searcher.searches.insert(engine.search(request, moment), operation);
+                let ticket = engine.search(request, moment);
+                searcher.searches.insert(ticket, operation);
+                searcher.copies.extend(copy.map(|copy| (ticket, (now, copy))));
             }
             SearchEvent::Message(bytes) => {
                 let message = format::decode(&bytes).expect("a peer's message");
@@ -167,6 +171,11 @@ impl World {
                 self.schedule(server, delay, ServerEvent::Search(SearchEvent::Read(id, record)));
             }
             Output::Answer { ticket, result } => {
+                if let (Some(presumed), Ok(answer)) =
+                    (self.searcher(server).copies.remove(&ticket), &result)
+                {
+                    self.record_search_by_alias(server, presumed, answer.fence);
+                }
                 // The ticket is kept, so that a second answer would be recorded too.
                 let operation = self.searcher(server).searches[&ticket];
                 let failed =

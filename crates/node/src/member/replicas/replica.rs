@@ -104,6 +104,9 @@ impl LocalReplica {
     }
 
     fn pass_on_lease(&self, cx: &mut MemberContext) {
+        if let Some((index, fence)) = cx.partitions.index(self.id).zip(cx.groups.fence(self.id)) {
+            index.set_fence(fence);
+        }
         let revivals = cx.groups.revivals(self.id);
         cx.partitions.handle_lease(self.id, self.lease_until, self.grantors.clone(), revivals);
     }

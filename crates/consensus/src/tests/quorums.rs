@@ -28,6 +28,17 @@ fn without_notaries_three_voters_elect_a_leader_and_two_do_not() {
     cluster.keep("nobody is elected", ms(10_000), has_none);
 }
 
+/// A commit by all voters asks no notary, so it rests on their acknowledgements alone.
+#[test]
+fn an_entry_that_only_the_leader_has_synced_is_not_committed() {
+    let mut cluster = without_notaries();
+    (1..3).for_each(|follower| cluster.servers[follower].sync_time = ms(200));
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    let is_applied = |c: &mut Cluster| c.status(0).unwrap().applied >= index;
+    cluster.keep("it is not applied", ms(190), |c| !is_applied(c));
+    cluster.wait_until("it is applied", is_applied);
+}
+
 /// The second request may be from a candidate that has forgotten what it did in that term.
 #[test]
 fn a_vote_is_not_given_again_to_the_same_candidate() {

@@ -23,7 +23,7 @@ Unit vectors are often searched by dot product, and we took that for the easy ca
 not. A tight cell has a long centroid and a diffuse cell a short one. The dot product ranks the tight cells first, but a rare vector is
 stored in a diffuse one. For a query that was nearly a stored vector, that vector's cell came 50th to 96th of 160.
 
-So a search now takes the nearest cells by distance as well (`RoutingLayout::nearest_cells`).
+So a search now takes the nearest cells by distance as well (`RoutingLayout::add_nearest_by_distance`).
 
 | `log-lines`, k = 10 | By dot product alone | By both | The same data under cosine |
 |---|---|---|---|

@@ -172,11 +172,6 @@ impl Longest {
         LongVectors { digest, addresses, anchor, codes, far_groups: FarGroups::default() }
     }
 
-    /// The squared length that a new vertex must exceed to change the list.
-    pub fn least_to_enter(&self, graph: &Graph) -> f32 {
-        self.listed(graph).nth(LISTED - 1).map_or(self.least_listed(graph), |(length, _)| length)
-    }
-
     /// A vertex's squared length, as it is measured for the list.
     pub fn squared_length(graph: &Graph, address: Address) -> Option<f32> {
         let (slab, index) = graph.find(address)?;

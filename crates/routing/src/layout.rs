@@ -168,26 +168,10 @@ impl RoutingLayout {
             .collect()
     }
 
-    /// About `count` cells in which a point's results are likeliest, with their scores, best first.
-    ///
     /// The dot product favours tight cells, whose centroids are long. But vectors are stored by
     /// Euclidean distance, and the best may be in a diffuse cell with a short centroid. So under
     /// the dot product the nearest cells by Euclidean distance are added. The n-th of those is
     /// given the score of the n-th cell by dot product.
-    pub fn nearest_cells(
-        &self,
-        scoring: Scoring,
-        point: &[f32],
-        count: usize,
-    ) -> Vec<(CellId, f32)> {
-        let router = self.starting_router();
-        let cells = match count {
-            NEAR_CELLS => router.near_cells(scoring, point).to_vec(),
-            _ => router.nearest(scoring, point, count),
-        };
-        self.add_nearest_by_distance(scoring, point, count, cells)
-    }
-
     fn add_nearest_by_distance(
         &self,
         scoring: Scoring,

@@ -94,8 +94,7 @@ pub struct Config {
     /// How many vectors an idle server may reassign each second, for each search thread, when a
     /// collection's cells change; with 0 on every server they never change
     /// [default: 8000]
-    #[serde(alias = "move_rate")]
-    #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
+    #[arg(long, env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
     pub reassign_rate: Option<u32>,
     /// How soon a deleted point's vector and payload must leave this server's files, which are rewritten
     /// up to three times in that long [default: 86400]

@@ -94,12 +94,6 @@ mod tests {
     }
 
     #[test]
-    fn the_earlier_name_of_a_setting_is_accepted() {
-        assert_eq!(settings("serve --move-rate 1", "").reassign_rate, Some(1));
-        assert_eq!(settings("serve", "move_rate = 2").reassign_rate, Some(2));
-    }
-
-    #[test]
     fn the_files_that_the_guides_show_are_accepted() {
         let guides = [
             (include_str!("../../../docs/api.md"), "```toml\n", "```"),

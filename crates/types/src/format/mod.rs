@@ -34,10 +34,6 @@ impl FormatVersion {
     /// Adds the mark that tells two histories of one cluster apart.
     pub const FURTHER_SAFEGUARDS: Self = Self(5);
 
-    /// Adds the report of which groups have reached their placements, and what confirms a lease by
-    /// its grantors' clocks.
-    pub const FINAL_SAFEGUARDS: Self = Self(6);
-
     /// The oldest version in which this build runs. It is reached by one restart of all servers.
     pub const FLOOR: Self = Self(7);
 

@@ -28,7 +28,7 @@ fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
     let nested = |food: &'static str| json!({"nested": {"key": "diet", "filter": liked(food)}});
     let three = [is("n", 3), is("n", 4), is("on", true)];
     let at_least = |count| json!({"min_should": {"conditions": three, "min_count": count}});
-    let count = |gt| json!({"key": "diet", "values_count": {"gt": gt}});
+    let count = |key, gt| json!({"key": key, "values_count": {"gt": gt}});
     let big = 1u64 << 53;
     for (yes, no) in [
         (is("tags", "sky"), is("tags", "Sky")),
@@ -61,7 +61,8 @@ fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
         (json!({"should": [is("n", 4), {}]}), json!({"must_not": [{}]})),
         (nested("fern"), nested("meat")),
         (at_least(2), at_least(3)),
-        (count(1), count(2)),
+        (count("diet", 1), count("diet", 2)),
+        (count("diet.food", 0), count("diet.food", 1)),
     ] {
         assert!(holds(&yes), "{yes}");
         assert!(!holds(&no), "{no}");

@@ -283,6 +283,16 @@ fn a_lossy_zone_holds_up_no_long_vector_once_its_leases_have_run_out() {
     assert_eq!((searches.failed, writes.failed, writes.stalled), (0, 0, 0));
 }
 
+/// The same, counted from the end of the grace period, as is promised.
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_a_lossy_zone_holds_up_no_long_vector_after_the_grace_period() {
+    let run = |world: &mut World, _| world.run_for(3 * GRACE);
+    let (searches, writes) = tally(Trial { metric: Some(Metric::Dot), run, ..lossy_zone() });
+    assert!(writes.sent > 500 && 1000 * searches.failed <= searches.sent);
+    assert_eq!((writes.failed, writes.stalled), (0, 0), "known issue A1");
+}
+
 /// For how long a fault disturbs writes in each seed. As in the audit, a write shows
 /// that until it is saved if it stalls, and when it is sent if it fails.
 fn disturbances(trial: Trial) -> Vec<Duration> {

@@ -1,5 +1,6 @@
 //! Checks of a collection whose clients never stop writing.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -73,6 +74,17 @@ fn a_replica_that_differs_is_found() {
         graph.free(address);
     };
     assert!(check(2, 1, add_empty_slab)[1] > 0);
+}
+
+#[test]
+fn a_vertex_that_is_deleted_on_one_follower_alone_is_found() {
+    // A leader would go on to free the slot, which would halt the other replicas.
+    let replicas_left = Cell::new(3);
+    let delete_on_the_last = |graph: &mut Graph, [vertex, _]: [Address; 2]| {
+        replicas_left.update(|left| left - 1);
+        assert!(replicas_left.get() > 0 || graph.tombstone(vertex));
+    };
+    assert_eq!(check(2, 3, delete_on_the_last)[1], 1);
 }
 
 #[test]

@@ -37,7 +37,7 @@ The cure is for healthy searches to make fewer fruitless visits at the same reca
 
 **Since then** [edges vote for hand-offs](even-effort.md), and fewer visits are fruitless. In one process, with 20,000 vectors made as the audit makes them, on ten servers,
 three of the 40 partitions were lost in seven ways. Of 1,209 searches with none of their 100 nearest there, 43 were partial (3.6%). Full replies had a recall of 0.996.
-That is `most_searches_that_are_far_from_three_lost_partitions_of_forty_stay_full`. It was not run on real servers, or on the old code.
+That is `most_searches_that_are_far_from_three_lost_partitions_of_forty_stay_full`. It was not run on the old code.
 
 ## Inserts
 **Cause.** An id's [directory entry](write-path.md) is in a partition chosen by a hash of the id, so each partition has an equal share of them.
@@ -47,6 +47,21 @@ Only that entry says whether the id exists, and where its vector is.
 its overwrite was acknowledged, and nothing would order two writes of the id. Putting the directory elsewhere only changes which loss stops those
 ids, and gathering it in one group would make that group special. More replicas for directories than for vectors would narrow the gap, but that
 is a new design, and was not attempted. The refusal is definite and names the partition, so the client can try again.
+
+## Measured again, on real servers
+At e7a5fe8 ten servers imported 20,000 vectors from the same distribution. Four pairs that shared three partitions were killed in turn. Each outage had 1,000
+searches with a deadline of 20 s, and 2,000 inserts. A vector counted as lost if a search for it did not find it. A refused insert counted as belonging elsewhere if its vector was
+then saved under one of five other ids.
+
+| Vectors lost | 7.6% | 8.1% | 7.9% | 7.1% |
+|---|---|---|---|---|
+| Partial, of the searches with none of their 100 nearest lost | 37 of 643 | 36 of 667 | 46 of 624 | 36 of 679 |
+| Full, of those with one of their 10 nearest lost | 0 of 161 | 1 of 148 | 2 of 159 | 1 of 130 |
+| Recall of full replies, against all 20,000 | 0.999 | 0.998 | 0.998 | 0.996 |
+| Refused, of the inserts that belong elsewhere | 149 of 1,831 | 111 of 1,841 | 164 of 1,842 | 137 of 1,875 |
+
+So 5.9% of the far searches are partial, where 35% were. The price is that a few replies are now full although a true neighbour was lost. Of the inserts 7.6% are refused,
+which is the lost share of the directory, as it was before.
 
 ## Tests
 The one that is left runs in virtual time, and is expected to fail.

@@ -29,9 +29,18 @@ fn record() -> Samples {
 
 #[test]
 fn golden_data_directory_still_serves_what_was_saved_in_it() {
-    let disk = MemoryDisk::with_files(&recorded("data-directory", record));
+    let trusting = Config { trust_old_log: true, ..alone("a") };
+    assert_serves(&recorded("data-directory", record), trusting);
+}
+
+#[test]
+fn golden_data_directory_of_format_7_still_serves_what_was_saved_in_it() {
+    assert_serves(&recorded("data-directory-in-format-7", record), alone("a"));
+}
+
+fn assert_serves(files: &Samples, config: Config) {
     let mut cluster = Cluster { counter: 100, ..Cluster::default() };
-    cluster.start("a", Config { trust_old_log: true, ..alone("a") }, Arc::new(disk));
+    cluster.start("a", config, Arc::new(MemoryDisk::with_files(files)));
     cluster.until_ready("a");
     let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
     assert_eq!(cluster.stored("a", collection), [0, 1, 2, 4, 6, 7, 8, 9]);

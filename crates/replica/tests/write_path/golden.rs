@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use trellis_golden::{Samples, pin, recorded};
 use trellis_graph::SlotState;
-use trellis_replica::{Partitions, Stored, WriteLayout};
+use trellis_replica::{Partitions, Stored, Write, WriteLayout};
 use trellis_store::{Blobs, Manifest, MemoryDisk};
+use trellis_types::payload::Payload;
 use trellis_types::{Moment, PartitionId, ServerId, format};
 
 use crate::cluster::Cluster;
@@ -18,7 +19,7 @@ use crate::{deletes, insert, save};
 const PARTITION: PartitionId = PartitionId(1);
 const SERVER: ServerId = ServerId(0);
 
-/// Inserts, overwrites and deletes, with all the linking and reclaiming that follow from them.
+/// Every kind of write, with all the linking and reclaiming that follow.
 fn record() -> Samples {
     let mut cluster = Cluster::new(1);
     insert(&mut cluster, 0..40);
@@ -29,6 +30,16 @@ fn record() -> Samples {
     save(&mut cluster, deletes(0..15));
     cluster.check();
     insert(&mut cluster, 50..60);
+    let payload = Payload { id_text: "", json: r#"{"price":1,"tag":"a"}"# }.encode();
+    let with_payload = |id: u64| Write::Upsert {
+        id: id.into(),
+        vector: cluster.vector(),
+        payload: payload.clone().into(),
+    };
+    let writes = (45..60).map(with_payload).collect();
+    save(&mut cluster, writes);
+    let change = |id: u64| Write::SetPayload { id: id.into(), change: r#"{"price":2}"#.into() };
+    save(&mut cluster, (40..55).map(change).collect());
     // Upserts that are coalesced, of an id that the partition lists.
     let id = (60..).find(|&id| cluster.layout.directory_owner(id.into()) == PARTITION).unwrap();
     let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
@@ -67,11 +78,13 @@ fn state_of(partitions: &Partitions) -> Samples {
     for address in
         index.graph.addresses(SlotState::Linked).chain(index.graph.addresses(SlotState::Fresh))
     {
-        let record = index.locate(address).unwrap().read().unwrap();
+        let handle = index.locate(address).unwrap();
+        let record = handle.read().unwrap();
         records.extend(
             [record.id.to_integer().to_le_bytes(), record.version.to_le_bytes()].as_flattened(),
         );
         records.extend(record.vector);
+        records.extend(handle.read_whole().unwrap().payload);
     }
     let graph = index.graph.digest().to_le_bytes().to_vec();
     let rest = partitions.state_beside_index(PARTITION).unwrap();
@@ -80,7 +93,17 @@ fn state_of(partitions: &Partitions) -> Samples {
 
 #[test]
 fn golden_log_and_checkpoint_both_give_the_same_state_as_ever() {
-    let kept = recorded("partition-history", record);
+    pin("partition-state-after-history", state_after(recorded("partition-history", record)));
+}
+
+#[test]
+fn golden_log_and_checkpoint_of_format_7_both_give_the_same_state_as_ever() {
+    let kept = recorded("partition-history-in-format-7", record);
+    pin("partition-state-after-history-in-format-7", state_after(kept));
+}
+
+/// The state that a history's log gives. Its checkpoint must give the same.
+fn state_after(kept: Samples) -> Samples {
     let Cluster { mut layout, servers, .. } = Cluster::new(1);
     drop(servers);
     Arc::get_mut(&mut layout).unwrap().router = Arc::new(format::decode(&kept["router"]).unwrap());
@@ -88,10 +111,11 @@ fn golden_log_and_checkpoint_both_give_the_same_state_as_ever() {
 
     let mut replayed = start(&layout, &blobs, None);
     let entries = kept.iter().filter(|(label, _)| label.starts_with("entry-"));
-    for (index, (_, entry)) in (2..).zip(entries) {
+    // The first two entries of a group hold no command.
+    for (index, (_, entry)) in (3..).zip(entries) {
         replayed.apply(PARTITION, index, entry, Moment::ZERO).unwrap();
     }
     let loaded = start(&layout, &blobs, Some(&Manifest::decode(&kept["manifest"]).unwrap()));
     assert_eq!(state_of(&replayed), state_of(&loaded));
-    pin("partition-state-after-history", state_of(&replayed));
+    state_of(&replayed)
 }

@@ -1,4 +1,4 @@
-//! Upgrades to format 7 by one restart, from what real builds of older formats wrote.
+//! Upgrades by one restart, from what real earlier builds wrote.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -39,35 +39,40 @@ enum Stop {
 
 #[test]
 fn format_3_opens_whole_after_a_clean_stop() {
-    opens_whole(IN_FORMAT_3, Stop::Clean);
+    opens_whole(Some(IN_FORMAT_3), Stop::Clean);
 }
 
 #[test]
 fn format_3_opens_whole_after_power_cuts() {
-    opens_whole(IN_FORMAT_3, Stop::PowerCuts);
+    opens_whole(Some(IN_FORMAT_3), Stop::PowerCuts);
 }
 
 #[test]
 fn format_6_opens_whole_after_a_clean_stop() {
-    opens_whole(IN_FORMAT_6, Stop::Clean);
+    opens_whole(Some(IN_FORMAT_6), Stop::Clean);
 }
 
 #[test]
 fn format_6_opens_whole_after_power_cuts() {
-    opens_whole(IN_FORMAT_6, Stop::PowerCuts);
+    opens_whole(Some(IN_FORMAT_6), Stop::PowerCuts);
+}
+
+#[test]
+fn the_recorded_builds_data_opens_whole_after_power_cuts() {
+    opens_whole(None, Stop::PowerCuts);
 }
 
 #[test]
 #[ignore = "builds two more commits"]
 fn formats_4_and_5_open_whole() {
     for commit in ["1055a45", "cc1b5db"] {
-        opens_whole(commit, Stop::Clean);
-        opens_whole(commit, Stop::PowerCuts);
+        opens_whole(Some(commit), Stop::Clean);
+        opens_whole(Some(commit), Stop::PowerCuts);
     }
 }
 
-fn opens_whole(commit: &str, stop: Stop) {
-    let (old, mut volume, backups) = (recorded_build(Some(commit)), Volume::new(), scratch_dir());
+fn opens_whole(commit: Option<&str>, stop: Stop) {
+    let (old, mut volume, backups) = (recorded_build(commit), Volume::new(), scratch_dir());
     let options = ClusterOptions {
         flags: ["--reassign-rate", "5"].map(String::from).into(),
         ..ClusterOptions::new(&old, ALL.len())
@@ -120,7 +125,9 @@ fn opens_whole(commit: &str, stop: Stop) {
         assert_eq!(hit_ids(&cluster.http(1).search(GROWN, vector, 1)), [id]);
     }
     cluster.down().unwrap();
-    assert_refused(&old, &cluster, "its files are in format 7");
+    if old_format < 7 {
+        assert_refused(&old, &cluster, "its files are in format 7");
+    }
 
     // The change of cells ends, and this build's checkpoints come to lie on the old ones.
     cluster.set_flags(&[]);

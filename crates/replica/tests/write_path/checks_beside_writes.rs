@@ -22,6 +22,8 @@ fn check(seed: u64, replicas: usize, damage: impl Fn(&mut Graph, [Address; 2])) 
     for server in cluster.placement[&DAMAGED].clone() {
         cluster.servers.get_mut(&server).unwrap().checkpoint(DAMAGED);
     }
+    let graph = cluster.searchable(DAMAGED).next().unwrap().read().graph.clone();
+    let vertices = [0, 1].map(|n| graph.addresses(SlotState::Linked).nth(n).unwrap());
     let mut request = None;
     for round in 0..10_000 {
         let [first, second] = [0; 2].map(|_| cluster.rng.random_range(0..300));
@@ -32,9 +34,7 @@ fn check(seed: u64, replicas: usize, damage: impl Fn(&mut Graph, [Address; 2])) 
         cluster.run_for(Duration::from_millis(10));
         if round == 50 {
             for index in cluster.searchable(DAMAGED).take(replicas) {
-                let graph = &mut index.write().graph;
-                let vertices = [0, 1].map(|n| graph.addresses(SlotState::Linked).nth(n).unwrap());
-                damage(graph, vertices);
+                damage(&mut index.write().graph, vertices);
             }
             request = Some(cluster.begin_check());
         }

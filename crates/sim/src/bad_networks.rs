@@ -33,7 +33,7 @@ const STALL: Duration = Duration::from_millis(500);
 struct Trial {
     servers: usize,
     zones: Option<usize>,
-    /// If it is set, [`tally`] takes only the seeds that draw this metric.
+    /// If it is set, only the seeds that draw this metric are run.
     metric: Option<Metric>,
     /// Whether some seeds run builds from before the last format version.
     has_old_builds: bool,
@@ -56,6 +56,13 @@ impl Trial {
             fault,
             run,
         }
+    }
+
+    fn seeds(&self) -> Vec<u64> {
+        let metric_of = |seed| Scenario::draw(seed, &mut SeededRng::new(seed)).schema.metric;
+        let seeds =
+            (0..).filter(|&seed| self.metric.is_none_or(|wanted| wanted == metric_of(seed)));
+        seeds.take(self.seeds as usize).collect()
     }
 }
 
@@ -138,10 +145,7 @@ fn record(
 
 /// The searches and the written items of all seeds.
 fn tally(trial: Trial) -> (Tally, Tally) {
-    let metric_of = |seed| Scenario::draw(seed, &mut SeededRng::new(seed)).schema.metric;
-    let seeds = (0..).filter(|&seed| trial.metric.is_none_or(|wanted| wanted == metric_of(seed)));
-    let seeds = Vec::from_iter(seeds.take(trial.seeds as usize));
-    let operations: Vec<_> = seeds.into_par_iter().flat_map(|s| hold(s, trial)).collect();
+    let operations: Vec<_> = trial.seeds().into_par_iter().flat_map(|s| hold(s, trial)).collect();
     let (mut searches, mut writes) = (Tally::default(), Tally::default());
     for operation in &operations {
         let (answered, response) = operation.response().expect("every request is answered");
@@ -287,10 +291,9 @@ fn a_lossy_zone_holds_up_no_long_vector_once_its_leases_have_run_out() {
 #[test]
 #[should_panic(expected = "known issue A1")]
 fn known_issue_a1_a_lossy_zone_holds_up_no_long_vector_after_the_grace_period() {
-    let run = |world: &mut World, _| world.run_for(3 * GRACE);
-    let (searches, writes) = tally(Trial { metric: Some(Metric::Dot), run, ..lossy_zone() });
-    assert!(writes.sent > 500 && 1000 * searches.failed <= searches.sent);
-    assert_eq!((writes.failed, writes.stalled), (0, 0), "known issue A1");
+    let mut spans = disturbances(Trial { metric: Some(Metric::Dot), ..lossy_zone() });
+    spans.retain(|&span| span > GRACE);
+    assert_eq!(spans, [], "known issue A1");
 }
 
 /// For how long a fault disturbs writes in each seed. As in the audit, a write shows
@@ -307,7 +310,7 @@ fn disturbances(trial: Trial) -> Vec<Duration> {
         let (began, operations) = record(seed, Trial { run, has_old_builds: false, ..trial });
         operations.iter().filter_map(disturbed_until).fold(began, Time::max) - began
     };
-    (0..trial.seeds).into_par_iter().map(of_seed).collect()
+    trial.seeds().into_par_iter().map(of_seed).collect()
 }
 
 #[test]

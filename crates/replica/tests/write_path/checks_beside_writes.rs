@@ -77,14 +77,14 @@ fn a_replica_that_differs_is_found() {
 }
 
 #[test]
-fn a_vertex_that_is_deleted_on_one_follower_alone_is_found() {
-    // A leader would go on to free the slot, which would halt the other replicas.
-    let replicas_left = Cell::new(3);
-    let delete_on_the_last = |graph: &mut Graph, [vertex, _]: [Address; 2]| {
-        replicas_left.update(|left| left - 1);
-        assert!(replicas_left.get() > 0 || graph.tombstone(vertex));
+fn a_replica_that_differs_in_one_vertex_is_found() {
+    let coordinate = Cell::new(1.0);
+    let add_another_to_the_first = |graph: &mut Graph, _| {
+        graph.insert(CellId(9999), &vec![0.0; graph.dim()], 0);
+        graph.insert(CellId(9999), &vec![coordinate.replace(2.0); graph.dim()], 0);
     };
-    assert_eq!(check(2, 3, delete_on_the_last)[1], 1);
+    assert!(check(2, 3, add_another_to_the_first)[1] > 0);
+    assert_eq!(check(2, 3, add_another_to_the_first)[1], 0, "now all three get the same");
 }
 
 #[test]

@@ -341,7 +341,9 @@ impl Engine {
         if !begins_again_first && let Some(step) = provisional::next_step(baton, layout, view, me) {
             return Some(step);
         }
-        if baton.is_short_of_hits(layout) && baton.begin_again(layout) {
+        if baton.start_over_if_outrun(collection)
+            || baton.is_short_of_hits(layout) && baton.begin_again(layout)
+        {
             return next_stop(baton, layout, load_score, me).map(BatonStep::Go);
         }
         None

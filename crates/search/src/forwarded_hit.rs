@@ -13,14 +13,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_routing::RoutingLayout;
+use trellis_routing::{Route, RoutingLayout};
 use trellis_store::{ForwardingPointer, SharedIndex};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
-use crate::baton::{Baton, Progress};
+use crate::baton::{Baton, Progress, Visit};
 use crate::provisional::ReplicaLookup;
-use crate::request::Reason;
+use crate::request::{Reason, Trace};
 use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
 
@@ -38,6 +38,9 @@ pub(crate) struct ForwardedHits {
     list: Vec<ForwardedHit>,
     /// The distance of the nearest forwarded hit that the list had no room for.
     nearest_left_out: Option<f32>,
+    /// Set as the search ends, if that one may have been a result.
+    #[serde(skip)]
+    is_outrun: bool,
     /// How many of the baton's searched partitions have had their forwarding pointers checked.
     partitions_seen: usize,
 }
@@ -219,7 +222,33 @@ pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
         let left_out = forwarded_hits.nearest_left_out.take();
         if left_out.is_some_and(|distance| results.has_room_at(distance, *k)) {
             results.mark_partial(Reason::Limit);
+            forwarded_hits.is_outrun = true;
         }
+    }
+}
+
+impl Baton {
+    /// Makes a new search of a filtered one past which too many vectors have moved, if there is time. A
+    /// pointer does not say whether its vector matches, but a new search finds them all in place.
+    /// Returns whether it has.
+    pub fn start_over_if_outrun(&mut self, collection: &CollectionView) -> bool {
+        if !self.progress.forwarded_hits.is_outrun
+            || self.query.filter.is_none()
+            || self.progress.time_left < self.age()
+        {
+            return false;
+        }
+        let Progress { walk, results, mut detours, report_hand_offs, time_left, .. } =
+            std::mem::take(&mut self.progress);
+        detours.fruitless.clear();
+        let replaces_lost = true;
+        self.progress =
+            Progress { detours, report_hand_offs, replaces_lost, time_left, ..Progress::default() };
+        self.progress.results.trace = Trace { partial: None, ..results.trace };
+        self.progress.walk.filtering.spare = walk.filtering.spare;
+        self.visit = Visit { lease_check: self.visit.lease_check.take(), ..Visit::default() };
+        self.plan_walk(walk.effort, &Route::default(), collection);
+        true
     }
 }
 

@@ -84,10 +84,8 @@ fn a_scan_of_matches_follows_only_the_vectors_that_move_to_where_it_has_been() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue F1")]
-fn known_issue_f1_a_filter_that_matches_nothing_is_full_though_hundreds_of_vectors_move_past() {
-    let filter = Filter::parse(r#"{"must": {"is_null": {"key": "a"}}}"#, &|_| unreachable!());
+fn search_while_hundreds_move_past(filter: &str) -> Answer {
+    let filter = Filter::parse(filter, &|id| Ok(id.as_u64().unwrap().into()));
     let search = EngineRequest { filter: Some(filter.unwrap().into()), ..patient(10) };
     let mut rig = rig_on([&[1], &[2], &[3]]);
     let store = |rig: &Rig, cell: u32, id, version| {
@@ -99,9 +97,25 @@ fn known_issue_f1_a_filter_that_matches_nothing_is_full_though_hundreds_of_vecto
     let old = Vec::from_iter((60..400).map(|id| (id, store(&rig, 1, id, 1))));
     let move_all =
         |rig: &Rig| old.iter().for_each(|&(id, at)| supersede(rig, at, store(rig, 0, id, 2)));
-    let answer = rig.search_around(ServerId(1), search, |rig| move_all(rig)).unwrap();
-    assert!(answer.hits.is_empty());
-    assert!(!answer.partial, "known issue F1");
+    rig.search_around(ServerId(1), search, |rig| move_all(rig)).unwrap()
+}
+
+#[test]
+fn a_filter_that_matches_nothing_is_full_though_hundreds_of_vectors_move_past() {
+    let answer = search_while_hundreds_move_past(r#"{"must": {"is_null": {"key": "a"}}}"#);
+    assert_eq!((answer.hits.len(), answer.partial), (0, false));
+}
+
+#[test]
+fn a_filter_finds_its_few_matches_among_hundreds_of_vectors_that_move_past() {
+    for first in 0..50 {
+        let wanted = Vec::from_iter((first..400).step_by(50));
+        let filter = format!(r#"{{"must": {{"has_id": {wanted:?}}}}}"#);
+        let answer = search_while_hundreds_move_past(&filter);
+        let mut found = ids(&answer);
+        found.sort_unstable();
+        assert_eq!((found, answer.partial), (wanted, false));
+    }
 }
 
 #[test]

@@ -9,9 +9,8 @@
 //! begins again with more, and in the end as an exact search.
 
 use serde::{Deserialize, Serialize};
-use trellis_filter::Filter;
 use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
-use trellis_types::{Address, PartitionId};
+use trellis_types::{Address, CellId, PartitionId};
 use trellis_vector::Space;
 
 use crate::baton::Baton;
@@ -24,13 +23,21 @@ const MOST_SPARE: usize = 2000;
 pub(crate) struct Filtering {
     pub plan: Plan,
     pub spare: usize,
-    /// How many cells the last holder's scan had the router rank.
-    pub ranked: usize,
+    pub order: CellOrder,
     /// Whether a vertex in doubt has been listed.
     has_doubts: bool,
-    /// Set while vertices are scored that the columns have just listed, and so need not judge again.
-    #[serde(skip)]
-    pub scores_listed: bool,
+}
+
+/// The order in which a scan takes cells. It travels, since making it reads up to 2,048 centroids.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CellOrder {
+    /// The nearest cells on any server, best first.
+    #[serde(with = "crate::raw")]
+    pub ranked: Vec<(CellId, f32)>,
+    /// How many each router was asked for.
+    pub asked: usize,
+    /// The generation of the newest of those routers, and whether the former one was asked too.
+    pub routers: (u32, bool),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,12 +66,6 @@ impl Baton {
     #[inline]
     pub fn scans_matches(&self) -> bool {
         matches!(self.progress.walk.filtering.plan, Plan::Scan { .. })
-    }
-
-    /// The filter, unless the vertices that are being scored are known to pass it.
-    #[inline]
-    pub fn filter_to_apply(&self) -> Option<&Filter> {
-        self.query.filter.as_deref().filter(|_| !self.progress.walk.filtering.scores_listed)
     }
 
     /// What the columns say of a live vertex that is about to be listed.

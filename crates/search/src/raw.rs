@@ -53,6 +53,16 @@ impl Words<1> for CellId {
     }
 }
 
+impl Words<2> for (CellId, f32) {
+    fn to_words(self) -> [u32; 2] {
+        [self.0.0, self.1.to_bits()]
+    }
+
+    fn from_words([cell, score]: [u32; 2]) -> Self {
+        (CellId(cell), f32::from_bits(score))
+    }
+}
+
 impl Words<2> for Address {
     fn to_words(self) -> [u32; 2] {
         [self.cell.0, self.slot]

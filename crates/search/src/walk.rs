@@ -336,5 +336,5 @@ impl Walk<'_, '_> {
 /// does.
 #[inline]
 fn may_return(baton: &Baton, graph: &LocalGraph, vertex: Address) -> bool {
-    baton.filter_to_apply().is_none_or(|filter| graph.may_match(filter, vertex))
+    baton.query.filter.as_ref().is_none_or(|filter| graph.may_match(filter, vertex))
 }

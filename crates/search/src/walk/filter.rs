@@ -4,18 +4,21 @@
 //! scans its [matches](super::matches).
 
 use trellis_filter::Filter;
-use trellis_graph::{Slab, SlabId};
+use trellis_graph::{Hit, Slab, SlabId};
 use trellis_store::{Columns, SlotMask, Verdict};
 use trellis_types::Address;
 
 use super::Walk;
+use crate::effort::FEWEST_JUDGED;
 use crate::filtering::Plan;
 use crate::local_graph::LocalGraph;
 
 /// So many of the nearest cells show what share of the vertices match.
 const SAMPLED_CELLS: usize = 4;
-/// A search walks if at least this share match.
+/// A search for few results walks if at least this share match. A walk's cost grows faster with their number
+/// than a scan's, so the share grows by this power of it.
 const WALKED_SHARE: f32 = 0.07;
+const WALKED_BY_SIZE: f32 = 0.25;
 /// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
 const SLACK_POWER: f32 = 0.55;
 /// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.
@@ -36,6 +39,12 @@ impl LocalGraph<'_, '_> {
         self.index_of(vertex.cell)
             .is_some_and(|at| at.columns.verdict(filter, vertex) != Verdict::No)
     }
+
+    pub fn prefetch_verdicts(&self, filter: &Filter, vertices: &[Hit]) {
+        let with_columns =
+            |hit: &Hit| Some((&*self.index_of(hit.address.cell)?.columns, hit.address));
+        Columns::prefetch_verdicts(filter, vertices.iter().filter_map(with_columns));
+    }
 }
 
 impl Walk<'_, '_> {
@@ -45,8 +54,10 @@ impl Walk<'_, '_> {
         if let Plan::None = self.baton.progress.walk.filtering.plan {
             self.baton.progress.walk.filtering.plan = Plan::Walk(self.matching_share());
         }
+        let size = self.baton.judged() as f32 / FEWEST_JUDGED as f32;
+        let least = WALKED_SHARE * size.powf(WALKED_BY_SIZE);
         match self.baton.progress.walk.filtering.plan {
-            Plan::Walk(share) if share >= WALKED_SHARE => {
+            Plan::Walk(share) if share >= least => {
                 self.notes.counts.rules.slack *= share.powf(SLACK_POWER)
             }
             _ => self.begin_scan(),
@@ -118,12 +129,11 @@ impl Walk<'_, '_> {
     /// Readies the columns for the vertices that have just been scored, if there is a filter.
     #[inline]
     pub(super) fn prefetch_verdicts(&mut self) {
-        if let Some(filter) = self.baton.filter_to_apply() {
-            let vertices = self.notes.scored.live.iter().map(|hit| hit.address);
+        if let Some(filter) = &self.baton.query.filter {
+            let vertices = &self.notes.scored.live;
             self.slice_edges =
                 self.slice_edges.saturating_sub(vertices.len() * filter.tests().len() / 2);
-            let with_columns = |at: Address| Some((&*self.graph.index_of(at.cell)?.columns, at));
-            Columns::prefetch_verdicts(filter, vertices.filter_map(with_columns));
+            self.graph.prefetch_verdicts(filter, vertices);
         }
     }
 }

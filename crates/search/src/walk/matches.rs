@@ -7,14 +7,15 @@
 //! With too few matches there is no horizon. The baton then goes to every partition, so a short reply has
 //! all that match.
 
-use rustc_hash::FxHashSet;
-use trellis_graph::{Slab, SlabId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use trellis_graph::{Slab, SlabId, VertexKey};
 use trellis_routing::add;
 use trellis_store::{Columns, SlotMask};
 use trellis_types::{CellId, PartitionId};
 
-use super::{OutOfSlice, Walk};
-use crate::filtering::Plan;
+use super::state::WalkState;
+use super::{Notes, OutOfSlice, Walk};
+use crate::filtering::{CellOrder, Plan};
 use crate::gain::CERTAIN;
 
 /// The horizon lies this many standard deviations beyond the mean.
@@ -27,7 +28,8 @@ const USUAL_DEVIATION: f32 = 1.2;
 const OUTSKIRTS: (f32, f32) = (2.0, 0.4);
 /// The router first ranks so many cells, and four times as many whenever they run out, up to the most.
 const RANKED_CELLS: (usize, usize) = (256, 1024);
-/// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition.
+/// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition, and to
+/// at most half of its cells.
 const RARE_SLABS: usize = 32;
 /// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
 /// the best of them.
@@ -35,15 +37,13 @@ const SCATTERED: usize = 4;
 /// The matches of so many slabs are listed at once. Each takes as long as following so many edges, for each condition.
 const LISTED_AT_ONCE: usize = 32;
 const EDGES_PER_LISTING: usize = 4;
+const SCORED_AT_ONCE: usize = 512;
 
 /// One holder's part of the scan.
 #[derive(Default)]
 pub(super) struct MatchScan {
     /// The partitions that it covers, each with the score below which earlier holders have.
     here: Vec<(PartitionId, f32)>,
-    /// The nearest cells on any server, best first, and how many each router was asked for.
-    ranked: Vec<(CellId, f32)>,
-    asked: usize,
     /// The cells here that are known and unscanned. The last is next.
     queue: Vec<(CellId, f32)>,
     /// The slabs of the cells that have been taken from that, until their matches are listed.
@@ -53,6 +53,8 @@ pub(super) struct MatchScan {
     is_rare: bool,
     scanned: FxHashSet<CellId>,
     matches: usize,
+    /// The cells that have had any of the best vertices, each with its centroid's score and how many it has now.
+    sources: FxHashMap<CellId, (f32, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,11 +93,23 @@ impl Walk<'_, '_> {
                 Some(slabs)
             });
         }
+        let cells_here = layout.router.cells_in_use() * scan.here.len() / layout.partitions.len();
+        let rare = rare.filter(|slabs| slabs.len() <= RARE_SLABS.max(cells_here / 2));
         scan.is_rare = rare.is_some();
         self.notes.matches = scan;
-        if let Some(slabs) = rare {
-            self.queue_all_of(slabs.into_iter().map(|slab| slab.cell));
+        let routers = (layout.version.generation, layout.former.is_some());
+        if self.baton.progress.walk.filtering.order.routers != routers {
+            self.baton.progress.walk.filtering.order =
+                CellOrder { routers, ..CellOrder::default() };
         }
+        match rare {
+            Some(slabs) => self.queue_all_of(slabs.into_iter().map(|slab| slab.cell)),
+            None => self.queue_ranked(),
+        }
+    }
+
+    fn ranked(&self) -> &[(CellId, f32)] {
+        &self.baton.progress.walk.filtering.order.ranked
     }
 
     fn covered(&self, partition: PartitionId) -> f32 {
@@ -108,7 +122,7 @@ impl Walk<'_, '_> {
     /// Scans until no cell on this server is within the horizon.
     pub(super) fn explore_matches(&mut self) -> Result<(), OutOfSlice> {
         while !self.baton.is_sifting() {
-            self.seed_narrow_matches()?;
+            self.score_narrow_matches()?;
             self.scan_queued_slabs()?;
             self.score_seeds()?;
             let has_more = self.look_for_misplaced()
@@ -124,7 +138,7 @@ impl Walk<'_, '_> {
     }
 
     /// Scores the matches that the columns can list directly, and queues the other slabs for scanning.
-    fn seed_narrow_matches(&mut self) -> Result<(), OutOfSlice> {
+    fn score_narrow_matches(&mut self) -> Result<(), OutOfSlice> {
         let Some(filter) = self.baton.query.filter.clone() else { return Ok(()) };
         while let waiting @ 1.. = self.notes.matches.to_list.len() {
             self.score_seeds()?;
@@ -137,15 +151,22 @@ impl Walk<'_, '_> {
             self.notes.matches.matches += found.len();
             let scanned = &mut self.baton.progress.results.trace.scanned;
             *scanned = scanned.saturating_add(found.len() as u32);
-            found.for_each(|vertex| self.seed(vertex, 0));
-            let edges = EDGES_PER_LISTING * filter.tests().len() * slabs.len();
+            let edges = EDGES_PER_LISTING * filter.tests().len() * slabs.len() + found.len();
             self.slice_edges = self.slice_edges.saturating_sub(edges);
-            self.baton.progress.walk.filtering.scores_listed = true;
-            let scored = self.score_seeds();
-            self.baton.progress.walk.filtering.scores_listed = false;
-            scored?;
+            let found = Vec::from_iter(found.map(VertexKey::from));
+            found.chunks(SCORED_AT_ONCE).for_each(|batch| self.score_matches(batch));
         }
         Ok(())
+    }
+
+    /// Only the few that pass the cut are marked as visited. Any other would only be dropped again.
+    fn score_matches(&mut self, batch: &[VertexKey]) {
+        let (cut, Notes { beam, visited, scored, counts, .. }) = (self.cut(), &mut *self.notes);
+        self.graph.access.score_targets(batch, cut, scored);
+        counts.codes += scored.codes;
+        scored.live.retain(|hit| visited.insert(hit.address, 0));
+        beam.contend(&scored.live);
+        beam.merge();
     }
 
     /// A slab's few matches are scored together with other slabs', so that their cache misses overlap.
@@ -163,26 +184,28 @@ impl Walk<'_, '_> {
         are_few
     }
 
-    fn horizon(&self) -> Horizon {
+    fn horizon(&mut self) -> Horizon {
         let (router, best) = (&self.graph.layout.router, &self.notes.beam.best);
-        let cells = best.iter().take(2 * self.baton.judged()).map(|found| found.address.cell);
-        let mut cells =
-            Vec::from_iter(cells.filter(|cell| (cell.0 as usize) < router.cell_count()));
-        if self.is_short_of_matches() || cells.is_empty() {
+        let sampled = if self.is_short_of_matches() { 0 } else { 2 * self.baton.judged() };
+        let cells = best.iter().take(sampled).map(|found| found.address.cell);
+        let (sources, mut scores) = (&mut self.notes.matches.sources, Vec::with_capacity(sampled));
+        sources.values_mut().for_each(|source| source.1 = 0);
+        // How many ordered pairs of those vertices share a cell.
+        let mut pairs = 0;
+        for cell in cells.filter(|cell| (cell.0 as usize) < router.cell_count()) {
+            let measure = || (self.scoring.score(self.point, router.centroid(cell)), 0);
+            let (score, count) = sources.entry(cell).or_insert_with(measure);
+            (pairs, *count) = (pairs + 2 * *count + 1, *count + 1);
+            scores.push(f64::from(*score));
+        }
+        if scores.is_empty() {
             return Horizon { score: f32::INFINITY, deviation: 1.0 };
         }
-        cells.sort_unstable();
-        let weighed = |run: &[CellId]| {
-            let score = self.scoring.score(self.point, router.centroid(run[0]));
-            (run.len() as f64 / cells.len() as f64, f64::from(score))
-        };
-        let weighed = Vec::from_iter(cells.chunk_by(PartialEq::eq).map(weighed));
-        let mean: f64 = weighed.iter().map(|(weight, score)| weight * score).sum();
+        let count = scores.len() as f64;
+        let mean = scores.iter().sum::<f64>() / count;
+        let variance = scores.iter().map(|score| (score - mean).powi(2)).sum::<f64>() / count;
         let usual = f64::from(USUAL_DEVIATION * self.baton.progress.walk.cells.spread);
-        let variance = |&(weight, score): &(f64, f64)| {
-            weight * ((score - mean).powi(2) + weight * usual.powi(2))
-        };
-        let deviation = weighed.iter().map(variance).sum::<f64>().sqrt() as f32;
+        let deviation = (variance + f64::from(pairs) * (usual / count).powi(2)).sqrt() as f32;
         let sigmas = HORIZON_SIGMAS * self.baton.progress.walk.effort.caution();
         Horizon { score: (mean as f32 + sigmas * deviation).next_up(), deviation }
     }
@@ -200,7 +223,7 @@ impl Walk<'_, '_> {
         if scan.scanned.len() > done {
             return true;
         }
-        let needs_more = !scan.has_all && scan.ranked.last().is_none_or(|last| last.1 <= horizon);
+        let needs_more = !scan.has_all && self.ranked().last().is_none_or(|last| last.1 <= horizon);
         if needs_more && !self.rank_more_for_matches() {
             let replicas = self.graph.replicas;
             let here = self.notes.matches.here.iter().filter_map(|at| replicas.get(at.0));
@@ -211,29 +234,31 @@ impl Walk<'_, '_> {
 
     /// Lengthens the order of cells, unless it is as long as it may be.
     fn rank_more_for_matches(&mut self) -> bool {
-        let (layout, scan) = (self.graph.layout, &mut self.notes.matches);
-        if scan.asked >= RANKED_CELLS.1.min(layout.router.cell_count()) {
+        let (layout, asked) = (self.graph.layout, self.baton.progress.walk.filtering.order.asked);
+        if asked >= RANKED_CELLS.1.min(layout.router.cell_count()) {
             return false;
         }
-        let earlier = &mut self.baton.progress.walk.filtering.ranked;
-        scan.asked = (4 * scan.asked).max(*earlier).clamp(RANKED_CELLS.0, RANKED_CELLS.1);
-        *earlier = scan.asked;
+        let asked = (4 * asked).clamp(RANKED_CELLS.0, RANKED_CELLS.1);
         let routers = layout.former.iter().map(|former| &former.router).chain([&layout.router]);
-        let orders =
-            routers.map(|router| router.nearest_widely(self.scoring, self.point, scan.asked));
+        let orders = routers.map(|router| router.nearest_widely(self.scoring, self.point, asked));
         let (mut ranked, mut whole_to) = (Vec::new(), f32::INFINITY);
         for order in orders {
-            whole_to = order.get(scan.asked - 1).map_or(whole_to, |last| last.1.min(whole_to));
+            whole_to = order.get(asked - 1).map_or(whole_to, |last| last.1.min(whole_to));
             ranked.extend(order);
         }
         ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked.retain(|at| at.1 <= whole_to);
         ranked.dedup();
-        if !scan.has_all {
-            self.set_queue(ranked.iter().rev().copied().collect());
+        let order = &mut self.baton.progress.walk.filtering.order;
+        (order.ranked, order.asked) = (ranked, asked);
+        if !self.notes.matches.has_all {
+            self.queue_ranked();
         }
-        self.notes.matches.ranked = ranked;
         true
+    }
+
+    fn queue_ranked(&mut self) {
+        self.set_queue(self.ranked().iter().rev().copied().collect());
     }
 
     fn queue_all_of(&mut self, cells: impl IntoIterator<Item = CellId>) {
@@ -260,7 +285,7 @@ impl Walk<'_, '_> {
     /// Notes in the baton how far this holder has scanned, and adds the gains of the rest.
     pub(super) fn pack_scan(&mut self) {
         let (horizon, scan) = (self.horizon(), &self.notes.matches);
-        let last_known = scan.ranked.last().filter(|_| !scan.has_all);
+        let last_known = self.ranked().last().filter(|_| !scan.has_all);
         let next = scan.queue.last().or(last_known).map(|next| next.1);
         // If it is within the horizon, the time has run out, and the baton must not come back for it.
         let reached = next.filter(|&next| next > horizon.score).unwrap_or(f32::INFINITY);
@@ -279,15 +304,13 @@ impl Walk<'_, '_> {
         let open = Vec::from_iter(open);
         let is_scattered =
             scan.is_rare && scan.matches <= SCATTERED * scan.scanned.len() && scan.matches > 0;
-        let is_ranked =
-            |walk: &Self| walk.notes.matches.ranked.last().is_some_and(|at| at.1 > horizon.score);
+        let is_ranked = |walk: &Self| walk.ranked().last().is_some_and(|at| at.1 > horizon.score);
         let may_rank = !open.is_empty() && horizon.score < f32::INFINITY && !is_scattered;
         while may_rank && !is_ranked(self) && self.rank_more_for_matches() {}
 
-        let (is_ranked, gains) = (is_ranked(self), &mut self.baton.progress.walk.gains);
-        for &(cell, score) in
-            self.notes.matches.ranked.iter().take_while(|at| at.1 <= horizon.score)
-        {
+        let (is_ranked, WalkState { gains, filtering, .. }) =
+            (is_ranked(self), &mut self.baton.progress.walk);
+        for &(cell, score) in filtering.order.ranked.iter().take_while(|at| at.1 <= horizon.score) {
             let partition = layout.partition_of(cell);
             if let Some(&(partition, _)) =
                 open.iter().find(|at| Some(at.0) == partition && at.1 <= score)

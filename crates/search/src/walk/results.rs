@@ -139,6 +139,9 @@ impl Walk<'_, '_> {
         self.baton.progress.results.ranked.reserve(wanted.len().min(usual));
         for run in wanted.chunks(LISTED_AT_ONCE) {
             self.graph.access.prefetch_rows(run.iter().map(|hit| hit.address));
+            if let Some(filter) = &self.baton.query.filter {
+                self.graph.prefetch_verdicts(filter, run);
+            }
             run.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
         }
         self.notes.beam.contenders = wanted;

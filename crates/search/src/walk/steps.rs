@@ -118,7 +118,7 @@ impl Walk<'_, '_> {
     }
 
     /// Lets those vertices pass that may be among the best, or be results.
-    fn cut(&self) -> Cut {
+    pub(super) fn cut(&self) -> Cut {
         let beam = &self.notes.beam;
         Cut { score: beam.worst(), floor: self.ceiling(), sigmas: beam.sigmas }
     }

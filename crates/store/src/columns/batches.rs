@@ -52,7 +52,7 @@ impl Columns {
         for (columns, vertex) in vertices {
             let (slab, slot) = SlabId::of(vertex);
             let number = columns.number_of(slab);
-            let fields = filter.tests().filter_map(|test| columns.question(test)).take(2);
+            let fields = filter.tests().filter_map(|test| columns.question(test)).take(3);
             let found = fields.filter_map(|(field, _)| field.columns.get(number));
             single.extend(found.inspect(|&column| prefetch(column)).map(|column| (column, slot)));
         }

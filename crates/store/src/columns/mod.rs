@@ -88,7 +88,11 @@ impl Columns {
         if stored.is_empty() && !self.numbers.contains_key(&slab) {
             return;
         }
-        let (number, document) = (self.number(slab), Document::parse(stored));
+        let number = self.number(slab);
+        let columns = || self.fields.iter().map(|field| &field.columns[number as usize]);
+        columns().for_each(|column| column.prefetch_rank(slot));
+        let document = Document::parse(stored);
+        columns().for_each(|column| column.prefetch_key(slot));
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
         for Field { path, kind, columns, holders, odd_slabs } in &mut self.fields {
             let (column, keys) =

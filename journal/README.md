@@ -61,6 +61,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [write-path.md](write-path.md): the directory of ids, and the outboxes between partitions.
 - [ids.md](ids.md): one 128-bit key for integers, UUIDs and other strings, and large integers in JSON.
 - [filters.md](filters.md): walking or scanning a filter's matches, when a scan stops, and what each share costs.
+- [marketplace.md](marketplace.md): filters at 256 dimensions and k = 100, on real text, and against faiss.
 - [columns.md](columns.md): declared fields in RAM, and why they are never stored.
 - [payloads.md](payloads.md): where payloads lie, changing one without touching the graph, and returning them with hits.
 - [overwrites.md](overwrites.md): why no search returns an id's old vector after another has returned the new, and why none waits for a commit.
@@ -229,6 +230,7 @@ page names no format changed none. The README's
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).
 - [bug-A7-edges-into-lost-cells.md](bug-A7-edges-into-lost-cells.md): some searches of a revived collection stayed partial with every server up.
 - [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.
+- [bug-F1-outrun-filter.md](bug-F1-outrun-filter.md): a narrow filter was partial if hundreds of vectors moved past its search.
 - [bug-A9-arriving-replica.md](bug-A9-arriving-replica.md): a replica that arrived during a search made it partial.
 - [bug-A10-jitter-taken-for-loss.md](bug-A10-jitter-taken-for-loss.md): jitter on a slow network kept sound links relayed.
 - [bug-A11-overtaken-batches.md](bug-A11-overtaken-batches.md): a batch that overtook another was dropped, and writes waited for a time-out.

@@ -40,12 +40,28 @@ Ten servers on 16 cores of a busy host, with 3M vectors, no writes, and no LTO. 
 | The same, servers' µs a search | 401, 416 | 718, 666 |
 
 The guess had been 50 µs for a lookup at each server that it touches, and so a few percent in all. It is nearer 450 µs, and at 1,400 searches a second a server, few share one. That was not profiled.
-Two cures are untried. A search could run beside its lookup and hold only its reply, so that lookups could be several times rarer with no wait. Or the third option
-above would remove them.
+Part of it may be that a search which waited for a lookup lost the route that its client had sent.
+
+## Searches need no lookup
+A search already does all that a lookup does: its reply waits until the leases that it read under are confirmed. It lacked only the fence. So the third option was not needed
+in full. The results bring one replica's fence *back*, and the API judges it by the rule that judges a lookup. No replica refuses anything. If the fence does not vouch for the
+server's copy, the answer is dropped, and the search is made again after a lookup.
+
+A replica now repeats its lease when its fence rises, so that searches see the fence before the replica reports it.
+
+| 1M vectors, 64 in flight, otherwise as above | By its own name | Through an alias |
+|---|---|---|
+| Searches a second | 18,115, 17,579 | 18,763, 19,871 |
+| Servers' µs a search | 441, 429 | 430, 414 |
+
+Writes, gets and a search among listed ids still make a lookup. Running a search beside its lookup was not built, since it would have kept the lookups.
+
+An audit had seen [3 of 1,380 requests fail](audit-of-aliases-and-backups.md), and had not kept their errors. The wait for a lookup counted against a search's deadline, which may be why, but that is a guess.
+Now none of 15,919 searches failed while another alias of their collection was switched 52 times. A server was also paused during each of six switches, and sent 20 searches before it woke. All reached the new collection.
 
 ## What checks it
-A third of the simulator's seeds switch an alias between two collections, and remove it, amid the faults (`sim/src/checks/aliases.rs`). They check lookups. That the API makes one for every
-request is tested only with real processes.
+A third of the simulator's seeds switch an alias between two collections, and remove it, amid the faults (`sim/src/checks/aliases.rs`). They check lookups, and every search whose fence vouches for its
+server's copy. That the API demands one or the other is tested only with real processes.
 
 | Planted bug | Caught by |
 |---|---|

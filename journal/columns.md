@@ -46,8 +46,8 @@ These are servers' µs a search, from one run of 2 s each, flat out with no writ
 | Throughput against none, before | | 0.33 | 0.29 | 0.14 | 0.43 |
 | And after, against the faster run of none | | 0.37 | 0.39 | 0.24 | 0.34 |
 
-Recall stayed between 0.979 and 0.996. At 0.01% the columns are now a fifth of the time. About a sixth is the router, since each of 4.7 holders ranks the cells anew. Carrying that order in the baton
-is untried, and so are huge pages for the columns. A seller still takes 5.2 hand-offs, where three would be the least that covers ten servers.
+Recall stayed between 0.979 and 0.996. At 0.01% the columns are now a fifth of the time. About a sixth is the router, since each of 4.7 holders ranks the cells anew. That order now
+[travels in the baton](marketplace.md). Huge pages for the columns are untried. A seller still takes 5.2 hand-offs, where three would be the least that covers ten servers.
 
 ## Counting
 Counting 15,100 matches of 3M by reading them did not end in 8 s. One replica of each partition now counts them in its columns, which took 0.15 to 0.19 s for 15,000 and for 150,000. Up to 0.1 s of that is by design: the
@@ -55,4 +55,4 @@ replica waits for a lease that was asked for after the call.
 
 ## The marketplace's mix
 `trellis bench run --filter marketplace --change-share 0.5 --k 100 --p99-ms 25` filters seven searches in ten. Its changes move a price within its cent, so they rewrite the column that the filters read, and yet
-every answer can be checked. On the cluster above, with 96 dimensions, one hold of 6 s at 1,500 searches a second had recall 0.990 and p99 20 ms. No rated load has been sought.
+every answer can be checked. On the cluster above, with 96 dimensions, one hold of 6 s at 1,500 searches a second had recall 0.990 and p99 20 ms. [marketplace.md](marketplace.md) goes on from there.

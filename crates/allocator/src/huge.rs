@@ -49,7 +49,8 @@ impl Heap {
     fn take_unused(&mut self, bytes: usize) -> Option<Range<usize>> {
         let bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
         if self.unused.len() < bytes {
-            let rest = std::mem::replace(&mut self.unused, map_segment(bytes)?);
+            let segment = map(bytes.next_multiple_of(SEGMENT_BYTES), HUGE_PAGE_BYTES)?;
+            let rest = std::mem::replace(&mut self.unused, segment);
             if !rest.is_empty() {
                 self.holes.add(rest.start, rest.len(), 0);
             }
@@ -99,7 +100,9 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 }
 
 /// Gives each large heap that is nearly full another huge page, which the calling thread faults in.
+/// The arena gets one too, until it has as many as the slabs.
 pub fn grow_ahead() {
+    crate::arena::fault_in(HEAPS.iter().map(|heap| lock(heap).live_bytes).sum());
     let next_page = |heap: &mut Heap| {
         let is_due =
             heap.live_bytes >= GROWN_AHEAD_FROM_BYTES && heap.holes.largest() < HUGE_PAGE_BYTES;
@@ -156,15 +159,14 @@ fn huge_pages_at_ends(range: Range<usize>) -> impl Iterator<Item = Range<usize>>
     starts.map(|start| start..start + HUGE_PAGE_BYTES)
 }
 
-/// Maps a segment of whole huge pages, with room for `bytes`. Segments are never unmapped.
-fn map_segment(bytes: usize) -> Option<Range<usize>> {
-    let bytes = bytes.next_multiple_of(SEGMENT_BYTES);
+/// Maps huge pages, which are never unmapped. Both arguments are multiples of their size.
+pub(super) fn map(bytes: usize, align: usize) -> Option<Range<usize>> {
     let (access, kind) =
         (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
     // SAFETY: a new anonymous mapping overlaps nothing.
-    let mapped = unsafe { libc::mmap(null_mut(), bytes + HUGE_PAGE_BYTES, access, kind, -1, 0) };
+    let mapped = unsafe { libc::mmap(null_mut(), bytes + align, access, kind, -1, 0) };
     (mapped != libc::MAP_FAILED).then(|| {
-        let start = mapped.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES);
+        let start = mapped.expose_provenance().next_multiple_of(align);
         advise(start..start + bytes, libc::MADV_HUGEPAGE);
         start..start + bytes
     })

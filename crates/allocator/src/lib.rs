@@ -3,16 +3,18 @@
 //! Slabs go to a heap on huge pages. They are recognised by their alignment, since nothing else
 //! asks for that of a cache line. Small objects come from mimalloc, which is the quickest. The rest
 //! come from the system's allocator, because mimalloc rounds them up by as much as a quarter. See
-//! journal/walk-speed.md.
+//! journal/walk-speed.md. The threads that serve requests first try an `arena`, for all but slabs.
 
 #![allow(unsafe_code)]
 
+mod arena;
 mod holes;
 mod huge;
 mod small;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
+pub use crate::arena::reserve_arena;
 pub use crate::huge::{grow_ahead, release_holes};
 pub use crate::small::keep_spares;
 
@@ -46,8 +48,8 @@ fn advised(object: *mut u8, bytes: usize) -> *mut u8 {
     object
 }
 
-// SAFETY: an object's layout is passed to every call, and alone decides its allocator, so each
-// object goes back to the allocator that it came from.
+// SAFETY: an object's layout is passed to every call, and with its address decides its allocator, so
+// each object goes back to the allocator that it came from.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are passed on unchanged.
@@ -55,7 +57,8 @@ unsafe impl GlobalAlloc for Allocator {
             match Kind::of(layout) {
                 Kind::Slab => huge::alloc(layout),
                 Kind::Small => small::alloc(layout.size()),
-                Kind::Other => advised(System.alloc(layout), layout.size()),
+                Kind::Other => arena::alloc(layout)
+                    .unwrap_or_else(|| advised(System.alloc(layout), layout.size())),
             }
         }
     }
@@ -80,7 +83,7 @@ unsafe impl GlobalAlloc for Allocator {
             match Kind::of(layout) {
                 Kind::Slab => huge::dealloc(object, layout),
                 Kind::Small => small::dealloc(object, layout.size()),
-                Kind::Other => System.dealloc(object, layout),
+                Kind::Other => arena::dealloc(object, layout, System),
             }
         }
     }
@@ -91,7 +94,9 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_bytes, layout.align());
             match (Kind::of(layout), Kind::of(new_layout)) {
-                (Kind::Other, Kind::Other) => System.realloc(object, layout, new_bytes),
+                (Kind::Other, Kind::Other) if !arena::contains(object) => {
+                    System.realloc(object, layout, new_bytes)
+                }
                 _ => {
                     let moved = self.alloc(new_layout);
                     if !moved.is_null() {

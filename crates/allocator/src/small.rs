@@ -43,9 +43,10 @@ thread_local! {
     static SPARES: [FreeList; SIZES] = const { [const { FreeList::new() }; SIZES] };
 }
 
-/// Makes the calling thread keep spares. The thread should last as long as the process, because its
-/// spares are not freed when it exits.
+/// Makes the calling thread keep spares, and use the arena. The thread should last as long as the
+/// process, because its spares are not freed when it exits.
 pub fn keep_spares() {
+    crate::arena::use_on_this_thread();
     SPARES.with(|lists| {
         for (grains, list) in (1..).zip(lists) {
             list.room.set((MAX_SPARE_BYTES / (grains * GRAIN_BYTES)).min(MAX_SPARES.into()) as u8);
@@ -68,7 +69,7 @@ pub fn alloc(bytes: usize) -> *mut u8 {
         let FreeList { len, blocks, .. } = &lists[size];
         let Some(left) = len.get().checked_sub(1) else {
             // SAFETY: the layout is not empty.
-            return unsafe { Blocks.alloc(layout) };
+            return crate::arena::alloc(layout).unwrap_or_else(|| unsafe { Blocks.alloc(layout) });
         };
         len.set(left);
         blocks[usize::from(left)].get()
@@ -83,8 +84,8 @@ pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
     SPARES.with(|lists| {
         let FreeList { len, room, blocks } = &lists[size];
         if len.get() == room.get() {
-            // SAFETY: every block of this size came from mimalloc with this layout.
-            return unsafe { Blocks.dealloc(object, layout) };
+            // SAFETY: every block of this size was allocated with this layout.
+            return unsafe { crate::arena::dealloc(object, layout, Blocks) };
         }
         blocks[usize::from(len.replace(len.get() + 1))].set(object);
     });

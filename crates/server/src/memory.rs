@@ -27,6 +27,9 @@ const FRUGAL_BELOW_BYTES: u64 = 384 << 20;
 /// Such a budget still gives each search thread an arena of its own, but only one more for each of
 /// these that it has beyond [`LEAST_KEPT_BYTES`], since a busy arena holds some MiB that are free.
 const BYTES_PER_ARENA: u64 = 12 << 20;
+/// The allocator's arena on huge pages takes the budget divided by this. Below 2 GiB there is none.
+const ARENA_DIVISOR: u64 = 64;
+const MAX_ARENA_BYTES: u64 = 256 << 20;
 /// The slack that is left unused below the budget: the budget divided by this, within the two
 /// limits. The cache can shrink at once, so the slack need only cover what is allocated between two
 /// measurements.
@@ -176,6 +179,7 @@ pub fn tune_for(budget_bytes: u64, search_threads: u32) {
     if budget_bytes < FRUGAL_BELOW_BYTES {
         trellis_allocator::be_frugal(frugal_arenas(budget_bytes, search_threads));
     }
+    trellis_allocator::reserve_arena((budget_bytes / ARENA_DIVISOR).min(MAX_ARENA_BYTES) as usize);
 }
 
 fn frugal_arenas(budget_bytes: u64, search_threads: u32) -> u16 {

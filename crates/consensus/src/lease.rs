@@ -214,6 +214,11 @@ impl Leases {
         })
     }
 
+    /// Whether applying more entries could change the lease or its grantors.
+    pub fn awaits_entries(&self) -> bool {
+        self.applied < self.inherited || self.held.values().any(|grant| self.applied < grant.floor)
+    }
+
     /// Who must confirm the lease: enough voters to make a majority.
     pub fn grantors(&self, membership: &Membership, now: Moment) -> Grantors {
         let quorum = |servers: BTreeSet<ServerId>| {

@@ -206,6 +206,7 @@ impl Group {
         self.leases.log_cut_after(checkpoint.index);
         self.leases.set_applied(checkpoint.index);
         self.membership = checkpoint.membership.clone();
+        self.is_lease_steady = false;
         self.revival.unlogged = None;
         self.terms = checkpoint.terms_so_far();
         self.saved.checkpoint = checkpoint.clone();

@@ -87,6 +87,7 @@ impl Group {
         }
         self.timers.ignore_leader_ticks = self.timers.ignore_leader_ticks.saturating_sub(1);
         self.leases.expire(now);
+        self.is_lease_steady = false;
         self.timers.asking.retain(|_, ticks| {
             *ticks -= 1;
             *ticks > 0
@@ -340,6 +341,7 @@ impl Group {
     /// Answers nothing until it has new grants.
     pub fn replace_lease(&mut self) {
         self.leases.drop_held();
+        self.is_lease_steady = false;
         self.renew_lease();
     }
 
@@ -430,6 +432,7 @@ impl Group {
         {
             self.heartbeat_soon();
         }
+        self.is_lease_steady = false;
         let alias = self.alias_for(from);
         match heartbeat.grant.filter(|grant| grant.asked.boot_id == alias) {
             Some(Grant { floor: RECALLED, .. }) => self.give_back(from, now, effects),

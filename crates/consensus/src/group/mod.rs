@@ -77,6 +77,8 @@ pub(crate) struct Group {
     published_lease: Moment,
     /// Those of the published lease.
     grantors: Arc<Grantors>,
+    /// Whether those two will stand until the next tick, unless a grant or the membership changes.
+    is_lease_steady: bool,
     timers: Timers,
     leadership: Option<Leadership>,
     next_read: u64,
@@ -157,6 +159,7 @@ impl Group {
             allowance_bytes: None,
             published_lease: Moment::ZERO,
             grantors: Arc::default(),
+            is_lease_steady: false,
             timers: Timers::default(),
             leadership: None,
             next_read: 0,
@@ -248,6 +251,21 @@ impl Group {
     fn publish_lease(&mut self, until: Moment, effects: &mut Effects) {
         self.published_lease = until;
         effects.tell(self.id, GroupEvent::Lease { until, grantors: self.grantors.clone() });
+    }
+
+    /// Publishes the lease if it has changed. Most turns only move entries along, and cannot change it.
+    fn revise_lease(&mut self, now: Moment, effects: &mut Effects) {
+        if self.is_lease_steady {
+            debug_assert_eq!(self.published_lease, self.leases.lease_until(&self.membership));
+            return;
+        }
+        let until = self.leases.lease_until(&self.membership);
+        if self.revise_grantors(now) || until != self.published_lease {
+            self.publish_lease(until, effects);
+        }
+        // With two voters, the grantors depend on the log too.
+        self.is_lease_steady =
+            self.membership.voters().count() > 2 && !self.leases.awaits_entries();
     }
 
     /// Returns whether they have changed, and so must be published.
@@ -475,9 +493,8 @@ impl Group {
         self.track_leadership(effects);
         self.lead(effects);
 
-        let until = self.leases.lease_until(&self.membership);
-        if admitted && (self.revise_grantors(now) || until != self.published_lease) {
-            self.publish_lease(until, effects);
+        if admitted {
+            self.revise_lease(now, effects);
         }
         if awake {
             self.observe_settlement(effects);

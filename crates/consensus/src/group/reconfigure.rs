@@ -181,6 +181,7 @@ impl Group {
             self.publish_lease(self.published_lease, effects);
         }
         self.membership = next;
+        self.is_lease_steady = false;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !is_removal) {
             leadership.ticks_since_change = 0;
         }

@@ -71,6 +71,10 @@ pub(crate) struct WriteContext {
     next_round: Moment,
     pub entry_pace: EntryPace,
     pub writes_seen: u64,
+    /// Where leaders encode their entries.
+    pub entry_buffer: Vec<u8>,
+    /// Whether a replica has gone, begun to lead, or found other far groups.
+    pub has_summary_news: bool,
     /// The messages for each server, and when they must leave.
     messages: BTreeMap<ServerId, (Moment, Vec<ReplicaMessage>)>,
     reads: Vec<ReplicaJob>,
@@ -100,6 +104,8 @@ impl WriteContext {
             next_round: Moment::ZERO,
             entry_pace: EntryPace::default(),
             writes_seen: 0,
+            entry_buffer: Vec::new(),
+            has_summary_news: false,
             messages: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,

@@ -25,6 +25,7 @@
 //! what to do.
 
 mod beat;
+mod by_partition;
 mod check;
 mod checkpoint;
 mod context;

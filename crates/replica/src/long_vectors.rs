@@ -178,7 +178,7 @@ impl LongVectorTracker {
         let (graph, router) = (&state.index.read().graph, &state.layout.router);
         let components = if self.has_surveyed { SURVEY_SLICE_COMPONENTS } else { SLICE_COMPONENTS };
         if let Some(groups) = self.survey.advance(graph, router, components) {
-            self.set_groups(groups);
+            self.set_groups(cx, groups);
             self.has_surveyed = true;
         } else if !self.has_surveyed {
             // Searches may have no list at all until the first pass is over.
@@ -194,9 +194,10 @@ impl LongVectorTracker {
         }
     }
 
-    fn set_groups(&mut self, groups: FarGroups) {
+    fn set_groups(&mut self, cx: &mut WriteContext, groups: FarGroups) {
         if self.list.as_ref().is_none_or(|list| list.far_groups != groups) {
             Arc::make_mut(self.list.get_or_insert_default()).far_groups = groups;
+            cx.has_summary_news = true;
         }
     }
 }

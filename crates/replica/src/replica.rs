@@ -127,8 +127,8 @@ impl Replica {
         }
         self.auditor.handle_applied(cx, &self.state);
         let leads = self.leader.is_some() || self.custodian.is_some();
-        for event in std::mem::take(&mut self.state.events) {
-            match event {
+        for event in &self.state.events {
+            match *event {
                 StateEvent::Compared { with, revivals } if leads => {
                     let position = self.state.position_with(with);
                     let answer = RevivalMessage::Compared { revivals, position };
@@ -144,6 +144,7 @@ impl Replica {
                 _ => {}
             }
         }
+        self.state.events.clear();
         self.long_vectors.handle_applied(&self.state);
         if self.custodian.take_if(|custodian| custodian.handle_applied(&self.state)).is_some() {
             self.leader = Some(Leader::new(cx, &self.state));
@@ -173,6 +174,7 @@ impl Replica {
             false => self.leader = Some(Leader::new(cx, &self.state)),
         }
         self.state.index.set_leads(true);
+        cx.has_summary_news = true;
     }
 
     pub fn step_down(&mut self, cx: &mut WriteContext) {

@@ -10,6 +10,8 @@ use super::{LogRecord, RecordBatch};
 use crate::output::Output;
 use crate::witness::Incarnation;
 
+/// A batch begins with this much room for each record, so that it is seldom copied as it grows.
+const USUAL_RECORD_BYTES: usize = 512;
 /// How many times the durable state is restated for every `target_bytes` of log that are written.
 const RESTATEMENTS_PER_LOG: u64 = 16;
 /// The most batches that a log should have. This is limited as well as its bytes, because a batch
@@ -216,7 +218,8 @@ impl LogBatcher {
             self.position = self.leap_position() + self.next_batch;
         }
         let (position, records) = (self.position, std::mem::take(&mut self.records));
-        let record = format::encode(&RecordBatch { number, incarnation, position, records });
+        let mut record = Vec::with_capacity(records.len() * USUAL_RECORD_BYTES);
+        format::append(&RecordBatch { number, incarnation, position, records }, &mut record);
         let bytes = record.len() as u64;
         if !std::mem::take(&mut self.repeats_entries) && frees_before.is_none() {
             self.count_batch(bytes);

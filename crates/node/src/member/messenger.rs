@@ -219,7 +219,7 @@ impl Messenger {
             unheard: self.relay_routes.unheard().to_vec(),
             history: (self.metadata.servers.len() > 1).then_some(self.metadata.history),
         };
-        let mut envelope = Vec::with_capacity(1024);
+        let mut envelope = Vec::with_capacity(2048);
         format::append(&Envelope::Messages(header), &mut envelope);
         envelope
     }

@@ -19,8 +19,8 @@ impl Gateway {
     /// majority, so that clients are not kept waiting until their time-outs. The writes affected
     /// end as unknown, and reads that a failed server held are retried.
     pub fn abandon(&mut self, cx: &mut WriteContext, failed: &[ServerId]) {
-        self.queues.iter_mut().for_each(|(&id, queue)| queue.follow_leader(cx.topology.leader(id)));
-        if failed.is_empty() && self.queues.keys().all(|&id| cx.topology.has_majority(id)) {
+        self.queues.iter_mut().for_each(|(id, queue)| queue.follow_leader(cx.topology.leader(id)));
+        if failed.is_empty() && self.queues.iter().all(|(&id, _)| cx.topology.has_majority(id)) {
             return;
         }
         let is_hopeless = |item: &PendingItem| {
@@ -43,7 +43,7 @@ impl Gateway {
             self.expire(cx, request);
         }
         self.payload_bytes.remove(&layout.collection);
-        self.queues.retain(|partition, _| !layout.partitions.contains(partition));
+        self.queues.retain(|partition| !layout.partitions.contains(partition));
     }
 
     /// Ends a request now, by ending each of its unfinished items.
@@ -145,7 +145,7 @@ impl Gateway {
     ) {
         let mut item = self.items.remove(&number).expect("an item ends once");
         *self.waiting_bytes.entry(item.flow()).or_default() -= item.bytes();
-        self.queues.entry(item.directory_owner).or_default().window.remove(&number);
+        self.queues.of(item.directory_owner).window.remove(&number);
         let request = item.request;
         let batch = self.batches.get_mut(&request).expect("an item has a batch");
         record(&mut item, &mut batch.results);

@@ -27,6 +27,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
 use self::batch::{RequestBatch, Results};
 use self::item::{Flow, ItemTask, PendingItem};
 use self::sending::{Congestion, DirectoryQueue};
+use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
@@ -50,7 +51,7 @@ pub(crate) struct Gateway {
     items: BTreeMap<u64, PendingItem>,
     /// The memory that items take.
     waiting_bytes: BTreeMap<Flow, usize>,
-    queues: BTreeMap<PartitionId, DirectoryQueue>,
+    queues: ByPartition<DirectoryQueue>,
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each read that has been sent is to be retried if it has no answer, soonest first.
@@ -245,7 +246,7 @@ impl Gateway {
                 timeouts: 0,
             };
             *self.waiting_bytes.entry(item.flow()).or_default() += item.bytes();
-            let queue = self.queues.entry(item.directory_owner).or_default();
+            let queue = self.queues.of(item.directory_owner);
             queue.of(item.flow()).push_back(number);
             self.items.insert(number, item);
             batch.items.push(number);

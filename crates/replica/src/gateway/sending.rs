@@ -124,7 +124,7 @@ impl Gateway {
         for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
             for number in ended.held.into_iter().rev() {
                 if let Some(item) = self.items.get(&number) {
-                    let queue = self.queues.entry(item.directory_owner).or_default();
+                    let queue = self.queues.of(item.directory_owner);
                     queue.of(item.flow()).push_front(number);
                 }
             }
@@ -143,9 +143,9 @@ impl Gateway {
     }
 
     fn drain_queue(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
-        self.queues.entry(partition).or_default().follow_leader(cx.topology.leader(partition));
+        self.queues.of(partition).follow_leader(cx.topology.leader(partition));
         for _ in 0..most {
-            let queue = self.queues.entry(partition).or_default();
+            let queue = self.queues.of(partition);
             let Some(flow) = queue.next_flow(&self.windows) else { return };
             if !cx.due(queue.paused_until) {
                 return;
@@ -188,7 +188,7 @@ impl Gateway {
         if let Some(congestion) = held_for.and_then(|home| self.congestion.get_mut(&home)) {
             return congestion.held.push(number);
         }
-        let queue = self.queues.entry(partition).or_default();
+        let queue = self.queues.of(partition);
         // If there is no server to ask, a read counts as held by this server until it is retried.
         item.held_by = Some(queue.leader.unwrap_or(cx.me));
         item.awaited = partition;
@@ -220,8 +220,8 @@ impl Gateway {
         };
         let from = std::mem::replace(&mut item.directory_owner, to);
         item.held_by = None;
-        self.queues.entry(from).or_default().window.remove(&number);
-        let queue = self.queues.entry(to).or_default();
+        self.queues.of(from).window.remove(&number);
+        let queue = self.queues.of(to);
         let waiting = queue.of(item.flow());
         if to == from {
             waiting.push_front(number)

@@ -17,6 +17,7 @@ use trellis_types::{Moment, PartitionId, PointKey, ServerId};
 use super::LeaderTurn;
 use super::directory_owner::DirectoryOwner;
 use super::outbox_flow::OutboxFlow;
+use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{
@@ -84,7 +85,7 @@ pub(super) struct OutboxSender {
     held: VecDeque<Held>,
     /// A client is waiting for messages that are held, so their entry should settle promptly.
     pub has_urgent_held: bool,
-    routes: BTreeMap<PartitionId, SendState>,
+    routes: ByPartition<SendState>,
     /// The destinations to look at in the next poll, because they may have urgent messages to send.
     /// Most turns concern very few.
     to_visit: Vec<PartitionId>,
@@ -191,7 +192,7 @@ impl OutboxSender {
     ) {
         let (cx, state) = (&mut *turn.cx, turn.state);
         let Some(outbox) = state.protocol.mailboxes.outboxes.get(&from) else { return };
-        let route = self.routes.entry(from).or_default();
+        let route = self.routes.of(from);
         route.acked = route.acked.max(outbox.first());
         // Ignore a repeated ack, and one for messages that this replica has not enqueued yet, which
         // was meant for a later leader.
@@ -253,7 +254,7 @@ impl OutboxSender {
             self.to_visit.extend(unacked.map(|(&to, _)| to));
         }
         for &to in &self.to_visit {
-            let (outbox, route) = (&outboxes[&to], self.routes.entry(to).or_default());
+            let (outbox, route) = (&outboxes[&to], self.routes.of(to));
             let noted = std::mem::replace(&mut route.noted, outbox.end());
             if to == from {
                 // These go into the same log, after their entry.
@@ -274,13 +275,13 @@ impl OutboxSender {
         while let Some(Held { index, to, end }) =
             self.held.pop_front_if(|held| held.index <= settled)
         {
-            let route = self.routes.entry(to).or_default();
+            let route = self.routes.of(to);
             (route.released, route.follows) = (end, state.protocol.epochs.point_at(index));
             self.to_visit.push(to);
         }
         for to in self.to_visit.drain(..) {
             let outbox = &outboxes[&to];
-            let route = self.routes.entry(to).or_default();
+            let route = self.routes.of(to);
             route.acked = route.acked.max(outbox.first());
             route.sent = route.sent.max(route.acked);
             if is_round && !cx.topology.has_majority(to) {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_consensus::{Groups, Urgency};
 use trellis_types::{Moment, PartitionId};
 
@@ -121,7 +122,8 @@ impl Proposals {
         {
             return None;
         }
-        let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);
+        let (mut entry, mut count, mut urgency) =
+            (std::mem::take(&mut cx.entry_buffer), 0, Urgency::Lazy);
         let begins_epoch = !self.has_begun_epoch;
         if begins_epoch {
             PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);
@@ -141,7 +143,10 @@ impl Proposals {
             }
             count += 1;
         }
-        let Ok(index) = groups.propose(partition, entry.into(), urgency) else {
+        let data = Bytes::copy_from_slice(&entry);
+        entry.clear();
+        cx.entry_buffer = entry;
+        let Ok(index) = groups.propose(partition, data, urgency) else {
             self.paused_until = cx.now + BUSY_PAUSE;
             cx.wake_at(self.paused_until);
             return None;

@@ -164,6 +164,7 @@ impl Partitions {
             // Search threads may hold on to the index, which no write will reach any more.
             replica.state.index.set_lease_until(Moment::ZERO);
             replica.step_down(&mut self.cx);
+            self.cx.has_summary_news = true;
         }
     }
 
@@ -196,6 +197,11 @@ impl Partitions {
         self.replicas.iter().filter_map(|(&id, replica)| {
             Some((id, replica.long_vectors.list()?, replica.state.index.lease_until()))
         })
+    }
+
+    /// Whether, since the last call, a replica has gone, begun to lead, or found other far groups.
+    pub fn take_summary_news(&mut self) -> bool {
+        std::mem::take(&mut self.cx.has_summary_news)
     }
 
     pub fn has_summary(&self, partition: PartitionId) -> bool {

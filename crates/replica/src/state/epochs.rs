@@ -6,10 +6,12 @@
 //! same ones. So each leader begins an *epoch*, with a random name. Every batch and every ack says
 //! which entry of which epoch it follows from, and the receiver keeps that for the comparison.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::PartitionId;
+
+use crate::by_partition::ByPartition;
 
 /// How many of its own epochs a partition remembers, and how many of each other partition's.
 const OWN_EPOCHS: usize = 64;
@@ -35,7 +37,7 @@ struct Epoch {
 pub(crate) struct Epochs {
     own: VecDeque<Epoch>,
     /// For each other partition, the furthest point of each epoch that this one has acted on.
-    seen: BTreeMap<PartitionId, VecDeque<LogPoint>>,
+    seen: ByPartition<VecDeque<LogPoint>>,
 }
 
 impl Epochs {
@@ -67,8 +69,8 @@ impl Epochs {
 
     pub fn note_seen(&mut self, of: PartitionId, point: Option<LogPoint>) {
         let Some(point) = point else { return };
-        let seen = self.seen.entry(of).or_default();
-        if let Some(known) = seen.iter_mut().find(|known| known.epoch == point.epoch) {
+        let seen = self.seen.of(of);
+        if let Some(known) = seen.iter_mut().rfind(|known| known.epoch == point.epoch) {
             known.index = known.index.max(point.index);
         } else {
             seen.drain(..seen.len().saturating_sub(SEEN_EPOCHS - 1));

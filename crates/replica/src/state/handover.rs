@@ -117,7 +117,7 @@ impl PartitionState {
 
     pub fn ranges_in_transit(&self) -> Vec<InTransit> {
         let mut ranges = Vec::new();
-        for (&to, outbox) in &self.protocol.mailboxes.outboxes {
+        for (&to, outbox) in self.protocol.mailboxes.outboxes.iter() {
             for message in outbox.messages_from(0) {
                 if let OutboxMessage::TakeOver { id_range, last_version } = message {
                     ranges.push(InTransit {

@@ -5,7 +5,7 @@
 //! exactly once and in order, however often it is resent and however often either side changes its
 //! leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId, PointKey};
 
 use super::{DirectoryEntry, IdRange, LogPoint};
+use crate::by_partition::ByPartition;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum OutboxMessage {
@@ -280,17 +281,17 @@ impl Inbox {
 /// One partition's outboxes and inboxes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Mailboxes {
-    pub outboxes: BTreeMap<PartitionId, Outbox>,
-    pub inboxes: BTreeMap<PartitionId, Inbox>,
+    pub outboxes: ByPartition<Outbox>,
+    pub inboxes: ByPartition<Inbox>,
 }
 
 impl Mailboxes {
     pub fn outbox(&mut self, to: PartitionId) -> &mut Outbox {
-        self.outboxes.entry(to).or_default()
+        self.outboxes.of(to)
     }
 
     pub fn inbox(&mut self, from: PartitionId) -> &mut Inbox {
-        self.inboxes.entry(from).or_default()
+        self.inboxes.of(from)
     }
 
     /// The number of the next message that is expected from `from`.

@@ -85,7 +85,9 @@ impl Summaries {
     /// publish the view before its messages leave, since those say what this server's searches know.
     pub fn poll(&mut self, cx: &mut MemberContext, is_tick: bool) -> bool {
         self.notice_stopped_clock(cx);
-        self.follow_replicas(cx);
+        if cx.partitions.take_summary_news() || is_tick || Self::are_any_leased(cx) {
+            self.follow_replicas(cx);
+        }
         self.grants.poll(cx);
         if is_tick {
             self.fetched.retain(|id, _| cx.metadata.partitions.contains_key(id));

@@ -10,10 +10,9 @@ mod range_scan;
 mod row;
 mod salvage;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
 use trellis_types::format::{Format, Since, Unreadable};
@@ -185,8 +184,9 @@ pub(crate) struct Directory {
     table: Option<Arc<DirectoryTable>>,
     /// Changes that override the table, ascending by id.
     patch: Arc<[DirectoryChange]>,
-    /// Changes that override the patch. `None` marks a deleted id.
-    recent: FxHashMap<PointKey, Option<DirectoryEntry>>,
+    /// Changes that override the patch. `None` marks a deleted id. A hash table would keep searches
+    /// waiting for milliseconds each time that it doubled.
+    recent: BTreeMap<PointKey, Option<DirectoryEntry>>,
     summary: DirectorySummary,
 }
 
@@ -220,11 +220,13 @@ impl Directory {
 
     pub fn memory_bytes(&self) -> usize {
         let fences = self.table.as_ref().map_or(0, |t| size_of_val(t.fences.first_ids.as_slice()));
-        fences + (self.patch.len() + self.recent.capacity()) * size_of::<DirectoryChange>()
+        fences + (self.patch.len() + 2 * self.recent.len()) * size_of::<DirectoryChange>()
     }
 
     pub fn lookup(&self, id: PointKey) -> DirectoryLookup {
         let patched = || {
+            // Ids often rise with time, and a search of the patch misses the cache at every step.
+            self.patch.last().filter(|&&(last, _)| id <= last)?;
             let found = self.patch.binary_search_by_key(&id, |&(id, _)| id);
             found.ok().map(|at| &self.patch[at].1)
         };
@@ -286,8 +288,12 @@ impl Directory {
     /// Switches to the table and patch of `written`, and keeps only the changes made since.
     /// `written` must come from writing `captured`, an earlier clone of this directory.
     pub fn install(&mut self, captured: &Directory, written: Directory) {
-        self.recent.retain(|id, dir_entry| captured.recent.get(id) != Some(dir_entry));
-        self.recent.shrink_to_fit();
+        let mut saved = captured.recent.iter().peekable();
+        let is_new = |(id, dir_entry): &DirectoryChange| {
+            while saved.next_if(|&(earlier, _)| earlier < id).is_some() {}
+            saved.peek() != Some(&(id, dir_entry))
+        };
+        self.recent = std::mem::take(&mut self.recent).into_iter().filter(is_new).collect();
         self.table = written.table;
         self.patch = written.patch;
     }

@@ -30,10 +30,7 @@ impl Directory {
             table.fences.first_ids.get(block + ID_RANGE_BLOCKS).copied()
         });
         let after_patch = self.patch_from(first).get(ID_RANGE_ROWS).map(|&(id, _)| id);
-        let mut recent: Vec<PointKey> =
-            self.recent.keys().copied().filter(|&id| id >= first).collect();
-        let after_recent =
-            (recent.len() > ID_RANGE_ROWS).then(|| *recent.select_nth_unstable(ID_RANGE_ROWS).1);
+        let after_recent = self.recent.range(first..).nth(ID_RANGE_ROWS).map(|(&id, _)| id);
         let after = [after_table, after_patch, after_recent].into_iter().flatten().min();
         first..=after.map_or(PointKey::LAST, PointKey::previous)
     }
@@ -48,10 +45,8 @@ impl Directory {
         ids: &RangeInclusive<PointKey>,
     ) -> impl Iterator<Item = DirectoryChange> {
         let patched = self.patch_from(*ids.start()).iter().take_while(|(id, _)| ids.contains(id));
-        let recent = self.recent.iter().filter(|(id, _)| ids.contains(id));
-        let mut recent: Vec<DirectoryChange> = recent.map(|(&id, &new)| (id, new)).collect();
-        recent.sort_unstable_by_key(|&(id, _)| id);
-        overlay(patched.copied(), recent)
+        let recent = self.recent.range(ids.start()..).take_while(|(id, _)| ids.contains(id));
+        overlay(patched.copied(), recent.map(|(&id, &new)| (id, new)))
     }
 
     fn patch_from(&self, first: PointKey) -> &[DirectoryChange] {

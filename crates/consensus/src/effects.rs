@@ -16,8 +16,6 @@ pub(crate) struct Effects {
     /// When this server last found that its clock had stood still. A grant that it asked for by then
     /// may have run out unnoticed.
     pub clock_stopped_at: Option<Moment>,
-    /// See [`Groups::apply_at`](crate::Groups::apply_at).
-    pub apply_at: Moment,
     pub log: LogBatcher,
     /// The messages for each server. They are sent after everything that is in `outputs`.
     pub outbox: BTreeMap<ServerId, Vec<GroupEnvelope>>,
@@ -37,8 +35,8 @@ fn hold(queue: &mut VecDeque<(u64, GroupEnvelope)>, until: u64, envelope: GroupE
 
 impl Effects {
     pub fn new(log: LogBatcher) -> Self {
-        let (outputs, outbox, unnotarised, unsynced, apply_at) = Default::default();
-        Self { outputs, clock_stopped_at: None, apply_at, log, outbox, unnotarised, unsynced }
+        let (outputs, outbox, unnotarised, unsynced) = Default::default();
+        Self { outputs, clock_stopped_at: None, log, outbox, unnotarised, unsynced }
     }
 
     pub fn emit(&mut self, output: Output) {

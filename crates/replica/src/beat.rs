@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use trellis_types::{Moment, ServerId};
+use trellis_types::Moment;
 
 /// Evenly spaced moments. Servers whose beats differ only share less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,14 +81,6 @@ impl EntryPace {
     /// leaders have just sent it. They need their followers' syncs anyway, so that delays no commit.
     pub fn time_for_sync(&self) -> Moment {
         self.turn_after(self.admitted_at)
-    }
-
-    /// When a server should make the linking visits that wait now. Servers that share a host take
-    /// different turns, so that they do not all want cores at once.
-    pub fn time_for_visits(&self, server: ServerId, now: Moment) -> Moment {
-        let shifted =
-            |beat: Beat| Beat { offset: beat.offset + beat.turns().period * server.0, ..beat };
-        self.beat.map_or(now, |beat| shifted(beat).after(now))
     }
 
     fn turn_after(&self, now: Moment) -> Moment {

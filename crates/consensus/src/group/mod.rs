@@ -115,8 +115,6 @@ pub(crate) struct Group {
     expelled: bool,
     /// Something has happened since the last `advance`, so another is needed.
     pub needs_advance: bool,
-    /// The last `advance` has left entries to be applied later.
-    pub is_put_off: bool,
 }
 
 fn start_raft(durable: RecoveredGroup) -> RawNode<LogTail> {
@@ -185,7 +183,6 @@ impl Group {
             is_halted: false,
             expelled: false,
             needs_advance: true,
-            is_put_off: false,
             node: start_raft(durable),
         }
     }
@@ -472,16 +469,10 @@ impl Group {
         self.announce_saved_checkpoints(effects);
     }
 
-    /// Whether putting off the rest of an `advance` would delay nothing but applying.
-    fn has_only_to_apply(&self) -> bool {
-        let raft = &self.node.raft;
-        self.is_lease_steady && raft.msgs.is_empty() && raft.raft_log.unstable_entries().is_empty()
-    }
-
     /// Does all the work that has become possible. Until the server is `admitted`, the replica only
     /// applies the entries that its own log shows to be committed.
     pub fn advance(&mut self, admitted: bool, now: Moment, effects: &mut Effects) {
-        (self.needs_advance, self.is_put_off) = (false, false);
+        self.needs_advance = false;
         if self.is_halted {
             return;
         }
@@ -492,10 +483,6 @@ impl Group {
         }
         self.track_leadership(effects);
         self.commit_notarised();
-        if now < effects.apply_at && self.has_only_to_apply() && self.ask_to_apply(effects) {
-            self.is_put_off = true;
-            return;
-        }
         self.replicate();
         while self.node.has_ready() {
             self.process_ready(effects);

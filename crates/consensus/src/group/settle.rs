@@ -55,6 +55,7 @@ impl Group {
     }
 
     pub(super) fn settle(&mut self, effects: &mut Effects) {
+        let committed = self.node.raft.raft_log.committed;
         let Some(Leadership { settlement, commitment, .. }) = &mut self.leadership else { return };
         let (index, by_any_majority) = {
             let vouched = self.leases.vouched(&self.membership);
@@ -68,24 +69,15 @@ impl Group {
             effects.tell(self.id, GroupEvent::Settled { index });
         }
         let needs_notaries = by_any_majority > settlement.settled;
-        self.ask_to_apply(effects);
-        if needs_notaries {
-            self.seek_notaries(by_any_majority, effects);
-        }
-    }
-
-    /// Asks the followers to apply the log and report, if a prompt entry has just been committed.
-    /// Returns whether one has.
-    pub(super) fn ask_to_apply(&mut self, effects: &mut Effects) -> bool {
-        let committed = self.node.raft.raft_log.committed;
-        let Some(Leadership { settlement, .. }) = &mut self.leadership else { return false };
         let newly_committed = settlement.prompt.partition_point(|&index| index <= committed);
         if newly_committed > 0 {
             settlement.prompt.drain(..newly_committed);
             settlement.hastened = committed;
             self.broadcast(GroupMessage::Settle(self.commit()), effects);
         }
-        newly_committed > 0
+        if needs_notaries {
+            self.seek_notaries(by_any_majority, effects);
+        }
     }
 
     pub fn settle_promptly(&mut self) {

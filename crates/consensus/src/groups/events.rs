@@ -108,11 +108,6 @@ impl Groups {
         self.next_tick
     }
 
-    /// When to tick and poll again, if nothing happens first.
-    pub fn next_timeout(&self) -> Moment {
-        self.next_tick.min(self.resumes_at)
-    }
-
     /// Does nothing before [`next_tick`](Self::next_tick). Missed ticks are not made up for.
     pub fn handle_tick(&mut self, now: Moment) {
         if now < self.next_tick {
@@ -213,17 +208,10 @@ impl Groups {
     fn advance_groups(&mut self, now: Moment) {
         let is_admitted = self.is_admitted();
         let mut expelled = Vec::new();
-        if now >= self.resumes_at {
-            self.resumes_at = Moment::NEVER;
-            self.groups.values_mut().for_each(|group| group.needs_advance |= group.is_put_off);
-        }
         for group in self.groups.values_mut().filter(|group| group.needs_advance) {
             let had_lease = group.lease_until() > now;
             group.advance(is_admitted, now, &mut self.effects);
             self.roles_stale |= had_lease != (group.lease_until() > now);
-            if group.is_put_off {
-                self.resumes_at = self.resumes_at.min(self.effects.apply_at);
-            }
             if group.is_expelled() {
                 expelled.push(group.id());
             }

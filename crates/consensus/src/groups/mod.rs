@@ -58,8 +58,6 @@ pub struct Groups {
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
     ticks: u64,
     next_tick: Moment,
-    /// No group has to resume before this.
-    resumes_at: Moment,
     /// Leaders or leases may have changed since the peers were told.
     roles_stale: bool,
 }
@@ -113,7 +111,6 @@ impl Groups {
             is_removed: Box::new(|_| false),
             ticks: 0,
             next_tick: now,
-            resumes_at: Moment::NEVER,
             roles_stale: false,
             config,
         })
@@ -239,12 +236,6 @@ impl Groups {
         if let Some(group) = self.groups.get_mut(&group) {
             group.settle_promptly();
         }
-    }
-
-    /// Lets a leader that commits a prompt entry before `moment` wait until then to apply it. It tells its
-    /// followers at once, so a server can apply its own entries in the same turn as those that it follows.
-    pub fn apply_at(&mut self, moment: Moment) {
-        self.effects.apply_at = moment;
     }
 
     /// Makes every replica emit [`GroupEvent::SeenSettled`] as soon as `index` has settled, at the

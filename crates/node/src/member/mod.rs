@@ -210,7 +210,6 @@ impl Member {
         }
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);
-        self.cx.groups.apply_at(self.cx.partitions.time_to_apply(now));
         self.drain_groups();
         self.replicas.replay(&mut self.cx);
         self.lookups.confirm_renewed(&mut self.cx);
@@ -265,7 +264,7 @@ impl Member {
         if self.needs_refresh() || self.replicas.is_replaying() || !self.cx.loopback.is_empty() {
             return self.cx.now;
         }
-        (self.cx.groups.next_timeout().min(self.cx.partitions.next_timeout()))
+        (self.cx.groups.next_tick().min(self.cx.partitions.next_timeout()))
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
             .min(self.summaries.next_timeout())

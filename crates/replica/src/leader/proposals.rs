@@ -122,10 +122,8 @@ impl Proposals {
         {
             return None;
         }
-        let (mut entry, mut count) = (std::mem::take(&mut cx.entry_buffer), 0);
-        // On the beat, followers would apply a lazy entry in a turn of its own, and close the gate for it.
-        let mut urgency =
-            if cx.entry_pace.beat.is_some() { Urgency::Prompt } else { Urgency::Lazy };
+        let (mut entry, mut count, mut urgency) =
+            (std::mem::take(&mut cx.entry_buffer), 0, Urgency::Lazy);
         let begins_epoch = !self.has_begun_epoch;
         if begins_epoch {
             PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);

@@ -104,11 +104,6 @@ impl Partitions {
         self.cx.entry_pace.time_for_sync()
     }
 
-    /// When entries that are committed now are best applied, so that the gate closes once for all.
-    pub fn time_to_apply(&self, now: Moment) -> Moment {
-        self.cx.entry_pace.time_for_writes(now)
-    }
-
     /// How many writes this server's replicas have seen begin, as directories, since it started.
     pub fn writes_seen(&self) -> u64 {
         self.cx.writes_seen

@@ -47,7 +47,17 @@ impl EntryPace {
     /// The next middle of a beat, or `now` if there are none. That is when entries commit, and so when
     /// most servers have a packet for most others.
     pub fn middle_after(&self, now: Moment) -> Moment {
-        let shifted = |beat: Beat| Beat { offset: beat.offset + beat.period / 2, ..beat };
+        self.ahead_of_beat(2, now)
+    }
+
+    /// When to make the linking visits that wait now. The last quarter of a beat has the least other work.
+    pub fn time_for_visits(&self, now: Moment) -> Moment {
+        self.ahead_of_beat(4, now)
+    }
+
+    /// The next moment that is before a beat by its period over `divisor`.
+    fn ahead_of_beat(&self, divisor: u32, now: Moment) -> Moment {
+        let shifted = |beat: Beat| Beat { offset: beat.offset + beat.period / divisor, ..beat };
         self.beat.map_or(now, |beat| shifted(beat).after(now))
     }
 

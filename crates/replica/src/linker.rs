@@ -110,7 +110,7 @@ impl Linker {
         Some(self.away.pop_front_if(|(lost_at, _)| *lost_at <= now)?.1)
     }
 
-    /// Starts jobs. While writes are paced, one that would not be full waits for the next beat.
+    /// Starts jobs. While writes are paced, one that would not be full waits up to a beat.
     pub fn poll(&mut self, cx: &mut WriteContext, replicas: &BTreeMap<PartitionId, Replica>) {
         while let Some(&(arrived, LinkSearch { origin, ticket, collection, .. })) =
             self.waiting.front()
@@ -120,7 +120,8 @@ impl Linker {
                 continue;
             }
             let is_full = self.waiting.len() >= VISITS_PER_JOB;
-            if self.jobs >= MAX_JOBS || !is_full && !cx.due(cx.entry_pace.beat_after(arrived)) {
+            if self.jobs >= MAX_JOBS || !is_full && !cx.due(cx.entry_pace.time_for_visits(arrived))
+            {
                 return;
             }
             let is_alike = |(_, search): &mut (_, LinkSearch)| search.collection == collection;

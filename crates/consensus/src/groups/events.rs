@@ -16,6 +16,8 @@ use crate::output::{GroupEvent, Output};
 use crate::wire::{GroupEnvelope, GroupMessage, Notes, Packet, Roles};
 use crate::witness::BootId;
 
+const KEPT_OUTPUTS: usize = 256;
+
 impl Groups {
     pub fn handle_packet(&mut self, from: ServerId, packet: Packet, now: Moment) {
         if from == self.config.server || !self.judge_disks(from, &packet) {
@@ -177,6 +179,10 @@ impl Groups {
     /// so the more events the host handles between polls, the fewer packets and batches they cost.
     pub fn poll(&mut self, now: Moment) -> Option<Output> {
         if self.effects.outputs.is_empty() {
+            // The queue is a ring, which a replay leaves megabytes long. Clearing it goes back to its
+            // start, which is still in the cache.
+            self.effects.outputs.shrink_to(KEPT_OUTPUTS);
+            self.effects.outputs.clear();
             if self.is_admitted() {
                 self.notaries.advance(&mut self.effects.log);
             }

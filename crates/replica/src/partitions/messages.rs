@@ -16,6 +16,8 @@ impl Partitions {
             self.cx.resume_soon();
             self.handle_message(self.cx.me, message);
         }
+        // This goes back to the start of the ring, which is still in the cache.
+        self.cx.loopback.clear();
     }
 
     pub(super) fn handle_message(&mut self, sender: ServerId, message: ReplicaMessage) {

@@ -100,6 +100,10 @@ impl Decoder {
         now: impl Fn() -> Instant,
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), Violation> {
+        if self.pending.is_empty() {
+            // Go back to the start of the buffer, which is still in the cache.
+            let _ = self.pending.try_reclaim(self.pending.capacity() + 1);
+        }
         self.pending.extend_from_slice(bytes);
         self.has_grown |= self.pending.capacity() > KEPT_BUFFER_BYTES;
         while let Some(&head) = self.pending.first_chunk::<4>() {

@@ -63,7 +63,11 @@ impl SendQueue {
     }
 
     pub fn advance(&mut self, written: usize) {
-        self.framed.advance(written);
+        match written == self.framed.len() {
+            // The next frame then goes where the cache still has this one.
+            true => self.framed.clear(),
+            false => self.framed.advance(written),
+        }
     }
 }
 

@@ -29,7 +29,8 @@ const FRUGAL_BELOW_BYTES: u64 = 384 << 20;
 const BYTES_PER_ARENA: u64 = 12 << 20;
 /// The allocator's arena on huge pages takes the budget divided by this. Below 2 GiB there is none.
 const ARENA_DIVISOR: u64 = 64;
-const MAX_ARENA_BYTES: u64 = 256 << 20;
+/// It must fit in what a full server leaves beside its replicas, with the rest of the process.
+const MAX_ARENA_BYTES: u64 = 96 << 20;
 /// The slack that is left unused below the budget: the budget divided by this, within the two
 /// limits. The cache can shrink at once, so the slack need only cover what is allocated between two
 /// measurements.

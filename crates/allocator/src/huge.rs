@@ -22,6 +22,10 @@ pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 32 << 20;
 /// A smaller heap is not grown ahead, since that would add too much to it.
 const GROWN_AHEAD_FROM_BYTES: usize = 32 << 20;
+/// A heap is grown ahead by its live bytes divided by this. The slabs that change while a checkpoint
+/// lists them are copied within milliseconds, and the larger a partition is, the longer that goes on.
+const AHEAD_DIVISOR: usize = 64;
+const MAX_AHEAD_BYTES: usize = SEGMENT_BYTES / 2;
 /// However much memory there is to spare, resident holes are limited to a heap's live bytes divided
 /// by this.
 const IDLE_DIVISOR: usize = 8;
@@ -104,8 +108,9 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 pub fn grow_ahead() {
     crate::arena::fault_in(HEAPS.iter().map(|heap| lock(heap).live_bytes).sum());
     let next_page = |heap: &mut Heap| {
+        let ahead_bytes = (heap.live_bytes / AHEAD_DIVISOR).clamp(HUGE_PAGE_BYTES, MAX_AHEAD_BYTES);
         let is_due =
-            heap.live_bytes >= GROWN_AHEAD_FROM_BYTES && heap.holes.largest() < HUGE_PAGE_BYTES;
+            heap.live_bytes >= GROWN_AHEAD_FROM_BYTES && heap.holes.largest() < ahead_bytes;
         is_due.then(|| heap.take_unused(HUGE_PAGE_BYTES))?
     };
     for heap in &HEAPS {

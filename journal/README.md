@@ -124,6 +124,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Where it stands
 - [beat.md](beat.md): all of a cluster's leaders propose at the same moment, and when a stream of writes is paced.
 - [writes-under-load.md](writes-under-load.md): linking with less work, a shorter beat, what makes the files grow, and an import that had no edges.
+- [cold-control-thread.md](cold-control-thread.md): whose fault a long hold's bad minutes were, two stalls behind the gate, an arena on huge pages, and other beats.
 - [linking.md](linking.md): a baton of its own for linking, pruning where the candidates are, and back-edges that are planned once.
 - [write-cost.md](write-cost.md): where a write's CPU goes, pacing log entries, and sending an intent's message before it settles.
 - [packets.md](packets.md): piggybacking acknowledgements, batching writes into fewer packets, and why batons are not batched.

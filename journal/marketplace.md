@@ -31,6 +31,9 @@ The first two columns of times ran back to back. The last ran later, and its sca
 | **The share at which a search walks grows with k,** from 7% at 10 to 12% at 100. A walk expands every vertex that is nearer than its last match, which is at least k over the share. | About a fifth at 10% |
 | **Listed matches are marked as visited only if they pass the cut.** | Perhaps a fifth more at 10%, between two runs. None was seen elsewhere. |
 
+A scan grows faster with the collection than a walk does: at 1% and k = 10 it scored 2,100 codes at 1M, and 3,200 at 3M. By that rate, scanning at 10% and k = 100 still just wins at 10M, and loses at 100M.
+Neither was measured, and the choice takes no account of the size.
+
 | Not kept | Figures |
 |---|---|
 | Less slack in a walk at 10%, by the power 0.8 | 1,428 steps for 1,673. The guess had been a half, but 1,000 of the steps owe nothing to the slack. |

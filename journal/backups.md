@@ -42,7 +42,7 @@ Restoring, listing and pruning are done by the command with its caller's access.
 A directory that is not shared would scatter a backup over the servers' own disks. Each server first looks for the coordinator's mark, and the coordinator lists every file before it writes the manifest.
 
 ## Measured
-3M vectors as f16, five servers and the generator on 16 cores of a busy host. The data was in RAM, and the backups went to a shared disk. **Nothing was measured at 10M, or with searches that read from disk.**
+3M vectors as f16, five servers and the generator on 16 cores of a busy host. The data was in RAM, and the backups went to a shared disk. **Nothing was measured with searches that read from disk.**
 `scripts/p99-beside RATE SECONDS trellis backup create --full --collection bench` runs full backups back to back, here for 6 to 8 s.
 
 | Ceiling, cores a server | Searches/s | p99 alone, ms | Beside backups | A backup, s |
@@ -56,3 +56,22 @@ So p99 rose by 16% to 26%, and then by 10% to 19%. The ceiling may not be the ca
 A full backup wrote 626 MiB. After 28,000 inserts, which are 5.1 MiB, and 14,000 deletes, the next wrote 6.1 MiB. With no change it wrote 0.4, which is its lists of packs and their bits.
 
 300,000 points with payloads were backed up from four servers under writes, backed up again afterwards, and restored onto three. Exports of both were equal.
+
+## At 10M, the ceiling was too high
+73e8fa9f with f32 vectors, on ten warm servers of an idle 32-core EPYC, under 19,000 skewed searches a second and their writes. Logs, records and backups shared one disk. Full backups ran back to back for 20 s, and then two
+incremental ones in 12 s. [Appends](loading.md) between the runs grew the collection and made searches dearer.
+
+| Points | p99 alone, ms | Beside full backups | Beside incremental ones | Writes' p99, alone; beside full ones | Servers' cores, likewise | A full one |
+|---|---|---|---|---|---|---|
+| 10.1M | 6.2 | 8.4, **+35%** | 6.9, +11% | 56; 76 | 11.8; 14.0 | 3.8 GiB in 9 s |
+| 12.0M | 9.9 | 12.9, **+30%** | 11.6, +17% | 70; 293 | 16.6; 19.9 | 4.5 GiB in 10 s |
+| 12.5M | 10.8 | 11.6, +7% | 12.2, +13% | 72; 291 | 17.8; 19.6 | 4.7 GiB in 10 s |
+
+The last backup of each run wrote 4.5, 5.7 and 6.2 MiB. By their rate, the inserts since the one before were 3.3, 4.2 and 4.6.
+
+The aim was a rise of a fifth at most. The budget gives spare cores until a server is half busy, so these ran near the ceiling, and synced 450 MiB a second to the logs' disk. The budget does not see that.
+Incremental backups took as many cores and mostly did less harm, which points to the writing. A slice also takes about twice the CPU that it books.
+
+So a backup now keeps to its floor, a fifth of the ceiling, on a server whose searches take 3% of their threads' time. Lowering the ceiling itself would have slowed backups that disturb nobody.
+At the floor, five servers copied 10M f16 vectors in 42 s under 9,500 searches a second, with 0.4 more cores in all. That was on 16 cores of a busy host, **which cannot show the gain**:
+p99 alone ranged from 8 to 16 ms, and waiting for cores held the old rule near its floor too.

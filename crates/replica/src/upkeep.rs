@@ -22,6 +22,9 @@ const FALL: f32 = 10.0;
 const LEAST_SPARE_CORES: f32 = 0.002;
 /// Estimates may be this many times too high without wasting an idle server.
 const MOST_SPARE_PER_THREAD: f32 = 8.0;
+/// A backup gets spare cores only while searches load the server less than this. It competes for the
+/// disk too, so it lengthens their tail long before the cores are busy. See journal/backups.md.
+const QUIET_LOAD: f32 = 0.03;
 const COPIES_COUNT_FOR: Duration = Duration::from_millis(500);
 /// A chore may make up for a turn that came this late.
 const SLACK_NANOS: u64 = 2_000_000;
@@ -95,6 +98,7 @@ pub struct UpkeepBudget {
     /// What clients' upserts add to the floor of reassignments, and how many have come since that was set.
     earned_cores: f32,
     upserts: u32,
+    is_quiet: bool,
     adjusted_at: Moment,
 }
 
@@ -108,6 +112,7 @@ impl UpkeepBudget {
             spare_cores: threads * TARGET_LOAD,
             earned_cores: 0.0,
             upserts: 0,
+            is_quiet: true,
             adjusted_at: Moment::ZERO,
         }
     }
@@ -121,6 +126,7 @@ impl UpkeepBudget {
     pub fn adjust(&mut self, loads: Loads, now: Moment) {
         let since = std::mem::replace(&mut self.adjusted_at, now);
         let seconds = (now - since).as_secs_f32().clamp(0.01, 1.0);
+        self.is_quiet = loads.searches < QUIET_LOAD;
         let has_waited = |chore: Chore| self.paid_until(chore) > since;
         // The reassignments of all servers may be linked by the same few.
         let load = if has_waited(Chore::Reassign) { loads.busiest } else { loads.usual };
@@ -129,7 +135,7 @@ impl UpkeepBudget {
         let is_copying = now < copied_until + COPIES_COUNT_FOR;
         let room = TARGET_LOAD - if is_copying { load.max(loads.network) } else { load };
         let wants_more = |&(chore, ..): &(Chore, _, _)| {
-            has_waited(chore) && self.cores(chore, now) < self.accounts[chore as usize].ceiling
+            has_waited(chore) && self.cores(chore, now) < self.ceiling(chore)
         };
         self.spare_cores = if room < 0.0 {
             self.spare_cores * (FALL * room * seconds).exp()
@@ -153,12 +159,16 @@ impl UpkeepBudget {
 
     /// How many cores a chore may use at present.
     pub fn cores(&self, chore: Chore, now: Moment) -> f32 {
-        let Account { floor, ceiling, .. } = self.accounts[chore as usize];
         let rivals = [Chore::Sweep, Chore::Reassign, Chore::Move, Chore::Repair].into_iter();
         let is_rival = |&it: &Chore| it != chore && self.paid_until(it) > now;
         let spare = self.spare_cores / (1 + rivals.filter(is_rival).count()) as f32;
         let earned = if chore == Chore::Reassign { self.earned_cores } else { 0.0 };
-        (floor + spare + earned).min(ceiling)
+        (self.accounts[chore as usize].floor + spare + earned).min(self.ceiling(chore))
+    }
+
+    fn ceiling(&self, chore: Chore) -> f32 {
+        let Account { floor, ceiling, .. } = self.accounts[chore as usize];
+        if chore == Chore::Backup && !self.is_quiet { floor } else { ceiling }
     }
 
     /// Pays for a slice, and returns when it may begin.
@@ -272,6 +282,12 @@ mod tests {
     #[test]
     fn an_idle_server_keeps_to_the_ceilings() {
         assert_near(cores_of([Chore::Sweep], |_| everywhere(0.0)), [0.3]);
+    }
+
+    #[test]
+    fn a_backup_keeps_to_its_floor_beside_searches_that_leave_cores_idle() {
+        assert_near(cores_of([Chore::Backup], |_| everywhere(0.0)), [0.15]);
+        assert_near(cores_of([Chore::Backup, Chore::Sweep], |_| everywhere(0.1)), [0.03, 0.3]);
     }
 
     #[test]

@@ -42,6 +42,18 @@ An append kept 16 batches in flight. That fills the leaders' backlog of linking,
 | 16 batches | 5,100 to 5,400 | 9.4, 14.1, 13.3 | 18.6, 19.6, 20.5 | 93 to 135 | 561 to 610 |
 | Paced | 2,100 to 3,000 | 12.7, 15.5, 15.3 | 17.3, 22.0, 15.7 | 72 to 86 | 96 to 111 |
 
-Other writers gain. **That searches stay under 15 ms is not shown:** the host broke that limit with no append. A cluster whose searches are always slow gets one batch at a time.
+Other writers gain, but that host broke 15 ms with no append. A cluster whose searches are always slow gets one batch at a time.
+
+On an idle 32-core EPYC, searches do stay under 15 ms. These are ten warm servers of 73e8fa9f with f32 vectors, under 19,000 skewed searches a second and their writes, which is half the rated load.
+One file of 1M rows was appended again and again, under new ids, until each run ended.
+
+| Points before | Seconds | Rows appended | Searches' p99, alone; beside | Failed | Other writes' p99, alone; beside |
+|---|---|---|---|---|---|
+| 10.1M | 230 | 1M in 79 s, and 561,000 more | 6.4; 10.7 | 0.003% | 55; 88 |
+| 12.0M | 86 | 263,000 | 9.9; 12.0 | 0.006% | 77; 90 |
+| 12.5M | 86 | 262,000 | 10.4; 11.0 | 0.008% | 68; 82 |
+
+**Searches stayed dearer afterwards:** flat out, the three runs began with 85,700, 53,000 and 47,400 a second. The cause was not traced. The file was unlike new data: stored rows with every 13th number moved by up to 0.15,
+which takes them off the stand-in's surface, and every pass after the first added exact copies.
 
 The generator takes ids below 2^62 that it did not write for wrong answers, so such a run needs a `--first-id` above that.

@@ -88,3 +88,14 @@ Crowded, the control thread takes 456, with its graph work. **The aim of 500 µs
    would save its four messages. Each partition would exchange batches and acks with ten shards instead of forty.
 4. **Read the directory through the block cache.** A delete of an old id now waits a whole turn for another thread's read.
 5. **Send an entry with the request to settle the one before,** as the only message of each beat. That halves the consensus packets, for one more beat of latency in each commit.
+
+## At 10M, on an idle host
+Ten warm servers on a 32-core EPYC, with real syncs. The builds took turns at `trellis bench run --rate 200 --inserts 5k --seconds 6`. Each figure is all servers' CPU, less that of the same searches with no writes, in µs an insert.
+
+| | d7f54cc | 73e8fa9f |
+|---|---|---|
+| Inserts alone | 1,640, 1,770, 1,850 | 680, 940, 840 |
+| With half a delete | 1,820, 1,920, 1,860 | 790, 1,040, 920 |
+| Inserts alone, with nothing taken off | 2,160, 2,340, 2,470 | 790, 1,040, 1,040 |
+
+The newer build's last two runs followed [appends that made every search dearer](loading.md). Six seconds leave out most checkpoints and sweeps.

@@ -28,8 +28,14 @@ const (
 
 // The longest come first, in case not all are made at once.
 var parts = []part{
+	{name: "half-hour", args: ordinary + "-for 30m -servers 6 -zones 3 -own-network -own-disks -rate 40 -grow 15 -chase 3 -list 1 -hold 4s " +
+		"-faults flurries,standing,not-all-return,one-of-two-returns,split-then-death,restart-beside-hung,rollback-among-few,rollback-alone,rollback," +
+		"stutter,pausing,freeze,isolate,split,mute,deafen,cut-link,lossy-server,kill-leaders,kill-majority,freeze-majority,rolling-restart,storm,overlap," +
+		"empty-disk,old-disk,damage-live,power-cut-all,power-cut-compacting,failed-disk"},
 	{name: "million", args: ordinary + "-for 10m -servers 6 -threads 2 -memory 1GiB -calm 6s -rows 100000 -rate 100 -grow 40 -chase 5 -bench-rows 1200k -bench-rate 8000 " +
 		jolts + ",kill,kill-majority,kill-all,empty-disk,rollback"},
+	{name: "notaries-5", args: ordinary + "-for 8m -rate 40 -own-disks -grow 20 " + notaries + ",rollback-among-few,rollback-among-few"},
+	{name: "notaries-7", args: ordinary + "-for 8m -rate 40 -servers 7 -hold 3s -faults rollback-among-few"},
 	{name: "long-outage", args: drill + "-memory 128MiB -serve --reassign-rate=0 -faults long-majority-loss"},
 	{name: "overlaps", args: ordinary + "-own-network -own-disks -metric cosine -datatype f16 -chase 3 -exports 2 -memory 256MiB " +
 		"-faults overlap,overlap,overlap,storm,hung-and-lossy,dead-and-hung,lossy-link,split,power-cut-all,full-disk,failed-disk"},
@@ -80,6 +86,7 @@ var parts = []part{
 	{name: "dated", args: drill + "-servers 3 -dated -faults kill,kill-majority,freeze"},
 	{name: "clocks", args: drill + "-servers 3 -faults clock-jump,clock-back,clock-jump,clock-back -faketime"},
 
+	{name: "half-rated", timed: true, args: timed + "-servers 10 -threads 3 -memory 1GiB -hold 8s -calm 7s -bench-rows 1500k -bench-rate 20000 -faults kill,freeze,cut-link"},
 	{name: "large", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 1GiB -data large -data-rate 25 -for 45s -faults none"},
 	{name: "costly", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 256MiB -data costly -for 20s -faults none"},
 	{name: "bad-network", timed: true, args: timed + "-hold 12s -servers 6 -zones 3 -own-network -own-disks -faults lossy-server,lossy-link,lossy-zone,hung-disk,cut-link"},
@@ -102,14 +109,14 @@ var safety = []int{1, 3, 5, 8, 13}
 const notChecked = "-"
 
 var promiseList = []promise{
-	{1, "Saved means saved", "disks overlaps notaries-4 notaries-6 rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
+	{1, "Saved means saved", "disks overlaps half-hour notaries-4 notaries-5 notaries-6 notaries-7 rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
 	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census million", nil, "a machine paused with its clock"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
 	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
-	{6, "Full replies keep the target recall", "numbers dot dated long-vectors", nil, "overload; tight groups that come while a collection grows"},
-	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down", nil, "60% of the rated load; more than 700,000 vectors"},
-	{8, "No majority, no writes; service resumes", "names overlaps long-outage long-loss standing standing-4 wedge-3 wedge-5 notaries-4 notaries-6", nil, "that a server which waits says so; full memory; every address changing at once"},
+	{6, "Full replies keep the target recall", "numbers dot dated long-vectors million", nil, "overload; tight groups that come while a collection grows"},
+	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down half-rated", nil, "60% of the rated load; more than 1,500,000 vectors"},
+	{8, "No majority, no writes; service resumes", "names overlaps half-hour long-outage long-loss standing standing-4 wedge-3 wedge-5 notaries-4 notaries-6", nil, "that a server which waits says so; full memory; every address changing at once"},
 	{9, "Searches that need a lost partition are partial", "names zones dot-loss", nil, ""},
 	{10, "Throughput rises with servers", notChecked, nil, "it needs a benchmark on separate machines"},
 	{11, "Few hand-offs", notChecked, nil, "it needs a benchmark"},

@@ -21,8 +21,8 @@ import (
 	"trellis/audit/history"
 )
 
-// partLimit is far more than any part needs, even if its cluster is stuck.
-const partLimit = 20 * time.Minute
+// partLimit is more than any part needs, even if its cluster is stuck.
+const partLimit = 45 * time.Minute
 
 // outcome is what one run leaves for the summary.
 type outcome struct {
@@ -60,8 +60,18 @@ func promises(ctx context.Context, s *settings) error {
 	if err := s.makeParts(ctx, safe, s.repeatFor, s.jobs); err != nil {
 		return err
 	}
-	if err := s.makeParts(ctx, timed, 0, len(timed)); err != nil {
-		return err
+	var light, heavy []part // the main job takes so many cores that it would make other parts late
+	for _, p := range timed {
+		if strings.Contains(p.args, "-bench-rows") {
+			heavy = append(heavy, p)
+		} else {
+			light = append(light, p)
+		}
+	}
+	for _, together := range [][]part{heavy, light} {
+		if err := s.makeParts(ctx, together, 0, len(together)); err != nil {
+			return err
+		}
 	}
 
 	file, err := os.Create(filepath.Join(s.dir, "promises.txt"))

@@ -183,11 +183,7 @@ type mainJob struct {
 			Budget int64 `json:"memory_budget_bytes"`
 		}
 	}
-	Windows []struct {
-		From   float64 `json:"from_second"`
-		P99    float64 `json:"p99_ms"`
-		Recall struct{ Mean float64 }
-	}
+	Windows []window
 }
 
 func (r *recording) mainJob(url string, rate int) (*mainJob, error) {

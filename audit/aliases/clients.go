@@ -36,6 +36,9 @@ const (
 
 type object = map[string]any
 
+// A search proves the alias as it goes, and each of its forms in another way. Other calls look it up first.
+var kinds = []string{"upsert", "get", "scroll", "alias", "search", "search", "query", "search/batch", "with_payload", "exact", "max_distance", "has_id"}
+
 var errNoSign = errors.New("the reply shows no target")
 
 // Clients switch and use one alias after another.
@@ -154,7 +157,7 @@ func (a *alias) objectTo(what string, err error) {
 
 // use makes one request through the alias.
 func (a *alias) use(server string) {
-	kind := []string{"upsert", "search", "search", "get", "scroll", "query", "alias"}[rand.Intn(7)]
+	kind := kinds[rand.Intn(len(kinds))]
 	e, id := event{what: kind + " via " + server, sent: a.Log.Now()}, history.FirstWrittenID+uint64(rand.Int63n(1<<50))
 	var err error
 	e.target, err = a.ask(kind, server, id)
@@ -164,9 +167,12 @@ func (a *alias) use(server string) {
 	switch {
 	case api.StatusOf(err) == http.StatusNotFound:
 		e.target = nowhere
+	case err == errNoSign:
+		a.tallies["replies with no target"]++
+		return
 	case err != nil:
 		a.objectTo(e.what, err)
-		a.tallies["requests that failed"]++
+		a.tallies[fmt.Sprint("failures with status ", api.StatusOf(err))]++
 		return
 	case kind == "upsert":
 		a.written[id] = e
@@ -183,21 +189,36 @@ func (a *alias) ask(kind, server string, id uint64) (target int, err error) {
 	var reply struct {
 		Hits, Points points
 		Result       struct{ Points points }
-		Results      []load.WriteResult
-		Collection   string
+		Results      []struct {
+			load.WriteResult
+			Hits points
+		}
+		Collection string
 	}
 	vector := a.Space.Vector(history.Key(rand.Int31()))
 	method, url, request := http.MethodPost, server+"/v1/collections/"+a.name+"/"+kind, any(nil)
+	var firsts []int
+	for target := range a.Targets {
+		firsts = append(firsts, target*IDsApart+rand.Intn(100))
+	}
+	search := object{"vector": vector, "deadline_ms": 1000}
+	searchWith := func(field string, value any) {
+		url, request, search[field] = server+"/v1/collections/"+a.name+"/search", search, value
+	}
 	switch kind {
 	case "upsert":
 		request = object{"points": []object{{"id": id, "vector": vector}}}
 	case "search":
-		request = object{"vector": vector, "deadline_ms": 1000}
+		request = search
+	case "search/batch":
+		request = object{"searches": []object{search}}
+	case "with_payload", "exact":
+		searchWith(kind, true)
+	case "max_distance":
+		searchWith(kind, 1e30)
+	case "has_id":
+		searchWith("filter", object{"must": object{kind: firsts}})
 	case "get":
-		var firsts []int
-		for target := range a.Targets {
-			firsts = append(firsts, target*IDsApart+rand.Intn(100))
-		}
 		request = object{"ids": firsts}
 	case "scroll":
 		request = object{"limit": 1, "deadline_ms": 1000}
@@ -208,6 +229,9 @@ func (a *alias) ask(kind, server string, id uint64) (target int, err error) {
 	}
 	if err := api.Call(method, url, patience, request, &reply); err != nil || len(reply.Results) == 1 && reply.Results[0].Outcome == history.Saved {
 		return 0, err
+	}
+	for _, result := range reply.Results {
+		reply.Hits = append(reply.Hits, result.Hits...)
 	}
 	for _, p := range append(append(reply.Hits, reply.Points...), reply.Result.Points...) {
 		if p.ID < history.FirstWrittenID {

@@ -4,7 +4,6 @@ package faults
 // and one whose disk has gone back must be found out, however few of them knew.
 
 import (
-	"log"
 	"syscall"
 	"time"
 
@@ -28,10 +27,7 @@ func (s *strike) resumeWithout(gone ...*cluster.Node) {
 	for _, node := range s.others(gone...) {
 		s.try(node.Start())
 	}
-	began := time.Now()
-	if s.awaitService(gone...); s.err == nil {
-		log.Printf("%s: all but %d served %.1f s after their start", s.record.Name, len(gone), time.Since(began).Seconds())
-	}
+	s.awaitService(gone...)
 }
 
 // notAllReturn cuts all power twice. As many servers stay away as promise 8 allows: one, or in a

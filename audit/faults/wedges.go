@@ -5,6 +5,7 @@ package faults
 
 import (
 	"fmt"
+	"log"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ func (s *strike) awaitService(harmed ...*cluster.Node) {
 	if s.err != nil {
 		return
 	}
+	began := time.Now()
 	s.try(api.Await(recoveryLimit, func() error {
 		for _, node := range s.others(harmed...) {
 			if err := s.clients.Serves(node.URL()); err != nil {
@@ -31,6 +33,9 @@ func (s *strike) awaitService(harmed ...*cluster.Node) {
 		}
 		return nil
 	}))
+	if s.err == nil {
+		log.Printf("%s: all but %d served after %.1f s", s.record.Name, len(harmed), time.Since(began).Seconds())
+	}
 }
 
 // splitThenDeath cuts two servers off together. One dies for good, and the network heals.

@@ -28,7 +28,7 @@ const (
 
 // The longest come first, in case not all are made at once.
 var parts = []part{
-	{name: "half-hour", args: ordinary + "-for 30m -servers 6 -zones 3 -own-network -own-disks -rate 40 -grow 15 -chase 3 -list 1 -hold 4s " +
+	{name: "half-hour", args: ordinary + "-for 30m -memory 2GiB -servers 6 -zones 3 -own-network -own-disks -rate 40 -grow 15 -chase 3 -list 1 -hold 4s " +
 		"-faults flurries,standing,not-all-return,one-of-two-returns,split-then-death,restart-beside-hung,rollback-among-few,rollback-alone,rollback," +
 		"stutter,pausing,freeze,isolate,split,mute,deafen,cut-link,lossy-server,kill-leaders,kill-majority,freeze-majority,rolling-restart,storm,overlap," +
 		"empty-disk,old-disk,damage-live,power-cut-all,power-cut-compacting,failed-disk"},
@@ -51,6 +51,8 @@ var parts = []part{
 	{name: "payloads", args: ordinary + "-rate 20 -payloads 6 -memory 256MiB " + jolts + ",kill-all,empty-disk,old-witness,kill-compacting,drain"},
 	{name: "filters", args: ordinary + "-rate 20 -filters 4 " + jolts + ",kill-all,kill-majority,empty-disk,rollback-among-few"},
 	{name: "by-filter", args: ordinary + "-rate 10 -filters 4 -all-calls " + jolts + ",kill-all,kill-majority,empty-disk"},
+	// A server with less memory has no arena on huge pages.
+	{name: "arena", args: ordinary + "-memory 2GiB -threads 3 -rate 20 -grow 100 -filters 2 -all-calls -payloads 2 -aliases 1 " + jolts + ",kill-all,empty-disk"},
 	{name: "backups", args: ordinary + "-rate 10 -filters 3 -census -backups 6 " + jolts + ",kill,kill-majority,kill-all,empty-disk,rollback"},
 	{name: "damaged-backups", args: ordinary + "-for 30s -rate 10 -filters 3 -backups 2 -faults none"},
 	{name: "aliases", args: ordinary + "-rate 10 -aliases 2 " + jolts + ",kill-majority,kill-all,rollback-among-few"},
@@ -86,7 +88,7 @@ var parts = []part{
 	{name: "dated", args: drill + "-servers 3 -dated -faults kill,kill-majority,freeze"},
 	{name: "clocks", args: drill + "-servers 3 -faults clock-jump,clock-back,clock-jump,clock-back -faketime"},
 
-	{name: "half-rated", timed: true, args: timed + "-servers 10 -threads 3 -memory 1GiB -hold 8s -calm 7s -bench-rows 1500k -bench-rate 20000 -faults kill,freeze,cut-link"},
+	{name: "half-rated", timed: true, args: timed + "-servers 10 -threads 3 -memory 4GiB -hold 8s -calm 7s -bench-rows 1500k -bench-rate 20000 -faults kill,freeze,cut-link"},
 	{name: "large", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 1GiB -data large -data-rate 25 -for 45s -faults none"},
 	{name: "costly", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 256MiB -data costly -for 20s -faults none"},
 	{name: "bad-network", timed: true, args: timed + "-hold 12s -servers 6 -zones 3 -own-network -own-disks -faults lossy-server,lossy-link,lossy-zone,hung-disk,cut-link"},

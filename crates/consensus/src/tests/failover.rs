@@ -466,6 +466,18 @@ fn a_late_grant_does_not_restore_a_lease_that_was_given_back() {
 }
 
 #[test]
+fn a_voter_that_is_cut_off_stops_answering_before_a_write_settles_without_it() {
+    for (victim, after_ms) in [(0, 0), (2, 0), (2, 50), (2, 130), (2, 270)] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(after_ms));
+        cluster.isolate(victim);
+        assert!(cluster.answers(victim));
+        cluster.write();
+        assert!(!cluster.answers(victim));
+    }
+}
+
+#[test]
 fn a_late_release_does_not_end_a_later_grant() {
     // Runs are alike, so each can be given a different part of the first one's packets.
     let mut packets = recall_grants(&mut Cluster::with_group(3, &[0, 1, 2]));

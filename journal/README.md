@@ -114,6 +114,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [audit-of-notaries-and-filters.md](audit-of-notaries-and-filters.md): three findings, the attempts on L17 and H18, and the review of replaced tests.
 - [audits-to-d7f54cc.md](audits-to-d7f54cc.md): every audit up to that release.
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.
+- [planted-bugs.md](planted-bugs.md): planting ninety bugs in one build, and those that had slipped through.
+- [freezing-format-7.md](freezing-format-7.md): what the golden files lacked, and the last reading of changed tests.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.

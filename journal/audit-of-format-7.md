@@ -103,7 +103,7 @@ All were staged, and none had a breach. Of those 899,703 searches 1.1% were part
 The parts on revivals, zones, long losses and clocks were made at neither commit, nor were those that judge time.
 
 The simulator passed 340 fresh seeds at e8fd568, and 1,469 of 1,470 at b151329, of the 5,000 that were meant. A seed takes about 4 s of CPU.
-Seed 14300616 has a late error, which is a [known issue](../docs/known-issues.md#a-search-is-refused-after-its-deadline).
+Seed 14300616 has a late error, which was then listed as a known issue.
 
 ### Totals
 

@@ -505,7 +505,7 @@ The same two commands had failed at 32439fd:
   believe that vectors moved between partitions while the servers were reporting their counts, and 49c81f0 no longer calls
   such a count current. The failure depended on timing, so one clean run is only modest evidence.
 - In the second, the audit itself was at fault. It fills a disk with a large file, and a power cut undid the removal of that
-  file, so a server stayed full until the run was stopped. The audit now syncs the removal (5cc2416), and a second reviewer
+  file, so a server stayed full until the run was stopped. The audit now syncs the removal (5cc2416), and a second model
   found it as strict as before. None of the audit's faults restarts a server on a disk that is still full.
 
 **A fuller audit, of c9ff9f5, found no breach either.** Between it and 49c81f0, only two things changed: when a count is

@@ -113,9 +113,8 @@ instead of the seeds. It has seen each test pass without the bug, and fail with 
 | `stale-observation` | `a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` | An edge points at a freed slot. |
 
 Four more have directed tests, because so few seeds reach them that a catch would depend on luck: `no-forwarding-pointers`,
-`repeated-message`, `stale-homes` and `unconfirmed-read`. Seeds 0 to 39 caught each of the other 33 at 28a1cac or soon after. So
-`SEEDS=40 scripts/planted-bugs` is a quick first pass. It spares most of the run with no bug planted. Since then `follower-acks-early` has been given a
-directed test too, and `trusted-clock` was added with one. That makes 43 bugs, of which 11 name a test.
+`repeated-message`, `stale-homes` and `unconfirmed-read`. Seeds 0 to 39 caught each of the other 33 at 28a1cac or soon after. Since then `follower-acks-early` has been given a
+directed test too, and `trusted-clock` was added with one. That makes 43 bugs, of which 11 name a test. [planted-bugs.md](planted-bugs.md) has the run after format 7.
 
 ## Where the test was wrong
 The checks of what clients are told have only been added to. Three things about availability were changed after they failed, and a

@@ -14,7 +14,7 @@ use std::{sync::Mutex, thread};
 
 #[cfg(test)]
 use shuttle::{sync::Mutex, thread};
-use trellis_search::Urgency::{self, Long, Urgent};
+use trellis_search::Urgency::{self, Long, Usual};
 
 /// The bounds of the *patience*: another worker is woken once so much work waits for each thread that is
 /// taking it.
@@ -35,7 +35,7 @@ struct Queued<J> {
 }
 
 struct State<J> {
-    /// The urgent ones are first.
+    /// Those of searches that have begun are first, so a search waits out the queue only once.
     jobs: VecDeque<Queued<J>>,
     /// The cost of those that are not long.
     backlog: Duration,
@@ -85,7 +85,7 @@ impl<J> Pool<J> {
     /// until that gives none, or else [`Self::leave`].
     pub fn push(&self, job: J, urgency: Urgency, cost: Duration) {
         self.change(|state| {
-            let is_behind = |other: &Queued<J>| urgency != Urgent || other.urgency == Urgent;
+            let is_behind = |other: &Queued<J>| urgency == Usual || other.urgency != Usual;
             let cost = if urgency == Long { Duration::ZERO } else { cost };
             state.jobs.insert(state.jobs.partition_point(is_behind), Queued { job, urgency, cost });
             state.backlog += cost;
@@ -178,11 +178,7 @@ mod tests {
             let (report, reports) = channel();
             for (number, report) in (0..9).map(|number| (number, report.clone())) {
                 let job = move || report.send((number, thread::current().id())).is_ok();
-                pool.push(
-                    Box::new(job),
-                    [Long, Urgency::Usual, Urgent, Urgency::Usual][number % 4],
-                    COST,
-                );
+                pool.push(Box::new(job), [Long, Usual, Urgency::Urgent, Usual][number % 4], COST);
             }
             std::iter::from_fn(|| pool.take()).for_each(|job| _ = job());
             let mut done = Vec::from_iter(reports.iter().take(9));
@@ -193,11 +189,23 @@ mod tests {
     }
 
     #[test]
+    fn later_slices_and_visits_go_ahead_of_new_searches() {
+        let run = || {
+            let pool = Pool::new(0);
+            for (job, urgency) in [Usual, Long, Usual, Urgency::Urgent].into_iter().enumerate() {
+                pool.push(job, urgency, COST);
+            }
+            assert!(std::iter::from_fn(|| pool.take()).eq([1, 3, 0, 2]));
+        };
+        shuttle::check_random(run, 1);
+    }
+
+    #[test]
     fn a_job_that_the_driver_leaves_does_not_wait_for_a_long_one() {
         check(|pool| {
             let ((end_long, ended), (report, reports)) = (channel(), channel());
             pool.push(Box::new(move || ended.recv().is_ok()), Long, COST);
-            pool.push(Box::new(move || report.send(()).is_ok()), Urgency::Usual, COST);
+            pool.push(Box::new(move || report.send(()).is_ok()), Usual, COST);
             pool.leave();
             reports.recv().unwrap();
             end_long.send(()).unwrap();

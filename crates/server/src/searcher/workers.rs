@@ -12,10 +12,6 @@ use super::{SearcherEvent, Shared};
 use crate::clock::now;
 use crate::gate::Pass;
 
-/// A worker offers its core to other threads this often, between jobs. Otherwise the kernel would take
-/// it in the middle of a job, and both that search and the closing of the gate would wait.
-const YIELD_EVERY: Duration = Duration::from_micros(1500);
-
 /// A job in the pool, the view that its baton was checked against, and the driver that lent it.
 pub(super) struct Lent {
     pub job: Job,
@@ -38,7 +34,6 @@ pub(super) fn run(job: Job, walker: &mut Walker, view: &View, pass: Pass) -> Ret
 /// A worker's life. `drivers` are their inboxes.
 pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEvent, Moment)>>) {
     let (handle, mut walker, mut was_long) = (&shared.handle, None, false);
-    let mut unyielded = Duration::ZERO;
     loop {
         let (Lent { job, view, driver }, is_long) = shared.pool.next(was_long);
         was_long = is_long;
@@ -51,10 +46,8 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
         shared.workers_busy_nanos.fetch_add((ended - began).as_nanos() as u64, Relaxed);
         // A driver stops only with the process.
         let _ = drivers[usize::from(driver)].send((SearcherEvent::Returned(returned), ended));
-        unyielded += ended - began;
-        if unyielded >= YIELD_EVERY {
-            unyielded = Duration::ZERO;
-            std::thread::yield_now();
-        }
+        // Offer the core between jobs. Otherwise the kernel would take it in the middle of one, and both
+        // that search and the closing of the gate would wait.
+        std::thread::yield_now();
     }
 }

@@ -19,6 +19,7 @@ use serde::Deserialize;
 use trellis_store::{Disk, RealDisk, read_depth};
 
 use crate::cluster_file::ClusterFile;
+use crate::cores::own_cores;
 use crate::process::{self, ProcessState};
 use crate::{Credentials, LocalServer, ports};
 
@@ -42,7 +43,8 @@ pub struct ClusterOptions {
     /// Each server's memory, such as 512MiB [default: an equal share of half the host's]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// Each server's search threads [default: an equal share of the host's cores, rounded up]
+    /// Each server's search threads [default: an equal share of the host's cores, rounded up, to which
+    /// they then keep]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault
@@ -117,6 +119,7 @@ impl LocalCluster {
             threads: options
                 .threads
                 .map_or(available_parallelism()?.get().div_ceil(count), usize::from),
+            core_shares: NonZeroUsize::new(count).filter(|_| options.threads.is_none()),
             share_files: options.share_files,
             zones: options.zones,
             flags: options.flags,
@@ -351,6 +354,10 @@ impl LocalCluster {
         match &self.file.cluster {
             Some(cluster) => command.env("TRELLIS_CLUSTER", cluster),
             None => command.env_remove("TRELLIS_CLUSTER"),
+        };
+        match self.file.core_shares.and_then(|shares| own_cores(index, shares.get())) {
+            Some(cores) => command.env("TRELLIS_CORES", cores),
+            None => command.env_remove("TRELLIS_CORES"),
         };
         if self.file.share_files {
             command.arg("--share-files");

@@ -24,6 +24,9 @@ pub struct ClusterFile {
     pub memory_bytes: u64,
     /// The search threads of each server.
     pub threads: usize,
+    /// Among how many servers the host's cores are divided, unless `--threads` was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub core_shares: Option<NonZeroUsize>,
     pub share_files: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zones: Option<NonZeroUsize>,

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod cluster_file;
+mod cores;
 mod credentials;
 mod ports;
 mod process;

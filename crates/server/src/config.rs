@@ -73,6 +73,10 @@ pub struct Config {
     /// Search threads [default: one for each core]
     #[arg(long, env = "TRELLIS_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+    /// Keep searches and writes to these cores, such as `4,5,6,7`, on a host that has other servers too
+    /// [default: all]
+    #[arg(long, env = "TRELLIS_CORES", value_name = "LIST", value_delimiter = ',')]
+    pub cores: Vec<usize>,
     /// Hard-link files from servers on this host instead of copying them
     #[arg(long, env = "TRELLIS_SHARE_FILES")]
     pub share_files: bool,

@@ -81,6 +81,7 @@ impl Control {
 
     pub fn run(mut self) -> io::Result<()> {
         Priority::Prompt.assume();
+        crate::cores::keep_to_own();
         trellis_allocator::keep_spares();
         let mut ready = Events::with_capacity(1024);
         loop {

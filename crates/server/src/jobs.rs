@@ -57,6 +57,7 @@ impl Jobs {
                     }
                     .assume();
                     if lane == Lane::Link {
+                        crate::cores::keep_to_own();
                         trellis_allocator::keep_spares();
                     }
                     if lane == Lane::Slow {

@@ -116,6 +116,7 @@ fn start(
     build: &str,
     listener: &TcpListener,
 ) -> anyhow::Result<(Arc<Handle>, Stopped)> {
+    cores::set_own(&config.cores)?;
     let data_dir = config.data_dir()?;
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);

@@ -1,7 +1,6 @@
 //! One server's [`Builder`], with the threads, memory and connections that it needs.
 
 use std::collections::BTreeMap;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -75,13 +74,14 @@ pub fn memory_bytes(handle: &Handle) -> usize {
 /// Threads of low priority: about one for each core, but no more than `most`.
 pub fn pool(most: usize) -> Result<ThreadPool> {
     // Two more than the cores, because some are always waiting for the disk or a peer.
-    let threads = thread::available_parallelism().map_or(1, NonZero::get) + 2;
+    let threads = *crate::cores::OF_PROCESS + 2;
     let pool = ThreadPoolBuilder::new()
         .num_threads(threads.min(most))
         .thread_name(|_| "import".into())
         .start_handler(|_| {
             // On Linux this affects only the calling thread. A failure does no harm.
             let _ = rustix::process::nice(NICENESS);
+            crate::cores::roam();
         });
     pool.build().map_err(no_thread)
 }
@@ -126,7 +126,10 @@ impl Worker {
         let driver = driver.map_err(no_thread)?;
         let runtime = driver.handle().clone();
         let (stop, stopped) = oneshot::channel();
-        let drive = move || drop(driver.block_on(stopped));
+        let drive = move || {
+            crate::cores::roam();
+            drop(driver.block_on(stopped))
+        };
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
         let connection = |(server, url): &(ServerId, String)| {
             let _entered = runtime.enter();

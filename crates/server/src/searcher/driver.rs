@@ -4,6 +4,7 @@
 //! answers to what arrived meanwhile, leave together and before any more jobs.
 
 mod jobs;
+mod waiting;
 
 use std::cell::LazyCell;
 use std::os::fd::{AsFd, OwnedFd};
@@ -24,6 +25,8 @@ use trellis_search::{
 use trellis_store::Reader;
 use trellis_types::Moment;
 
+pub(super) use self::waiting::Polling;
+use self::waiting::take_events;
 use super::date_watch::Reading;
 use super::disk_shares::DiskShares;
 use super::links::{self, Links};
@@ -103,7 +106,9 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let (mut events, mut due) = (Vec::new(), Moment::NEVER);
         loop {
-            let is_idle = !self.has_worked && !self.may_have_jobs;
+            let is_idle = !self.has_worked
+                && !self.may_have_jobs
+                && self.shared.polling.poll(&inbox, due).await;
             // Only an idle thread needs its timer. One that fires a little early is left alone, since
             // another event usually comes first. One that nothing waits for would wake it in vain.
             if is_idle && (due < timer_at || due - timer_at > STALE_TIMER || timer.is_elapsed()) {
@@ -311,27 +316,6 @@ fn time_unread(read: Moment, ended: Moment, unserved: Duration) -> Duration {
     if has_waited { (unserved / 2).min(MOST_UNREAD) } else { Duration::ZERO }
 }
 
-/// Lets the thread's sockets be served, and takes the next turn's events. An idle driver gives an
-/// `alarm`, and waits for that or for an event.
-async fn take_events<T>(
-    inbox: &mut UnboundedReceiver<T>,
-    events: &mut Vec<T>,
-    alarm: Option<impl Future<Output = ()>>,
-) {
-    // Waiting for an event that is already there would not yield, and a search that sifts sends
-    // its baton to this thread in every turn.
-    if let Some(alarm) = alarm.filter(|_| inbox.is_empty()) {
-        tokio::select! {
-            biased;
-            _ = inbox.recv_many(events, usize::MAX) => {}
-            () = alarm => {}
-        }
-    } else {
-        tokio::task::yield_now().await;
-        events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
-    }
-}
-
 /// Registers a copy of the reader's descriptor with this thread's runtime.
 #[allow(unsafe_code)]
 fn register_reader(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
@@ -342,11 +326,6 @@ fn register_reader(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-    use std::io::Write;
-
-    use tokio::io::AsyncReadExt;
-
     use super::*;
 
     #[test]
@@ -355,25 +334,5 @@ mod tests {
         let charge = |(after, unserved)| time_unread(ended + us(after), ended, us(unserved));
         let charges = [(50, 4000), (50, 500), (5000, 4000), (50, 900_000)].map(charge);
         assert_eq!(charges, [2000, 0, 0, 3000].map(us));
-    }
-
-    #[tokio::test]
-    async fn sockets_are_served_while_a_driver_keeps_sending_itself_events() {
-        let (mut client, socket) = std::os::unix::net::UnixStream::pair().unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let mut socket = tokio::net::UnixStream::from_std(socket).unwrap();
-        let server = tokio::spawn(async move { socket.read_u8().await });
-        let driver = tokio::spawn(async move {
-            let (to_self, mut inbox) = tokio::sync::mpsc::unbounded_channel();
-            let mut events = Vec::new();
-            client.write_all(b"?").unwrap();
-            for turn in 0..4 {
-                to_self.send(turn).unwrap();
-                take_events(&mut inbox, &mut events, Some(pending())).await;
-            }
-            assert_eq!(events, [0, 1, 2, 3]);
-            assert!(server.is_finished(), "a request has waited for four turns");
-        });
-        driver.await.unwrap();
     }
 }

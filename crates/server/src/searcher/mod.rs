@@ -32,19 +32,19 @@ use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
 
 use self::date_watch::DateWatch;
-use self::driver::Driver;
+use self::driver::{Driver, Polling};
 pub use self::links::BATON_PREFIX;
 use self::pool::Pool;
 pub use self::recall::RecallMonitors;
 use self::spans::PartTimes;
 use self::workers::{Lent, Returned};
-use crate::Handle;
 use crate::api::{Api, ApiClient};
 use crate::clock::now;
 use crate::connections::ConnectionPermit;
 use crate::gate::WalkGate;
 use crate::priority::Priority;
 use crate::transport::Stream;
+use crate::{Handle, cores};
 
 /// The part of a search that only its driver can do is about a quarter of it.
 const THREADS_PER_DRIVER: usize = 4;
@@ -52,6 +52,8 @@ const THREADS_PER_DRIVER: usize = 4;
 /// Waiting saves CPU, which is worth more the less of it is left. See journal/patience.md.
 const PATIENCE_AT_FULL_LOAD: Duration = Duration::from_millis(12);
 const LONGEST_GAP: Duration = Duration::from_millis(3);
+/// The longest that an idle driver polls. It begins to once the patience is as long, at a load of 0.2.
+const POLL: Duration = Duration::from_micros(500);
 
 /// How many of a server's search threads are drivers.
 pub fn drivers_among(threads: usize) -> usize {
@@ -70,6 +72,7 @@ struct Shared {
     probes: Arc<Probes>,
     pool: Pool<Lent>,
     workers_busy_nanos: AtomicU64,
+    polling: Polling,
 }
 
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
@@ -171,9 +174,18 @@ impl Searchers {
         let probes = Arc::new(Probes::new(random_seed()));
         let (threads, drivers) = (handle.threads(), drivers_among(handle.threads()));
         let (pool, api) = (Pool::new(threads - drivers), Arc::new(api));
-        let workers_busy_nanos = AtomicU64::new(0);
-        let shared =
-            Arc::new(Shared { handle, api, gate, date, keys, probes, pool, workers_busy_nanos });
+        let (workers_busy_nanos, polling) = Default::default();
+        let shared = Arc::new(Shared {
+            handle,
+            api,
+            gate,
+            date,
+            keys,
+            probes,
+            pool,
+            workers_busy_nanos,
+            polling,
+        });
         let (next_for_api, next_for_others, load, write_quotas) = Default::default();
         let mut searchers = Self {
             drivers: Vec::new(),
@@ -186,7 +198,8 @@ impl Searchers {
         };
         let named = |number| thread::Builder::new().name(format!("search-{number}"));
         for number in 0..drivers {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime =
+                Builder::new_current_thread().on_thread_start(cores::roam).enable_all().build()?;
             let cache = shared.handle.memory.cache.clone();
             let reader = Reader::new(cache, read_depth * threads / drivers)?;
             let (events, inbox) = mpsc::unbounded_channel();
@@ -198,6 +211,7 @@ impl Searchers {
             named(number).spawn(move || {
                 // Workers and other servers all wait for a driver that has no core.
                 if threads > 1 { Priority::Prompt } else { Priority::Search }.assume();
+                cores::keep_to_own();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
                 let driver = Driver::new(number as u16, shared, searcher, reader);
@@ -210,6 +224,7 @@ impl Searchers {
             let shared = shared.clone();
             named(number).spawn(move || {
                 Priority::Search.assume();
+                cores::keep_to_own();
                 trellis_allocator::keep_spares();
                 workers::work(shared, inboxes)
             })?;
@@ -242,8 +257,9 @@ impl Searchers {
         let busy = self.runtimes.iter().map(|each| each.metrics().worker_total_busy_duration(0));
         let workers_busy =
             Duration::from_nanos(self.shared.workers_busy_nanos.load(Ordering::Relaxed));
-        let busy =
-            (busy.sum::<Duration>() + workers_busy) / (count + self.shared.pool.workers as u32);
+        let busy = (busy.sum::<Duration>() + workers_busy)
+            .saturating_sub(self.shared.polling.total())
+            / (count + self.shared.pool.workers as u32);
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
         let (mut meter, now) = (self.load.lock(), now());
@@ -255,6 +271,10 @@ impl Searchers {
         let patience = (PATIENCE_AT_FULL_LOAD.mul_f32(load * load)).min(LONGEST_GAP);
         self.shared.probes.set_gap(patience);
         self.shared.pool.set_patience(patience / 2);
+        // A server with one search thread has no core to spare.
+        if self.shared.pool.workers > 0 {
+            self.shared.polling.set_window(patience.saturating_sub(POLL).min(POLL));
+        }
         load
     }
 

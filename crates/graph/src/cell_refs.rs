@@ -19,11 +19,11 @@ impl CellRefCounts {
         self.0.contains_key(&cell)
     }
 
-    pub fn add(&mut self, entries: &[SlabId]) {
-        entries.iter().for_each(|entry| *self.0.entry(entry.cell).or_default() += 1);
+    pub fn add(&mut self, entries: impl Iterator<Item = SlabId>) {
+        entries.for_each(|entry| *self.0.entry(entry.cell).or_default() += 1);
     }
 
-    pub fn remove(&mut self, entries: &[SlabId]) {
+    pub fn remove(&mut self, entries: impl Iterator<Item = SlabId>) {
         for entry in entries {
             let Entry::Occupied(mut count) = self.0.entry(entry.cell) else {
                 unreachable!("every entry has been counted")

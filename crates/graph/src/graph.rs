@@ -317,8 +317,8 @@ impl Graph {
     }
 
     fn note_new_entries(&mut self, id: SlabId, old_entries: usize) {
-        self.cell_refs.add(&self.cells.slab(id).dictionary()[old_entries..]);
-        self.note(id, |changes, slab| changes.extend_dictionary(&slab.dictionary()[old_entries..]));
+        self.cell_refs.add(self.cells.slab(id).dictionary_from(old_entries));
+        self.note(id, |changes, slab| changes.extend_dictionary(slab.dictionary_from(old_entries)));
     }
 
     /// Records a change in the journal, if one is kept. `write` receives the slab as it is after

@@ -25,7 +25,7 @@ impl Graph {
             slab.prefetch_row(index);
             slab.prefetch_edges(index);
             slab.prefetch_details(index);
-            prefetch(slab.dictionary());
+            slab.prefetch_dictionary();
         }
     }
 

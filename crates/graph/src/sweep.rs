@@ -27,7 +27,7 @@ impl Slab {
         // A bit for every slot would not fit in the cache. So each entry of the dictionary gets one line,
         // with a bit for each remainder, and the few edges that pass it are looked up.
         const BITS: usize = 512;
-        let slots = Vec::from_iter(self.dictionary().iter().map(|&target| condemned(target)));
+        let slots = Vec::from_iter(self.dictionary().map(condemned));
         slots.iter().for_each(|&slots| prefetch(slots));
         let mut filters = vec![[0u8; BITS / 8]; slots.len()];
         for (filter, &slots) in filters.iter_mut().zip(&slots) {
@@ -42,7 +42,7 @@ impl Slab {
                 filters[edge.entry()][bit / 8] >> (bit % 8) & 1 == 1
             };
             for (_, edge) in self.stored_edges(source).matching(passes) {
-                let to = edge.target(self.dictionary());
+                let to = self.target(edge);
                 if slots[edge.entry()].binary_search_by_key(&to.slot, |slot| slot.slot).is_ok() {
                     edge_refs.push(EdgeRef { from: self.id().address(source), to });
                 }

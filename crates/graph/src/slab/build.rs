@@ -42,7 +42,7 @@ pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
     slab.has_radii = true;
     slab.set_dictionary(&most_used_slabs(vertices));
     slab.reserve(vertices.len());
-    let entries: FxHashMap<SlabId, usize> = slab.dictionary.iter().copied().zip(0..).collect();
+    let entries: FxHashMap<SlabId, usize> = slab.dictionary().zip(0..).collect();
     for (point, &(neighbours, place)) in points().zip(vertices) {
         let (index, _) = slab.insert(point.as_ref(), place);
         let edges: Vec<Edge> = (neighbours.iter().map(|&target| SlabId::of(target)))

@@ -91,7 +91,7 @@ impl SlabChanges {
         self.begin(SET_CODE, index).put(slab.code(index));
     }
 
-    pub(crate) fn extend_dictionary(&mut self, entries: &[SlabId]) {
+    pub(crate) fn extend_dictionary(&mut self, entries: impl Iterator<Item = SlabId>) {
         for entry in entries {
             self.begin(EXTEND_DICTIONARY, 0).put(&[entry.cell.0, entry.number]);
         }

@@ -7,7 +7,9 @@ use trellis_types::Address;
 use trellis_vector::{prefetch, prefetch_beyond};
 use zerocopy::IntoBytes;
 
-use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId, VertexKey};
+use super::{
+    Aligned, DEGREE_LIMIT, Entry, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId, VertexKey,
+};
 
 /// The most entries that a dictionary may have. It is compacted before it gets there, which leaves
 /// at most one entry for each edge.
@@ -45,11 +47,6 @@ impl Edge {
         self.0 as usize % SLAB_SLOTS
     }
 
-    #[inline]
-    pub(crate) fn target(self, dictionary: &[SlabId]) -> Address {
-        dictionary[self.entry()].address(self.index())
-    }
-
     /// Reads an edge from a list, which is a byte for the degree and then `bits` for each edge.
     #[inline]
     fn read(list: &[u8], bits: usize, position: usize) -> Self {
@@ -69,11 +66,13 @@ impl Edge {
 pub(crate) struct StoredEdges<'a> {
     list: &'a [u8],
     bits: usize,
-    dictionary: &'a [SlabId],
+    dictionary: &'a [Entry],
+    wide_ids: &'a Vec<SlabId>,
 }
 
 impl StoredEdges<'_> {
-    pub const NONE: Self = Self { list: &[0], bits: NARROW_BITS, dictionary: &[] };
+    pub const NONE: Self =
+        Self { list: &[0], bits: NARROW_BITS, dictionary: &[], wide_ids: &Vec::new() };
 
     #[inline]
     fn each(self) -> impl ExactSizeIterator<Item = Edge> + Clone {
@@ -127,7 +126,9 @@ impl StoredEdges<'_> {
 
     #[inline]
     pub fn append_targets(self, targets: &mut Vec<VertexKey>) {
-        let key = move |edge: Edge| VertexKey::new(self.dictionary[edge.entry()], edge.0 as usize);
+        let key = move |edge: Edge| {
+            VertexKey::new(self.dictionary[edge.entry()].id(self.wide_ids), edge.0 as usize)
+        };
         let Some(line) = self.line() else { return targets.extend(self.each().map(key)) };
         let known = targets.len();
         targets.extend((0..LINE_EDGES).map(|at| key(Edge::read(line, NARROW_BITS, at))));
@@ -162,7 +163,7 @@ pub(super) fn list_bytes(max_degree: usize, edge_bits: u8) -> usize {
 /// As `Iterator::position`, but with no branch inside a chunk, so that the compiler vectorises the
 /// comparisons.
 fn position_of<T: Copy + PartialEq>(items: &[T], wanted: T) -> Option<usize> {
-    const CHUNK: usize = 8;
+    const CHUNK: usize = 16;
     let (chunks, _) = items.as_chunks::<CHUNK>();
     let holds = |chunk: &[T; CHUNK]| chunk.iter().fold(false, |any, &item| any | (item == wanted));
     let start = chunks.iter().position(holds).unwrap_or(chunks.len()) * CHUNK;
@@ -172,8 +173,26 @@ fn position_of<T: Copy + PartialEq>(items: &[T], wanted: T) -> Option<usize> {
 impl Slab {
     /// The slabs that this slab's edges lead to. [`Edge::entry`] is a position in this list.
     #[inline]
-    pub fn dictionary(&self) -> &[SlabId] {
-        &self.dictionary
+    pub fn dictionary(&self) -> impl ExactSizeIterator<Item = SlabId> + Clone {
+        self.dictionary_from(0)
+    }
+
+    #[inline]
+    pub(crate) fn dictionary_from(
+        &self,
+        first: usize,
+    ) -> impl ExactSizeIterator<Item = SlabId> + Clone {
+        self.dictionary[first..].iter().map(|entry| entry.id(&self.wide_ids))
+    }
+
+    /// Where one of this slab's edges leads.
+    #[inline]
+    pub fn target(&self, edge: Edge) -> Address {
+        self.dictionary[edge.entry()].id(&self.wide_ids).address(edge.index())
+    }
+
+    pub(crate) fn prefetch_dictionary(&self) {
+        prefetch(&*self.dictionary);
     }
 
     #[inline]
@@ -192,13 +211,14 @@ impl Slab {
             list: self.list(index),
             bits: self.edge_bits.into(),
             dictionary: &self.dictionary,
+            wide_ids: &self.wide_ids,
         }
     }
 
     /// The addresses that the vertex's edges lead to.
     #[inline]
     pub fn neighbours(&self, index: usize) -> impl ExactSizeIterator<Item = Address> {
-        self.each_edge(index).map(|edge| edge.target(&self.dictionary))
+        self.each_edge(index).map(|edge| self.target(edge))
     }
 
     #[inline]
@@ -209,9 +229,9 @@ impl Slab {
     /// The position of the edge to `target` in a vertex's list. The dictionary is read only for
     /// edges whose index matches.
     pub(crate) fn position_of_edge(&self, index: usize, target: Address) -> Option<usize> {
-        let (slab, wanted) = SlabId::of(target);
+        let (_, wanted) = SlabId::of(target);
         let mut alike = self.stored_edges(index).matching(|edge| edge.index() == wanted);
-        Some(alike.find(|(_, edge)| self.dictionary[edge.entry()] == slab)?.0)
+        Some(alike.find(|&(_, edge)| self.target(edge) == target)?.0)
     }
 
     /// Removes the edge at position `evicted`, and adds one to `target` as near to `position` as
@@ -289,7 +309,7 @@ impl Slab {
         for index in 0..self.slots() {
             let renumber = |edge: Edge| {
                 let entry = *renumbered[edge.entry()].get_or_insert_with(|| {
-                    dictionary.push(self.dictionary[edge.entry()]);
+                    dictionary.push(self.dictionary[edge.entry()].id(&self.wide_ids));
                     dictionary.len() - 1
                 });
                 Edge::new(entry, edge.index())
@@ -302,7 +322,8 @@ impl Slab {
 
     fn edge_to(&mut self, target: Address) -> Option<Edge> {
         let (slab, index) = SlabId::of(target);
-        if let Some(entry) = position_of(&self.dictionary, slab) {
+        let wanted = Entry::of(slab, &self.wide_ids);
+        if let Some(entry) = wanted.and_then(|wanted| position_of(&self.dictionary, wanted)) {
             return Some(Edge::new(entry, index));
         }
         let limit = if slab.cell == self.id.cell { OLD_ENTRIES } else { OLD_FOREIGN_ENTRIES };
@@ -317,12 +338,14 @@ impl Slab {
         if self.dictionary.len() == self.dictionary.capacity() {
             self.dictionary.reserve_exact(DICTIONARY_GROWTH);
         }
-        self.dictionary.push(slab);
+        self.dictionary.push(Entry::new(slab, &mut self.wide_ids));
         self.fit_edges();
     }
 
     pub(super) fn set_dictionary(&mut self, dictionary: &[SlabId]) {
-        self.dictionary = Aligned::from_slice(LINE_BYTES, dictionary);
+        self.wide_ids = Vec::new();
+        let entries = dictionary.iter().map(|&id| Entry::new(id, &mut self.wide_ids));
+        self.dictionary = Aligned::from_slice(LINE_BYTES, &Vec::from_iter(entries));
         self.fit_edges();
     }
 

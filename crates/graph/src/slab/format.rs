@@ -137,7 +137,7 @@ impl Slab {
     }
 
     fn dictionary_words(&self) -> Vec<[u32; 2]> {
-        self.dictionary.iter().map(|slab| [slab.cell.0, slab.number]).collect()
+        self.dictionary().map(|slab| [slab.cell.0, slab.number]).collect()
     }
 
     pub(super) fn check_slot(&self, index: usize) -> Result<(), BadSlab> {

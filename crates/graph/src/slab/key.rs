@@ -6,8 +6,7 @@ use super::{INDEX_BITS, SlabId};
 
 const INDEX_AT: u32 = u64::BITS - INDEX_BITS;
 
-/// A slab's id as a dictionary holds it, with an index in the top bits. One instruction makes it from
-/// the two.
+/// A slab's id, with an index in the top bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct VertexKey(pub u64);
 

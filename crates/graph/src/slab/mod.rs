@@ -8,6 +8,7 @@
 mod anchors;
 mod build;
 mod changes;
+mod dictionary;
 mod edges;
 mod format;
 mod key;
@@ -28,6 +29,7 @@ use crate::radius::Radius;
 
 pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
+use dictionary::Entry;
 pub use edges::Edge;
 pub(crate) use edges::StoredEdges;
 pub use format::BadSlab;
@@ -148,7 +150,7 @@ pub struct Slab {
     lists: Vec<CacheLine>,
     max_degree: usize,
     /// The slabs that edges point into.
-    dictionary: Aligned<SlabId>,
+    dictionary: Aligned<Entry>,
     slots: u32,
     is_packed: bool,
     /// Whether any vertex has been given a radius. Until then the slab is as formats 3 to 6 have it.
@@ -172,6 +174,8 @@ pub struct Slab {
     stored: usize,
     /// In a packed slab, where each slot's row and list are.
     positions: Vec<u16>,
+    /// The ids that do not fit in an entry of the dictionary.
+    wide_ids: Vec<SlabId>,
 }
 
 impl Slab {
@@ -190,6 +194,7 @@ impl Slab {
             radii: Aligned::new(LINE_BYTES),
             stored: 0,
             positions: Vec::new(),
+            wide_ids: Vec::new(),
             fingerprints: Aligned::new(LINE_BYTES),
             lists: Vec::new(),
             dictionary: Aligned::new(LINE_BYTES),
@@ -369,7 +374,8 @@ impl Slab {
         let columns = allocated(&self.rows)
             + self.fingerprints.capacity() * size_of::<u16>()
             + allocated(&self.lists);
-        let dictionary = self.dictionary.capacity() * size_of::<SlabId>();
+        let dictionary =
+            self.dictionary.capacity() * size_of::<Entry>() + allocated(&self.wide_ids);
         let rest = dictionary
             + self.radii.capacity() * size_of::<Radius>()
             + allocated(&self.positions)

@@ -46,6 +46,25 @@ fn a_slab_keeps_every_edge_however_many_slabs_they_lead_to() {
     assert!((0..4096).all(|slot| slab.neighbours(slot).eq(edges(slot as u32))));
 }
 
+#[test]
+fn edges_lead_to_any_cell_and_to_any_slab_of_it() {
+    let cells = [5, (1 << 24) - 1, 1 << 24, u32::MAX - 1];
+    let edges = |slot: u32| {
+        Vec::from(cells.map(|cell| Address { cell: CellId(cell), slot: (120 + slot % 16) * 4097 }))
+    };
+    let mut graph = line(10, edges);
+    for slot in 10..40 {
+        let vertex = graph.insert(CELL, &[slot as f32], slot);
+        let edges = edges(slot).into_iter().map(|address| Neighbour { address, distance: 1.0 });
+        graph.link(vertex, &Vec::from_iter(edges));
+    }
+    let built = &*graph.slabs(CELL)[0];
+    for slab in [built, &Slab::from_bytes(&built.to_bytes()).unwrap()] {
+        assert_eq!(slab.dictionary().len(), 16 * cells.len());
+        assert!((0..40).all(|slot| slab.neighbours(slot).eq(edges(slot as u32))));
+    }
+}
+
 fn abroad(cell: u32) -> Address {
     Address { cell: CellId(cell), slot: cell % 4096 }
 }

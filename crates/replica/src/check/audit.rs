@@ -142,8 +142,8 @@ pub(super) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTall
         targets.iter().map(|(first, occupancy)| (SlabId::of(*first).0, occupancy)).collect();
     let mut tally = EdgeTally::default();
     for slab in graph.all_slabs() {
-        let describe = |target: &SlabId| (!graph.holds(target.cell), targets.get(target));
-        let dictionary: Vec<_> = slab.dictionary().iter().map(describe).collect();
+        let describe = |target: SlabId| (!graph.holds(target.cell), targets.get(&target));
+        let dictionary: Vec<_> = slab.dictionary().map(describe).collect();
         for edge in (0..slab.slots()).flat_map(|index| slab.edges(index)) {
             let (crosses, occupancy) = dictionary[edge.entry()];
             tally.edges += 1;
@@ -151,8 +151,7 @@ pub(super) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTall
             if occupancy.is_some_and(|slots| !slots.holds(edge.index())) {
                 tally.dangling += 1;
                 if tally.vacant.len() < MOST_VACANT {
-                    let target = slab.dictionary()[edge.entry()].address(edge.index());
-                    *tally.vacant.entry(target).or_default() += 1;
+                    *tally.vacant.entry(slab.target(edge)).or_default() += 1;
                 }
             }
         }

@@ -107,8 +107,17 @@ impl RoutingLayout {
 
     #[inline]
     pub fn servers_of(&self, partition: PartitionId) -> &[ServerId] {
-        let position = self.partitions.binary_search_by_key(&partition, |placement| placement.id);
-        position.map_or(&[], |position| &self.partitions[position].servers)
+        self.position_of(partition).map_or(&[], |position| &self.partitions[position].servers)
+    }
+
+    /// Where a partition is in `partitions`. Their ids are usually consecutive.
+    #[inline]
+    pub fn position_of(&self, partition: PartitionId) -> Option<usize> {
+        let likely = partition.0.wrapping_sub(self.partitions.first()?.id.0) as usize;
+        if self.partitions.get(likely).is_some_and(|placement| placement.id == partition) {
+            return Some(likely);
+        }
+        self.partitions.binary_search_by_key(&partition, |placement| placement.id).ok()
     }
 
     /// The router with which searches begin. While cells are changing that is the former router,

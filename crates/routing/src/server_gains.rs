@@ -34,8 +34,12 @@ impl<'a> ServerGains<'a> {
     }
 
     fn gain_at(&self, server: ServerId) -> f32 {
-        let is_held = |&&(id, _): &&(_, f32)| self.layout.servers_of(id).contains(&server);
-        self.partitions.iter().filter(is_held).map(|(_, gain)| gain).sum()
+        // Which partitions a server holds is too random for the branch predictor.
+        let held = |&(id, gain): &(_, f32)| {
+            let servers = self.layout.servers_of(id).iter();
+            [0.0, gain][usize::from(servers.fold(false, |any, &other| any | (other == server)))]
+        };
+        self.partitions.iter().map(held).sum()
     }
 
     /// Chooses the one of `servers` for which its share of the total gain plus its `preference` is

@@ -109,35 +109,48 @@ impl LeaseChecks {
         }
         let first_round = *baton.visit.first_round.get_or_insert_with(|| self.probes.next_round());
         let (mut rounds, search) = (self.probes.lock(), baton.query.ticket);
+        let (is_foreseen, mut worst) =
+            (rounds.foresees(baton.query.collection), Standing::Confirmed);
+        let mut claims = Vec::with_capacity(baton.visit.leases_used.len());
         for grantors in baton.visit.leases_used.drain(..) {
             let claim = Claim { grantors, first_round, is_overdue: false };
-            match rounds.standing(&claim, view) {
-                Standing::Confirmed => continue,
-                Standing::Asked => {}
-                Standing::Unasked => {
-                    rounds.enrol(search);
-                    rounds.want(&claim);
-                }
-                Standing::Lapsed => timers.hasten(Timer::Leases, now),
+            let standing = rounds.standing(&claim, view);
+            if standing == Standing::Unasked && !is_foreseen {
+                rounds.want(&claim);
             }
-            baton.visit.lease_check.take_if(|check| check.has_passed.get() == Some(&true));
-            let handle = baton.visit.lease_check.get_or_insert_with(|| {
-                self.last_number += 1;
-                CheckHandle { number: self.last_number, has_passed: Arc::default() }
-            });
-            let check = self.checks.entry(handle.number).or_insert_with(|| Check {
-                search,
-                unconfirmed: Vec::new(),
-                has_passed: handle.has_passed.clone(),
-                waiters: Waiters::default(),
-                tries: 0,
-                overdue_at: rounds.next_due().clamp(now, now + rounds.gap) + rounds.patience(),
-                deadline: now + baton.progress.time_left,
-            });
-            check.unconfirmed.push(claim);
-            rounds.wake_when_answered(self.me.thread);
-            timers.hasten(Timer::Leases, check.overdue_at.min(rounds.next_due().max(now)));
+            if standing != Standing::Confirmed {
+                worst = worst.min(standing);
+                claims.push(claim);
+            }
         }
+        if worst == Standing::Confirmed {
+            return;
+        }
+        if worst == Standing::Unasked {
+            rounds.enrol(search);
+        }
+        baton.visit.lease_check.take_if(|check| check.has_passed.get() == Some(&true));
+        let handle = baton.visit.lease_check.get_or_insert_with(|| {
+            self.last_number += 1;
+            CheckHandle { number: self.last_number, has_passed: Arc::default() }
+        });
+        let check = self.checks.entry(handle.number).or_insert_with(|| Check {
+            search,
+            unconfirmed: Vec::new(),
+            has_passed: handle.has_passed.clone(),
+            waiters: Waiters::default(),
+            tries: 0,
+            overdue_at: rounds.next_due().clamp(now, now + rounds.gap) + rounds.patience(),
+            deadline: now + baton.progress.time_left,
+        });
+        claims.append(&mut check.unconfirmed);
+        check.unconfirmed = claims;
+        if worst == Standing::Lapsed {
+            check.deadline = now;
+            timers.hasten(Timer::Leases, now);
+        }
+        rounds.wake_when_answered(self.me.thread);
+        timers.hasten(Timer::Leases, check.overdue_at.min(rounds.next_due().max(now)));
     }
 
     /// Has `waiter` wait for a baton's check, and returns the check, if it is undecided.
@@ -169,6 +182,9 @@ impl LeaseChecks {
         let (mut rounds, mut decided) = (self.probes.lock(), Vec::new());
         self.answers_seen = self.probes.answers();
         self.checks.retain(|&number, check| {
+            if check.waits_as_usual(&rounds, self.probes.next_round(), view, now) {
+                return true;
+            }
             let Some(has_passed) = check.review(&mut rounds, view, now) else { return true };
             check.has_passed.set(has_passed).expect("a check is decided once");
             let (id, search) = (CheckId { holder: self.me, number }, check.search);
@@ -191,6 +207,28 @@ impl LeaseChecks {
 }
 
 impl Check {
+    /// Whether its round has yet to leave, or an answer that it needs is on its way in good time. Nearly
+    /// every review finds that, so this stops at the first claim that shows it.
+    fn waits_as_usual(
+        &mut self,
+        rounds: &Rounds,
+        next_round: u64,
+        view: &View,
+        now: Moment,
+    ) -> bool {
+        let is_on_time = self.tries == 0 && now < self.overdue_at.min(self.deadline);
+        while let Some(claim) = self.unconfirmed.last().filter(|_| is_on_time) {
+            if claim.first_round == next_round {
+                return true;
+            }
+            match rounds.standing(claim, view) {
+                Standing::Confirmed => self.unconfirmed.pop(),
+                standing => return standing == Standing::Asked,
+            };
+        }
+        false
+    }
+
     /// Returns whether it has passed, if that is known.
     fn review(&mut self, rounds: &mut Rounds, view: &View, now: Moment) -> Option<bool> {
         let (is_overdue, mut has_failed) = (now >= self.overdue_at, now >= self.deadline);

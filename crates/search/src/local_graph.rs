@@ -5,7 +5,7 @@ use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use trellis_graph::{Accessor, Slab};
 use trellis_routing::RoutingLayout;
 use trellis_store::{Located, SharedIndex, VectorIndex};
@@ -13,6 +13,7 @@ use trellis_types::{Address, CellId, Moment, PartitionId};
 
 use crate::read_positions::ReplicaRead;
 use crate::view::CollectionView;
+use crate::walk::state::Candidate;
 
 /// The replicas that may be searched, in order, each locked from its first use until this is dropped.
 pub(crate) struct LockedReplicas<'a> {
@@ -104,6 +105,37 @@ impl<'a> LocalGraph<'a, '_> {
     #[inline]
     pub fn partition_here(&self, cell: CellId) -> Option<PartitionId> {
         self.layout.partition_of(cell).filter(|&id| self.replicas.find(id).is_some())
+    }
+
+    /// Replaces `local` by the candidates that are here, and leaves the others. Locks their replicas, and
+    /// returns the partitions. A baton has hundreds, in an order too random for any branch.
+    pub fn take_local(
+        &self,
+        candidates: &mut Vec<Candidate>,
+        local: &mut Vec<Address>,
+    ) -> SmallVec<[PartitionId; 16]> {
+        let (layout, unknown) = (self.layout, self.layout.partitions.len());
+        let own =
+            || self.replicas.partitions().filter_map(|id| Some((id, layout.position_of(id)?)));
+        // By a partition's position, whether it is here and whether it has a candidate.
+        let mut marks: SmallVec<[[bool; 2]; 256]> = smallvec![[false; 2]; unknown + 1];
+        let (marks, all, mut left) = (&mut marks[..], &mut candidates[..], 0);
+        own().for_each(|(_, position)| marks[position][0] = true);
+        local.clear();
+        local.extend(all.iter().map(|candidate| candidate.address));
+        for at in 0..all.len() {
+            let candidate = all[at];
+            let position = layout.cells.get(candidate.address.cell.0 as usize);
+            let [is_here, is_met] =
+                &mut marks[position.map_or(unknown, |&it| unknown.min(it as usize))];
+            (all[left], local[at - left], *is_met) = (candidate, candidate.address, true);
+            left += usize::from(!*is_here);
+        }
+        local.truncate(all.len() - left);
+        candidates.truncate(left);
+        let met =
+            own().filter(|&(id, position)| marks[position][1] && self.replicas.get(id).is_some());
+        met.map(|(id, _)| id).collect()
     }
 
     /// The replica that has a cell, if it is here.

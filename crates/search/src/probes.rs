@@ -10,12 +10,12 @@
 //! A busy server's rounds need nearly all of its leases anyway. So it counts visits as they arrive, and
 //! the answers come while they queue and walk.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
 use trellis_routing::{LatencyEstimate, OWN_PAUSE};
 use trellis_store::{InlineGrantors, InlineQuorum};
 use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
@@ -45,7 +45,7 @@ pub struct Probes {
 
 #[derive(Default)]
 pub(crate) struct Rounds {
-    peers: BTreeMap<ServerId, Peer>,
+    peers: FxHashMap<ServerId, Peer>,
     /// The leases that the next round is for.
     wanted: Vec<Claim>,
     /// The collections of which it is for every lease.
@@ -240,6 +240,11 @@ impl Rounds {
     pub fn enrol(&mut self, search: SearchTicket) {
         let is_new = std::mem::replace(&mut self.last_asker, search) != search;
         self.askers += usize::from(is_new && self.served < BUSY);
+    }
+
+    /// Whether the next round asks for all of a collection's leases anyway.
+    pub fn foresees(&self, collection: CollectionId) -> bool {
+        self.foreseen.contains(&collection)
     }
 
     /// Has the next round ask for a claim.

@@ -109,6 +109,9 @@ pub(crate) fn next_stop(
     // all after it.
     let (mut missing, mut left) = (Vec::new(), server_gains.total());
     for &(partition, gain) in &baton.progress.walk.gains {
+        if left <= MISSED_SHARE * allowance {
+            break;
+        }
         let replicas = layout.servers_of(partition);
         let preference = |server| {
             preference(server)

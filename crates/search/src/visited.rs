@@ -92,6 +92,7 @@ impl Visited {
     }
 
     /// As [`Self::add`], and returns whether the vertex was not yet kept.
+    #[inline]
     pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
         self.make_room(1);
         let is_new = self.mark(vertex, sightings.saturating_sub(1)) || !self.kept.has(vertex);

@@ -201,24 +201,23 @@ impl Walk<'_, '_> {
         let (mut candidates, mut long) = (take(&mut walk.candidates), take(&mut walk.long));
         let sources = walk.searched.len();
         for (list, is_edge) in [(&mut candidates, true), (&mut long, false)] {
-            list.retain(|candidate| {
-                let Some(partition) = self.graph.partition_here(candidate.address.cell) else {
-                    self.notes.visited.add(candidate.address, candidate.sightings);
-                    return true;
-                };
+            if list.is_empty() {
+                continue;
+            }
+            let mut local = take(&mut self.notes.edges);
+            for partition in self.graph.take_local(list, &mut local) {
                 self.baton.progress.walk.mark_searched(partition);
+            }
+            list.iter().for_each(|left| self.notes.visited.add(left.address, left.sightings));
+            if is_edge && self.graph.replicas.has_revoked_edges() {
                 // A candidate does not say whose edge led to it. It was one of the searched partitions'.
-                let revoked = &self.graph.replicas.get(partition).expect("it is here").revoked;
                 let sources = &self.baton.progress.walk.searched[..sources];
                 let is_revoked =
-                    |from| sources.contains(&from) && revoked.contains(from, candidate.address);
-                if is_edge && revoked.sources().any(is_revoked) {
-                    self.notes.counts.revoked += 1;
-                } else {
-                    self.seed(candidate.address, is_edge.into());
-                }
-                false
-            });
+                    |to: &mut Address| sources.iter().any(|&from| self.graph.is_revoked(from, *to));
+                self.notes.counts.revoked += local.extract_if(.., is_revoked).count();
+            }
+            local.iter().for_each(|&vertex| self.seed(vertex, is_edge.into()));
+            self.notes.edges = local;
         }
         let walk = &mut self.baton.progress.walk;
         (walk.candidates, walk.long) = (candidates, long);

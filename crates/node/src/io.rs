@@ -29,6 +29,8 @@ pub enum Input {
     Vitals(Vitals),
     /// The beat on which to propose log entries, so that writes share them. There is none at first.
     Beat(Option<Beat>),
+    /// Move the ticks a little towards this beat, so that many servers' heartbeats arrive together.
+    AlignTicks(Beat),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
     /// Hand over leadership, and then give [`Output::Stopped`].

@@ -29,6 +29,7 @@ pub use migration::{Incompatible, UntrustedLog};
 pub use node::{Failure, Node};
 pub use request::{Reply, Request, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
+pub use trellis_consensus::MAX_PROMPT_SERVERS;
 pub use trellis_replica::{
     Beat, CheckSummary, EraseWithin, Error, Lane, Operation, Refusal, RequestId, StoredVector,
     Write, WriteOutcome, WritePathReply, Written,

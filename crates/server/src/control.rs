@@ -10,8 +10,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use bytes::Bytes;
 use mio::{Events, Poll};
-use trellis_node::{Beat, Input, Node, Output, RequestId};
+use trellis_node::{Beat, Input, MAX_PROMPT_SERVERS, Node, Output, RequestId};
 use trellis_search::WorkCounts;
 use trellis_types::Moment;
 use trellis_types::timing::ticks;
@@ -23,6 +24,7 @@ use crate::jobs::Jobs;
 use crate::pacer::{self, Pacer};
 use crate::peers::PeerConnections;
 use crate::priority::Priority;
+use crate::tick_slots::TickSlots;
 
 /// The mean time between turns never falls below this. One write passes through about a dozen turns
 /// in sequence.
@@ -54,6 +56,8 @@ pub struct Control {
     /// The beat of the turns, while writes are paced.
     turns: Option<Beat>,
     woken_at: Moment,
+    /// Only a large cluster has them.
+    tick_slots: Option<TickSlots>,
 }
 
 impl Control {
@@ -73,6 +77,7 @@ impl Control {
             window: Default::default(),
             turns: None,
             woken_at: Moment::ZERO,
+            tick_slots: None,
             node,
             poll,
             handle,
@@ -90,8 +95,11 @@ impl Control {
             // process between the two would make the node date a lease from before the request for
             // it was sent.
             let mut messages = Vec::new();
-            for socket in &ready {
-                self.peers.handle_ready(socket, |message| messages.push(message));
+            self.read_sockets(&ready, &mut messages);
+            if let Some(pause) = self.pause_for_heartbeats(now()) {
+                std::thread::sleep(pause);
+                self.poll_sockets(&mut ready, Duration::ZERO)?;
+                self.read_sockets(&ready, &mut messages);
             }
             let (events, turn) = (self.handle.inbox.take(), now());
             for message in messages {
@@ -138,6 +146,12 @@ impl Control {
         let is_paced = self.pacer.observe(rate, self.search_load);
         self.turns = is_paced.then(|| beat(BEAT).turns());
         self.node.handle(Input::Beat(is_paced.then(|| beat(BEAT))), turn);
+
+        let servers = self.handle.metadata().map_or(0, |metadata| metadata.servers.len());
+        self.tick_slots = (servers > MAX_PROMPT_SERVERS).then_some(TickSlots { offset });
+        if let Some((slots, (_, me))) = self.tick_slots.zip(self.handle.identity()) {
+            self.node.handle(Input::AlignTicks(slots.ticks_of(me)), turn);
+        }
     }
 
     /// Sleeps until the next turn.
@@ -165,10 +179,22 @@ impl Control {
         self.poll_sockets(ready, timeout)
     }
 
+    /// How long to wait for the rest of a slot's heartbeats. This server's own tick does not wait.
+    fn pause_for_heartbeats(&self, now: Moment) -> Option<Duration> {
+        let slots = self.tick_slots.filter(|_| self.turns.is_none())?;
+        Some(slots.pause(now).min(self.node.next_timeout() - now)).filter(|pause| !pause.is_zero())
+    }
+
     fn poll_sockets(&mut self, ready: &mut Events, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(ready, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
             result => result,
+        }
+    }
+
+    fn read_sockets(&mut self, ready: &Events, messages: &mut Vec<Bytes>) {
+        for socket in ready {
+            self.peers.handle_ready(socket, |message| messages.push(message));
         }
     }
 

@@ -41,6 +41,7 @@ mod slow_log;
 #[allow(unsafe_code)]
 mod steering;
 mod strain;
+mod tick_slots;
 mod transport;
 mod vitals;
 

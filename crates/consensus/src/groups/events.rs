@@ -110,6 +110,16 @@ impl Groups {
         self.next_tick
     }
 
+    /// Puts the next tick off a little, towards the first moment `after` it at which the host wants one.
+    /// No tick comes sooner for that, so no time-out is shortened.
+    pub fn align_ticks(&mut self, after: impl FnOnce(Moment) -> Moment) {
+        let early_by = after(self.next_tick) - self.next_tick;
+        let is_just_late = early_by > TICK - TICK / 200;
+        if !is_just_late {
+            self.next_tick = self.next_tick + early_by.min(TICK / 10);
+        }
+    }
+
     /// Does nothing before [`next_tick`](Self::next_tick). Missed ticks are not made up for.
     pub fn handle_tick(&mut self, now: Moment) {
         if now < self.next_tick {

@@ -34,6 +34,7 @@ impl Member {
             Input::DateJumped => cx.groups.renew_leases(),
             Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::Beat(beat) => cx.partitions.set_beat(beat),
+            Input::AlignTicks(beat) => cx.groups.align_ticks(|from| beat.after(from)),
             Input::Shutdown => self.departure.begin(cx),
         }
         self.cx.config.gate.open();

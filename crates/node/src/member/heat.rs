@@ -1,6 +1,8 @@
 //! Reports each server's search load to the leader of the metadata, which uses the reports to give
 //! hot partitions read replicas. The reports also have the replicas' sizes, which every server needs.
 
+use std::collections::BTreeSet;
+
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
 use trellis_consensus::MAX_PROMPT_SERVERS;
@@ -23,6 +25,9 @@ pub struct UsageReports {
     /// As the metadata's leader: what the servers have reported.
     heat: Heat,
     rounds: usize,
+    /// The latest report, and the peers to which it goes with their next heartbeats.
+    latest: Option<Usage>,
+    owed: BTreeSet<ServerId>,
 }
 
 impl UsageReports {
@@ -52,17 +57,28 @@ impl UsageReports {
         let (servers, leader) = (cx.metadata.servers.len(), cx.groups.leader(METADATA_GROUP));
         let period = if servers > MAX_PROMPT_SERVERS { servers / REPORTS_PER_ROUND } else { 1 };
         self.rounds += 1;
-        let is_due = |&to: &ServerId| {
-            Some(to) == leader || (self.rounds + (to.0 + cx.me.0) as usize).is_multiple_of(period)
-        };
-        for server in cx.liveness.live_peers().filter(is_due) {
-            cx.messenger.send(server, Channel::Control, &message);
+        self.latest = Some(usage.clone());
+        self.owed.retain(|&to| cx.liveness.is_up(to));
+        for to in cx.liveness.live_peers() {
+            if period == 1 || Some(to) == leader {
+                cx.messenger.send(to, Channel::Control, &message);
+            } else if (self.rounds + (to.0 + cx.me.0) as usize).is_multiple_of(period) {
+                self.owed.insert(to);
+            }
         }
         if cx.leads(METADATA_GROUP) {
             self.heat.record(cx.me, usage);
             return changes.propose_plan(cx, self.heat.plan(&cx.metadata, cx, ROUNDS_EVERY));
         }
         self.heat = Heat::default();
+    }
+
+    /// Adds the latest report to this turn's heartbeats, for the peers that are owed one.
+    pub fn send_owed(&mut self, cx: &mut MemberContext) {
+        let Some(usage) = &self.latest else { return };
+        for to in Vec::from_iter(cx.messenger.addressees().filter(|to| self.owed.remove(to))) {
+            cx.messenger.send(to, Channel::Control, &Message::Usage(usage.clone()));
+        }
     }
 
     pub fn handle_report(&mut self, cx: &mut MemberContext, from: ServerId, usage: Usage) {

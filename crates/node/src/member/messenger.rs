@@ -109,6 +109,11 @@ impl Messenger {
         }
     }
 
+    /// The peers to which this turn writes anyway. One may come twice.
+    pub fn addressees(&self) -> impl Iterator<Item = ServerId> {
+        self.open.keys().filter(|to| to.channel == Channel::Control).map(|to| to.server)
+    }
+
     /// Sends a header, even if there is nothing else to send.
     pub fn greet(&mut self, to: ServerId) {
         self.envelope(Destination::ordinary(to));

@@ -336,6 +336,7 @@ impl Member {
         }
         self.witnesses.end_lapsed_waivers(cx, &self.gossip);
         upkeep::follow_load(cx, self.usage.search_load());
+        self.usage.send_owed(cx);
         self.resource_monitor.measure_room(cx);
         self.resource_monitor.keep_last_room(cx, &self.replicas);
         self.resource_monitor.watch_progress(cx, &self.replicas);

@@ -11,7 +11,7 @@ const WIDE: u32 = 1 << 31;
 
 /// A slab's number and its cell. Only a cell of over half a million vertices, or a collection of thirty
 /// billion, has ids that are too wide for that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Entry(u32);
 
 impl Entry {
@@ -35,9 +35,16 @@ impl Entry {
     #[inline]
     #[allow(clippy::ptr_arg, reason = "making a slice would read a line that a walk does not need")]
     pub fn id(self, wide_ids: &Vec<SlabId>) -> SlabId {
-        if self.0 >= WIDE {
-            return self.wide_id(wide_ids);
-        }
+        if self.0 >= WIDE { self.wide_id(wide_ids) } else { self.narrow_id() }
+    }
+
+    #[inline]
+    pub fn are_narrow<const N: usize>(entries: &[Self; N]) -> bool {
+        entries.iter().fold(0, |bits, entry| bits | entry.0) < WIDE
+    }
+
+    #[inline]
+    pub fn narrow_id(self) -> SlabId {
         SlabId { cell: CellId(self.0 % (1 << CELL_BITS)), number: self.0 >> CELL_BITS }
     }
 

@@ -126,13 +126,29 @@ impl StoredEdges<'_> {
 
     #[inline]
     pub fn append_targets(self, targets: &mut Vec<VertexKey>) {
-        let key = move |edge: Edge| {
-            VertexKey::new(self.dictionary[edge.entry()].id(self.wide_ids), edge.0 as usize)
-        };
-        let Some(line) = self.line() else { return targets.extend(self.each().map(key)) };
+        // A whole number of SIMD registers.
+        const LANES: usize = LINE_EDGES.next_multiple_of(4);
+        let Some(line) = self.line() else { return self.append_each(targets) };
+        let (mut entries, mut edges) = ([Entry::default(); LANES], [0; LANES]);
+        for at in 0..LINE_EDGES {
+            let edge = Edge::read(line, NARROW_BITS, at);
+            (entries[at], edges[at]) = (self.dictionary[edge.entry()], edge.0);
+        }
+        if !Entry::are_narrow(&entries) {
+            return self.append_each(targets);
+        }
+        let mut keys = [VertexKey(0); LANES];
+        for at in 0..LANES {
+            keys[at] = VertexKey::new(entries[at].narrow_id(), edges[at] as usize);
+        }
         let known = targets.len();
-        targets.extend((0..LINE_EDGES).map(|at| key(Edge::read(line, NARROW_BITS, at))));
+        targets.extend_from_slice(&keys);
         targets.truncate(known + usize::from(line[0]));
+    }
+
+    fn append_each(self, targets: &mut Vec<VertexKey>) {
+        let slab = |edge: Edge| self.dictionary[edge.entry()].id(self.wide_ids);
+        targets.extend(self.each().map(|edge| VertexKey::new(slab(edge), edge.index())));
     }
 }
 

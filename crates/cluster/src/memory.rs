@@ -18,6 +18,8 @@ const HEADROOM_DIVISOR: u64 = 10;
 const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 /// What the rest of the process takes under heavy writes, with the program's own pages.
 const WORKING_BYTES: u64 = 88 << 20;
+/// That covers this much of what collections take apart from their vectors.
+const FIXED_BYTES_IN_WORK: u64 = 4 << 20;
 /// A server that is too small to spare [`WORKING_BYTES`] keeps back only what it has beyond this, so
 /// that the smallest can still store something.
 const SMALLEST_STORE_BYTES: u64 = 58 << 20;
@@ -46,6 +48,13 @@ const SAME_SIZE_SHARE: f64 = 0.98;
 pub fn full_at_bytes(memory_bytes: u64) -> u64 {
     let working_bytes = WORKING_BYTES.min(memory_bytes.saturating_sub(SMALLEST_STORE_BYTES));
     memory_bytes - (memory_bytes / HEADROOM_DIVISOR).clamp(working_bytes, MAX_HEADROOM_BYTES)
+}
+
+/// The part of `fixed_bytes`, which is what collections take apart from their vectors, that counts towards
+/// [`full_at_bytes`]. Half of the headroom that the work does not need is there for them.
+pub fn beyond_headroom_bytes(memory_bytes: u64, fixed_bytes: u64) -> u64 {
+    let unneeded_bytes = (memory_bytes - full_at_bytes(memory_bytes)).saturating_sub(WORKING_BYTES);
+    fixed_bytes.saturating_sub(FIXED_BYTES_IN_WORK + unneeded_bytes / 2)
 }
 
 /// What writing to replicas of these dimensions and sizes takes beyond the usual. It counts towards

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::memory::{
-    REPLICA_BYTES, all_collections_bytes, full_at_bytes, long_work_bytes,
+    REPLICA_BYTES, all_collections_bytes, beyond_headroom_bytes, full_at_bytes, long_work_bytes,
 };
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::read_replicas::Usage;
@@ -19,8 +19,6 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// A server's headroom covers this much of what collections take apart from their vectors.
-const FIXED_BYTES_IN_HEADROOM: u64 = 4 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
 const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
@@ -121,7 +119,7 @@ impl ResourceMonitor {
         });
         let replica_bytes = usage.memory_bytes()
             + long_work_bytes(cx.config.server.memory_bytes, shapes)
-            + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
+            + beyond_headroom_bytes(cx.config.server.memory_bytes, fixed_bytes);
         let most_bytes = full_at_bytes(cx.config.server.memory_bytes);
         self.is_short_of_memory = replica_bytes > most_bytes;
         cx.partitions.set_spare_memory(most_bytes.saturating_sub(replica_bytes));
@@ -203,4 +201,41 @@ fn is_unneeded_here(cx: &MemberContext, gossip: &Gossip, owner: PartitionId) -> 
     let is_replaced = !voters.is_empty() && voters.iter().all(is_well_elsewhere);
     let is_read_replica = cx.metadata.non_voters(owner).contains(&cx.me);
     cx.metadata.is_dropped(owner) || (gossip.is_current(cx) && is_replaced && !is_read_replica)
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_cluster::memory::collection_bytes;
+    use trellis_graph::{DEFAULT_MAX_DEGREE, SlabId, build_slab};
+    use trellis_types::{Address, CellId};
+
+    use super::*;
+
+    /// That profile allows a quarter of the index's bytes, and 256 MiB. The slab is a typical one of that size.
+    #[test]
+    fn servers_with_100m_vectors_in_the_ssd_profile_have_room_for_three_percent_more() {
+        const CELL_ROWS: u32 = 1750;
+        let edges = Vec::from_iter(
+            (0..CELL_ROWS).map(|slot| [Address { cell: CellId(slot % 1300), slot }]),
+        );
+        let vertices = Vec::from_iter(edges.iter().map(|edges| (&edges[..], 0)));
+        let points = || {
+            (0..CELL_ROWS)
+                .map(|row| Vec::from_iter((1..=96).map(|axis| ((row * axis) as f32).sin())))
+        };
+        let slab = build_slab(SlabId::of(edges[0][0]).0, 96, DEFAULT_MAX_DEGREE, &vertices, points);
+        // A vector also has a record and a directory entry on disk, and half a byte in RAM for their pages.
+        let disk_bytes = slab.to_bytes().len() as u64 + u64::from(CELL_ROWS) * (409 + 24);
+        let ram_bytes = slab.memory_bytes() as u64 + u64::from(CELL_ROWS) / 2;
+
+        let cells = 100_000_000 / u64::from(CELL_ROWS);
+        for servers in [10, 20, 40] {
+            let slabs = 3 * cells / servers;
+            let memory_bytes = slabs * disk_bytes / 4 + (256 << 20);
+            let fixed_bytes =
+                beyond_headroom_bytes(memory_bytes, collection_bytes(96, 400 * cells));
+            let grown_bytes = slabs * ram_bytes * 103 / 100 + fixed_bytes;
+            assert!(grown_bytes <= full_at_bytes(memory_bytes), "on {servers} servers");
+        }
+    }
 }

@@ -34,6 +34,10 @@ const MIN_CELLS_PER_PARTITION: u64 = 4;
 const PARTITIONS_PER_SERVER: u64 = 4;
 /// Even one server gets this many partitions, so that some can move to servers that join later.
 const MIN_PARTITIONS: u64 = 8;
+/// Beyond so many partitions, servers get fewer than usual unless each would have so many rows. Every
+/// replica brings its server two more peers, for heartbeats, log entries and probes.
+const MANY_PARTITIONS: u64 = 160;
+const ROWS_WORTH_A_PARTITION: u64 = 100_000;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
 const MIN_SAMPLE_ROWS: u64 = 32_768;
@@ -55,7 +59,9 @@ pub struct Shape {
 impl Shape {
     pub fn new(rows: u64, servers: usize) -> Self {
         let servers = servers as u64;
-        let per_server = rows.div_ceil(MAX_ROWS_PER_PARTITION * servers).max(PARTITIONS_PER_SERVER);
+        let worthwhile = MANY_PARTITIONS.max(rows / ROWS_WORTH_A_PARTITION) / servers;
+        let usual = worthwhile.clamp(1, PARTITIONS_PER_SERVER);
+        let per_server = rows.div_ceil(MAX_ROWS_PER_PARTITION * servers).max(usual);
         let partitions = (per_server * servers).max(MIN_PARTITIONS);
         let small_cells = (rows / MIN_ROWS_PER_CELL).min(partitions * MIN_CELLS_PER_PARTITION);
         let cells = (rows / ROWS_PER_CELL).max(small_cells).max(1);
@@ -180,4 +186,16 @@ fn zones(servers: &[(ServerId, Option<&str>)]) -> Vec<u32> {
         servers.iter().position(|&(_, other)| name.is_some() && other == name).unwrap_or(own) as u32
     };
     servers.iter().enumerate().map(zone).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_a_large_cluster_a_small_collection_gets_fewer_partitions_for_each_server() {
+        let each = |rows, servers| Shape::new(rows, servers).partitions / servers;
+        assert_eq!([10, 40, 60, 200].map(|servers| each(2_000_000, servers)), [4, 4, 2, 1]);
+        assert_eq!([100_000_000, 10_000_000_000].map(|rows| each(rows, 200)), [4, 13]);
+    }
 }

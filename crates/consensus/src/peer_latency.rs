@@ -163,10 +163,13 @@ impl PeerLatency {
 
     /// Whether the peer has just spiked, and a trip was twice as late as a spike has to be.
     pub fn has_stalled(&self, now: Moment) -> bool {
+        if !self.has_spiked_since(now) {
+            return false;
+        }
         let best = self.best().unwrap_or_default();
         let is_long =
             |&(at, took): &(Moment, _)| now - at < SPIKES_WITHIN && took >= best + 2 * SPIKE;
-        self.has_spiked_since(now) && self.trips.iter().any(is_long)
+        self.trips.iter().any(is_long)
     }
 
     /// Whether all of this peer's recent trips took much longer than `peak`, which is the longest

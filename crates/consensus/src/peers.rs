@@ -3,6 +3,7 @@
 //! All of this is only a hint, apart from the list of servers. Nothing here decides what is committed, or that an answer is up
 //! to date.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -128,6 +129,10 @@ impl Peers {
     /// The cluster's other servers, or every peer if the host has not listed them.
     pub fn listed(&self) -> impl Iterator<Item = ServerId> {
         self.servers().filter(|&server| self.is_listed(server))
+    }
+
+    pub fn are_few(&self) -> bool {
+        self.peers.len() < MAX_PROMPT_SERVERS
     }
 
     pub fn is_listed(&self, server: ServerId) -> bool {
@@ -300,9 +305,12 @@ impl Peers {
 
     /// The peers whose messages take much longer just now than the quickest peer's do.
     pub fn delayed_links(&self) -> impl Iterator<Item = ServerId> {
-        let best = self.peers.values().filter_map(|peer| peer.latency.best()).min();
-        let is_delayed =
-            move |peer: &Peer| peer.latency.is_delayed_beside(best.unwrap_or_default());
+        let best =
+            LazyCell::new(|| self.peers.values().filter_map(|peer| peer.latency.best()).min());
+        let is_delayed = move |Peer { latency, .. }: &Peer| {
+            latency.is_delayed_beside(Duration::ZERO)
+                && latency.is_delayed_beside(best.unwrap_or_default())
+        };
         self.peers.iter().filter(move |(_, peer)| is_delayed(peer)).map(|(&server, _)| server)
     }
 
@@ -423,7 +431,7 @@ impl Peers {
     pub fn set_roles(&mut self, roles: Roles) {
         if roles != self.roles {
             self.roles = roles;
-            let is_small = self.peers.len() < MAX_PROMPT_SERVERS;
+            let is_small = self.are_few();
             for (&server, peer) in &mut self.peers {
                 if is_small || peer.shares_group {
                     self.heartbeats_due.insert(server);

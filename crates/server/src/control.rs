@@ -35,6 +35,7 @@ const BEAT: Duration = Duration::from_millis(14);
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = ticks(9).checked_div(10).unwrap();
+const CLOSE_STRANGERS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Control {
     node: Node,
@@ -45,6 +46,7 @@ pub struct Control {
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
+    close_strangers_at: Moment,
     /// What the search threads had done when their load was last measured.
     work: WorkCounts,
     /// When the turns so far would have ended, had they all been evenly spaced.
@@ -70,6 +72,7 @@ impl Control {
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
+            close_strangers_at: Moment::ZERO,
             work: WorkCounts::default(),
             paced_until: Moment::ZERO,
             search_load: 0.0,
@@ -106,9 +109,12 @@ impl Control {
                 self.node.handle(Input::Message(message), turn);
             }
             events.into_iter().for_each(|event| self.handle_event(event, turn));
+            if turn >= self.close_strangers_at {
+                self.close_strangers_at = turn + CLOSE_STRANGERS_EVERY;
+                self.peers.close_silent_strangers(Instant::now());
+            }
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
-                self.peers.close_silent_strangers(Instant::now());
                 let load = self.handle.searchers().load();
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();

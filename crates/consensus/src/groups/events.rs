@@ -116,7 +116,7 @@ impl Groups {
         let early_by = after(self.next_tick) - self.next_tick;
         let is_just_late = early_by > TICK - TICK / 200;
         if !is_just_late {
-            self.next_tick = self.next_tick + early_by.min(TICK / 10);
+            self.next_tick += early_by.min(TICK / 10);
         }
     }
 
@@ -145,7 +145,13 @@ impl Groups {
             return;
         }
         self.notaries.tick(self.effects.wanted_position().is_some(), &self.peers);
-        self.revise_notaries(false);
+        // That weighs every server, so a large cluster looks for better notaries only once a second.
+        if self.peers.are_few()
+            || !self.notaries.are_well(&self.peers)
+            || self.ticks.is_multiple_of(TICKS_PER_SECOND)
+        {
+            self.revise_notaries(false);
+        }
 
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);

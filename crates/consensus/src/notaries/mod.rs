@@ -93,6 +93,13 @@ impl Notaries {
         self.progress.values_mut().for_each(|progress| progress.asked = progress.saved);
     }
 
+    /// Whether no change is under way, and every notary can save.
+    pub fn are_well(&self, peers: &Peers) -> bool {
+        self.committees.as_ref().is_some_and(|both| {
+            both.next.is_none() && both.current.servers().all(|server| peers.can_save(server))
+        })
+    }
+
     /// Begins, redirects or abandons a change of committee.
     pub fn revise(&mut self, candidates: &Candidates, log: &mut LogBatcher) {
         let is_up = |server| candidates.peers.is_up(server);

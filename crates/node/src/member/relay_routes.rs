@@ -133,13 +133,14 @@ impl RelayRoutes {
     }
 
     /// Chooses the relays again, and says whether they have changed.
-    pub fn revise(&mut self, servers: impl Iterator<Item = ServerId>, now: Moment) -> bool {
+    pub fn revise(&mut self, servers: impl Iterator<Item = ServerId> + Clone, now: Moment) -> bool {
         let direct_until = now + silence(self.peers.len());
-        let mut earlier = std::mem::take(&mut self.peers);
-        for server in servers.filter(|&server| server != self.me) {
+        let others = servers.filter(|&server| server != self.me);
+        if !others.clone().eq(self.peers.keys().copied()) {
             // A new server counts as heard at first, to give its messages time to arrive.
             let new = || PeerRoute { direct_until, ..PeerRoute::default() };
-            self.peers.insert(server, earlier.remove(&server).unwrap_or_else(new));
+            self.peers =
+                others.map(|id| (id, self.peers.remove(&id).unwrap_or_else(new))).collect();
         }
         let silent = self
             .peers

@@ -40,3 +40,22 @@ had room to give, no server passed its budget in any of our runs.
 
 Writes also cost the cache about 50 MiB of its 220 at 3M vectors a server, in unsaved changes, holes and buffers. By
 [record-cache.md](record-cache.md) that is a sixth more reads, and it has not been won back.
+
+## The ssd profile at 100M, again
+In format 7 it [refused inserts](separate-machines.md#the-ssd-profile-has-no-room-for-inserts-at-100m) on 10 and 20 servers. Nothing had leaked: the caches still had room. Those runs had 572 B of files for each vector. Records and the directory take 434 of them,
+and a slot 132. The other 6 are dictionaries, of about 1,300 entries for each slab, which grow with the collection.
+
+| B for each stored vector, by arithmetic | 10 servers | 20 |
+|---|---|---|
+| The profile, less the headroom | 143.0 | 144.8 |
+| ... and less 77 MB for routers: the mark for inserts | 140.4 | 139.7 |
+| The replicas | 140.2 | 140.2 |
+| **The replicas, with entries of four bytes and not eight** | 137.2 | 137.2 |
+| **The mark, once the headroom covers routers** | 143.0 | 144.6 |
+
+A large server keeps back 256 MiB where its work takes 88, so half of the difference now goes to routers. A third of their charge is for a second generation, which is seldom there.
+Simply lowering the headroom would have taken the same slack from servers with small routers too.
+
+The first decoding of the short entries had a branch for each edge, and cost a search 5 µs. A list's entries are now decoded together.
+
+A test builds such a slab, and checks for 3% of room. **No 100M collection was run again,** and tombstones can take that room in a long stream of deletes.

@@ -77,3 +77,20 @@ all servers. `check` found no damage after any pass.
 - Free slots are reused within their cell, whose memory is given back only when it is quite empty.
 
 Since [H3](bug-H3-full-memory.md), a round does not wait for a partition that has long been lost, and free slots give back their memory.
+
+## A new partition linked to a slot that was being freed
+
+Seed 4200524, one of about 1,200 at 73e8fa9f, ended with an edge to a free slot. No answer was wrong, but promise 13 was broken.
+
+A partition began a round at 15.42 s, and its log learned of two new partitions 0.08 s later, so the round rightly left them out. At 16.2 s one of those linked a vertex. Its search walked a replica
+on a server that had just woken, where the round had not begun and the target was alive. Any old partition would have refused the edge for its old epoch. The new one had heard of no epoch at all.
+
+The argument that "a replica that is behind does no harm, since its epoch is behind too" had missed this. I first suspected the sweep's cursor, and cells whose numbers are reused. Printing every command that named the slot settled it.
+
+| Option | |
+|---|---|
+| Tell new partitions the epoch when the log learns of them | The message races with the edge, and old logs would replay differently. |
+| Add new partitions to the round under way | A round that has already ended has the same hole. |
+| **A replica gives edges only to partitions that its own log knows** | Whatever is alive there can then be condemned only by a round that asks them. It changes no message and nothing stored. |
+
+The same check guards back-edges, which a deposed leader might send. No test reaches that half. The planted bug is `link-to-unaware-replica`.

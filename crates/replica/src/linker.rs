@@ -132,7 +132,11 @@ impl Linker {
             let usable =
                 replicas.values().map(|replica| (&replica.state, replica.leader.is_some()));
             let usable = usable.filter(|&(state, leads)| {
-                state.layout.collection == collection && (leads || state.index.has_had_lease())
+                state.layout.collection == collection
+                    && (leads || state.index.has_had_lease())
+                    && searches
+                        .iter()
+                        .all(|search| state.may_be_linked_from(search.ticket.partition))
             });
             let indexes =
                 Vec::from_iter(usable.map(|(state, _)| (state.partition, state.index.clone())));

@@ -22,6 +22,7 @@ pub(super) fn send(
     for edge in edges {
         let to = layout.owner(edge.neighbour.address.cell);
         if to != own
+            && turn.state.may_be_linked_from(to)
             && let Some(back_edge) = BackEdge::along(edge, vertex, epoch)
             && let Some(leader) = turn.cx.topology.leader(to)
         {

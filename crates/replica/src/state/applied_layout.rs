@@ -85,6 +85,12 @@ impl PartitionState {
         self.protocol.applied_layout.owners.len().max(self.layout.owners.len())
     }
 
+    /// Whether `other` may be given edges to the vertices that are alive here. If this replica has
+    /// yet to learn of it, they may be condemned further on in the log, by a round that leaves it out.
+    pub fn may_be_linked_from(&self, other: PartitionId) -> bool {
+        self.partitions().contains(&other)
+    }
+
     /// Every partition that may have an edge into this one.
     pub fn partitions(&self) -> &[PartitionId] {
         match &*self.protocol.applied_layout.partitions {

@@ -68,6 +68,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64) -> Self {
+        Self::whose_logs_know_of(SERVERS as usize, seed)
+    }
+
+    /// To every replica, the other partitions look as new ones do to a replica that is behind.
+    pub fn whose_logs_know_of(first_partitions: usize, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let space = Space::new(Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 });
         let sample: Vec<_> = (0..500).flat_map(|_| space.point(&random_vector(&mut rng))).collect();
@@ -76,7 +81,6 @@ impl Cluster {
         let placement = partitions.iter().map(|&p| (p, replicas(p))).collect();
         let owners = partitions.iter().copied().cycle().take(CELLS).collect();
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
-        let first_partitions = partitions.len();
         let version = Default::default();
         let layout = Arc::new(WriteLayout {
             fields: Default::default(),

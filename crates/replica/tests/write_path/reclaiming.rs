@@ -15,14 +15,32 @@ fn tombstones(cluster: &Cluster) -> usize {
     replicas.map(|index| index.read().graph.counts().tombstones).sum()
 }
 
+fn in_partition(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>, partition: u32) {
+    let upsert = |id: u64| Write::upsert(id.into(), vector_in(cluster, partition));
+    let writes = ids.into_iter().map(upsert).collect();
+    save(cluster, writes);
+}
+
+#[test]
+fn a_new_partition_gets_no_edge_from_a_replica_whose_rounds_would_leave_it_out() {
+    let mut cluster = Cluster::whose_logs_know_of(4, 2);
+    let is_listed_by_an_old_one =
+        |&id: &u64| cluster.layout.directory_owner(id.into()) != PartitionId(5);
+    let ids = Vec::from_iter((0..).filter(is_listed_by_an_old_one).take(22));
+    let (old, new) = ids.split_at(20);
+    in_partition(&mut cluster, old.to_vec(), 1);
+    cluster.run_for(Duration::from_secs(1));
+    in_partition(&mut cluster, new.to_vec(), 5);
+    cluster.run_for(Duration::from_secs(1));
+    save(&mut cluster, deletes(old.to_vec()));
+    cluster.run_for(Duration::from_secs(25));
+    assert_eq!(tombstones(&cluster), 0);
+    assert_no_edge_dangles(&cluster);
+}
+
 #[test]
 fn a_slow_linking_search_adds_no_edge_from_a_partition_that_had_nothing_to_sweep() {
     let mut cluster = Cluster::new(2);
-    let in_partition = |cluster: &mut Cluster, ids: std::ops::Range<u64>, partition| {
-        let writes =
-            ids.map(|id| Write::upsert(id.into(), vector_in(cluster, partition))).collect();
-        save(cluster, writes);
-    };
     in_partition(&mut cluster, 0..20, 1);
     assert_sound(&mut cluster, 20);
     cluster.search_time = Duration::from_secs(20);

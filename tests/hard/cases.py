@@ -361,6 +361,12 @@ def uniform_2(rng):
 
 
 @case
+def uniform_12_large(rng):
+    """Cells are deep here: a query is far nearer to its results than to any centroid."""
+    return plain(rng, lambda n: rng.random((n, 12), np.float32), 2_500_000)
+
+
+@case
 def gaussian_8(rng):
     return plain(rng, lambda n: rng.standard_normal((n, 8)), 100_000)
 

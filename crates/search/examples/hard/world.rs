@@ -233,6 +233,7 @@ impl World {
         for &address in tombstones {
             condemned.entry(SlabId::of(address).0).or_default().push(address);
         }
+        condemned.values_mut().for_each(|on_slab| on_slab.sort_unstable());
         let on_slab = |slab| condemned.get(&slab).map_or(&[][..], Vec::as_slice);
         let sweep = |replica: &Arc<SharedIndex>| {
             let graph = &mut replica.write().graph;

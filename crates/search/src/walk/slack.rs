@@ -15,8 +15,8 @@ const FLATNESS: (f32, f32) = (0.25, 1.2);
 /// A later holder's best vertices were mostly sighted elsewhere, which says little of its own part of the graph.
 const LATER_HOLDER: f32 = 1.2;
 /// Vertices that lack edges have lost them to deletes. The slack grows by this many times the lacking share,
-/// up to the second number.
-const WEAR: (f32, f32) = (5.0, 0.7);
+/// up to the second number. That holds recall about where it was after the import: see journal/worn-graphs.md.
+const WEAR: (f32, f32) = (2.5, 0.35);
 /// Sightings are averaged over about so many of the best vertices, if there are more.
 const SAMPLED: usize = 100;
 

@@ -308,6 +308,28 @@ fn most_ordinary_searches_scan_no_cell() {
 }
 
 #[test]
+fn a_graph_that_has_lost_one_edge_in_sixteen_keeps_its_recall_for_few_more_steps() {
+    let mut rig = rig_of(&BUILT);
+    let before = answers(&mut rig, &QUERIES, |request| request);
+    remove_edges(&rig, |edge| (edge.from.slot + edge.to.slot).is_multiple_of(16));
+    let after = answers(&mut rig, &QUERIES, |request| request);
+    let ratio = mean(&after, |it| it.trace.steps) / mean(&before, |it| it.trace.steps);
+    let loss = recall(&before, 10) - recall(&after, 10);
+    assert!(ratio < 1.2 && loss < 0.005, "{ratio}, {loss}");
+}
+
+fn remove_edges(rig: &Rig, is_removed: impl Fn(&EdgeRef) -> bool) {
+    for shared in rig.layout.partitions.iter().flat_map(|placement| replicas(rig, placement.id)) {
+        let graph = &mut shared.write().graph;
+        let vertices: Vec<Address> = graph.addresses(SlotState::Linked).collect();
+        let edge_refs = vertices
+            .iter()
+            .flat_map(|&from| graph.neighbours(from).map(move |to| EdgeRef { from, to }));
+        graph.remove_edges(&edge_refs.filter(&is_removed).collect::<Vec<_>>());
+    }
+}
+
+#[test]
 fn a_search_for_one_result_ends_early_once_it_has_a_close_match() {
     let (mut rig, queries) = (rig_of(&BUILT), perturbed(&BASE[..200 * DIM], 0.05, 0));
     let [one, ten] = [1, 10].map(|k| answers(&mut rig, &queries, |it| EngineRequest { k, ..it }));
@@ -386,14 +408,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
 #[test]
 fn a_shadow_search_is_exact_even_in_a_graph_with_no_edges() {
     let mut rig = rig_of(&BUILT);
-    for shared in rig.layout.partitions.iter().flat_map(|placement| replicas(&rig, placement.id)) {
-        let graph = &mut shared.write().graph;
-        let vertices: Vec<Address> = graph.addresses(SlotState::Linked).collect();
-        let edge_refs = vertices
-            .iter()
-            .flat_map(|&from| graph.neighbours(from).map(move |to| EdgeRef { from, to }));
-        graph.remove_edges(&edge_refs.collect::<Vec<_>>());
-    }
+    remove_edges(&rig, |_| true);
     let shadows =
         answers(&mut rig, &QUERIES, |request| EngineRequest { is_shadow: true, ..request });
     assert!(recall(&shadows, 10) > 0.998, "{}", recall(&shadows, 10));

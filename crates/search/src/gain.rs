@@ -8,7 +8,7 @@ use std::mem::take;
 
 use trellis_routing::{RoutingLayout, add};
 use trellis_types::CellId;
-use trellis_vector::{Scoring, prefetch};
+use trellis_vector::prefetch;
 
 use crate::baton::Baton;
 use crate::effort::{FEWEST_JUDGED, Rules};
@@ -37,10 +37,6 @@ const MOST_SIGHTINGS: u8 = 8;
 const ENTRY_VOTES: f32 = 40.0;
 /// Votes count for more after so many steps.
 const USUAL_STEPS: f32 = 64.0;
-/// In few dimensions, the home's centroid is over this many scales away. Walks there are short and meet few
-/// candidates, each of which is far likelier to be a result. So their votes count for up to so much more.
-const DEEP_CELLS: f32 = 1.5;
-const MOST_FOR_DEPTH: f32 = 6.0;
 /// How many centroids' scores a [`Ballot`] remembers.
 const CELLS_REMEMBERED: usize = 1024;
 
@@ -51,6 +47,8 @@ pub(crate) struct Standing {
     pub scale: f32,
     /// The most that the true score of the last result can be.
     pub ceiling: f32,
+    /// A thin walk meets few candidates, each of which is far likelier to be a result. This is at least 1.
+    pub thinness: f32,
     pub rules: Rules,
 }
 
@@ -71,7 +69,7 @@ pub(crate) fn estimate(
     baton: &mut Baton,
     layout: &RoutingLayout,
     point: &[f32],
-    Standing { last, scale, ceiling, rules }: Standing,
+    Standing { last, scale, ceiling, thinness, rules }: Standing,
     (remote, visited): (&[Candidate], &Visited),
     Ballot { centroids, votes, voted }: &mut Ballot,
 ) {
@@ -125,10 +123,9 @@ pub(crate) fn estimate(
         (new, new.score <= cut(&new))
     });
 
-    let depth = if scoring == Scoring::L2 { cells.home_score / (DEEP_CELLS * scale) } else { 1.0 };
-    let for_depth = if depth > 1.0 { depth.powi(5).min(MOST_FOR_DEPTH) } else { 1.0 };
     // A long walk has shown that its results are hard to find.
-    let per_vote = for_depth * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
+    let per_vote =
+        thinness.powi(4) * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
     let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
     votes.resize(layout.partitions.len(), 0.0);
     for &Candidate { address, score, sightings } in &*candidates {

@@ -2,6 +2,7 @@
 //! still lacks. journal/even-effort.md has the fits.
 
 use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_vector::Scoring;
 
 use super::Walk;
 
@@ -18,16 +19,17 @@ const LATER_HOLDER: f32 = 1.2;
 /// up to the second number. That holds recall about where it was after the import: see journal/worn-graphs.md.
 const WEAR: (f32, f32) = (2.5, 0.35);
 /// Sightings are averaged over about so many of the best vertices, if there are more.
-const SAMPLED: usize = 100;
+const SAMPLED: usize = 60;
+/// A walk is thin if the product of its signs is over this, and at most so many times as thin. See
+/// journal/few-dimensions.md.
+const THIN: (f32, f32) = (0.115, 2.5);
+/// The home's centroid is usually the first number of scales away, and never counts as more than the second.
+const CELL_DEPTH: (f32, f32) = (1.25, 2.5);
 
 impl Walk<'_, '_> {
     /// The slack, as a share of the `scale`.
     pub(super) fn slack(&self, scale: f32) -> f32 {
-        let (best, counts) = (&self.notes.beam.best, &self.notes.counts);
-        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
-        let count = sample.len() as f32;
-        let sightings = sample.map(|found| self.notes.visited.sightings(found.address).max(1));
-        let rarity = sightings.map(|each| 1.0 / f32::from(each)).sum::<f32>() / count;
+        let (rarity, counts) = (self.rarity(), &self.notes.counts);
         let flatness = USUAL_SPREAD * scale / self.baton.progress.walk.cells.spread;
         let flatness = if flatness.is_nan() { 1.0 } else { flatness.clamp(FLATNESS.0, FLATNESS.1) };
         let holder = if counts.earlier_steps > 0 { LATER_HOLDER } else { 1.0 };
@@ -37,6 +39,31 @@ impl Walk<'_, '_> {
         counts.rules.slack
             * holder
             * wear
-            * (USUAL_SIGHTINGS * rarity.min(1.0) * flatness.sqrt()).sqrt()
+            * self.thinness(scale, rarity).cbrt()
+            * (USUAL_SIGHTINGS * rarity * flatness.sqrt()).sqrt()
+    }
+
+    /// One over the harmonic mean of the best vertices' sightings.
+    pub(super) fn rarity(&self) -> f32 {
+        let best = &self.notes.beam.best;
+        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
+        let count = sample.len() as f32;
+        let sightings = sample.map(|found| self.notes.visited.sightings(found.address).max(1));
+        (sightings.map(|each| 1.0 / f32::from(each)).sum::<f32>() / count).min(1.0)
+    }
+
+    /// In few dimensions, few vertices are within the slack, so few edges vouch for any result. Such a walk
+    /// is *thin*. It has three signs, each too noisy alone: its best vertices are rare, their scores rise
+    /// steeply with their rank, and they are far nearer than the home's centroid. Any other walk has 1.
+    pub(super) fn thinness(&self, scale: f32, rarity: f32) -> f32 {
+        let (beam, judged) = (&self.notes.beam, self.baton.judged());
+        let ranks = (self.baton.depth() as f32 / judged as f32).ln();
+        let steepness = (beam.worst() - beam.score_at(judged)) / (scale * ranks);
+        let cell_depth = match self.scoring {
+            Scoring::L2 => (self.baton.progress.walk.cells.home_score / scale).min(CELL_DEPTH.1),
+            Scoring::Dot => CELL_DEPTH.0,
+        };
+        let thinness = rarity * steepness * cell_depth.powi(2) / THIN.0;
+        if thinness.is_finite() { thinness.clamp(1.0, THIN.1) } else { 1.0 }
     }
 }

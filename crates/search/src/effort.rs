@@ -61,7 +61,7 @@ impl Effort {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
         Rules {
-            slack: scaled(0.34, -0.25, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
+            slack: scaled(0.34, -0.38, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
             open_sightings: scaled(16.0 * few, 0.0, -0.3),

@@ -7,12 +7,15 @@
 use rustc_hash::FxHashSet;
 use trellis_graph::{SLAB_SLOTS, SlabId, VertexKey};
 use trellis_types::Address;
-use trellis_vector::widest;
+use trellis_vector::{prefetch_beyond, widest};
 
 /// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
 const FIRST_WORDS: usize = 1 << 12;
-/// A walk for about so many results fills that.
+/// A walk for about so many results fills that. It meets about so many more vertices for each further one.
 const FIRST_RESULTS: usize = 64;
+const WORDS_PER_RESULT: usize = 28;
+/// A larger filter than this does not stay in the L1 cache.
+const CACHED_WORDS: usize = 1 << 13;
 const RUN: usize = 192;
 const FEW_SLABS: usize = 12;
 
@@ -51,7 +54,8 @@ impl Visited {
     /// As [`Self::clear`], with room for a walk that judges so many results.
     pub fn clear_for(&mut self, results: usize) {
         self.kept.clear();
-        self.rebuild(FIRST_WORDS * results.div_ceil(FIRST_RESULTS).next_power_of_two());
+        let further = WORDS_PER_RESULT * results.saturating_sub(FIRST_RESULTS);
+        self.rebuild((FIRST_WORDS + further).next_power_of_two());
     }
 
     /// Marks the targets of `edges` as met, and removes those that were. `ends` says where each source's
@@ -62,6 +66,14 @@ impl Visited {
         for first in (0..edges.len()).step_by(RUN) {
             let own = &edges[first..edges.len().min(first + RUN)];
             probe_all(own, run);
+            if self.words.len() > CACHED_WORDS {
+                for at in
+                    run.words[..own.len()].iter().map(|&at| at as usize & (self.words.len() - 1))
+                {
+                    prefetch_beyond(&self.words, at);
+                    prefetch_beyond(&self.repeats, at);
+                }
+            }
             let new = sift(own, run, &mut self.words, &mut self.repeats);
             while let Some(end) = ends.next_if(|end| **end as usize <= first + own.len()) {
                 *end = (count + usize::from(run.before[*end as usize - first])) as u32;

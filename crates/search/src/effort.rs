@@ -60,8 +60,10 @@ impl Effort {
         let scaled = |usual: f32, by_size: f32, by_rigour: f32| {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
+        let slack = |by_size| scaled(0.34, by_size, if self.rigour < 0.0 { 0.35 } else { 0.2 });
         Rules {
-            slack: scaled(0.34, -0.38, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
+            slack: slack(-0.38),
+            scattered_slack: slack(-0.25),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
             open_sightings: scaled(16.0 * few, 0.0, -0.3),
@@ -94,6 +96,8 @@ impl Effort {
 pub(crate) struct Rules {
     /// How far beyond the last result vertices are expanded, as a share of the walk's scale.
     pub slack: f32,
+    /// The same if all near centroids are nearer than the last result, so that the results may be in any cell.
+    pub scattered_slack: f32,
     pub most_steps: usize,
     /// A query is far from its results if the scale is this many times their radius.
     pub far: f32,

@@ -36,7 +36,11 @@ impl Walk<'_, '_> {
         let room = (self.steps() - counts.earlier_steps) * DEFAULT_MAX_DEGREE;
         let lacking = room.saturating_sub(counts.edges) as f32 / room.max(1) as f32;
         let wear = 1.0 + (WEAR.0 * lacking).min(WEAR.1);
-        counts.rules.slack
+        let cells = &self.baton.progress.walk.cells;
+        let is_scattered =
+            cells.home_score + cells.spread < self.notes.beam.score_at(self.baton.judged());
+        let usual = if is_scattered { counts.rules.scattered_slack } else { counts.rules.slack };
+        usual
             * holder
             * wear
             * self.thinness(scale, rarity).cbrt()

@@ -13,6 +13,8 @@ use crate::effort::CHEAP_CELLS;
 /// An island's leaders have this many sightings, and an unreached centroid scores within this share of
 /// the scale of the home's.
 const ISLAND: (f32, f32) = (7.5, 0.25);
+/// An unreached centroid matters if it scores within this share of the scale of the last result.
+const UNREACHED: f32 = 0.2;
 /// The near centroids are alike if they differ by this share of the scale, once a walk has had all of its
 /// steps. The last is far nearer than the results if it leads them by [`ENGULFED`].
 const FLAT: f32 = 0.24;
@@ -116,7 +118,20 @@ impl Walk<'_, '_> {
             self.rank_more_cells();
             self.notes.counts.wants_hints = true;
         }
-        has_doubts
+        has_doubts || self.doubt_unreached_cells(scale)
+    }
+
+    /// Has each near cell scanned that no edge has led into, although its centroid is about as near as
+    /// the last result. Returns whether that is news.
+    fn doubt_unreached_cells(&mut self, scale: f32) -> bool {
+        if self.scoring == Scoring::Dot || !scale.is_finite() {
+            return false;
+        }
+        let limit = self.target(scale) + UNREACHED * scale;
+        let cells = &mut self.baton.progress.walk.cells;
+        let doubted = cells.near.iter().filter(|near| !near.is_reached && near.score < limit);
+        let doubted = Vec::from_iter(doubted.map(|near| near.cell));
+        doubted.into_iter().filter(|&cell| cells.require(cell)).count() > 0
     }
 
     /// Whether the query is much farther from its results than they are from their own neighbours.

@@ -56,6 +56,7 @@ impl Effort {
         // One miss costs more among few results.
         let few = (k as f32 / judged as f32).min(1.0).powf(0.25);
         let growth = (cells as f32 / CHEAP_CELLS as f32).max(1.0).powf(STEPS_BY_CELLS);
+        let reluctance = (growth * growth).min(MOST_VOTES_BY_CELLS);
         let size = (judged as f32 / FEWEST_JUDGED as f32).ln();
         let scaled = |usual: f32, by_size: f32, by_rigour: f32| {
             usual * (by_size * size + by_rigour * self.rigour).exp()
@@ -69,7 +70,8 @@ impl Effort {
             open_sightings: scaled(16.0 * few, 0.0, -0.3),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(24.0 * (growth * growth).min(MOST_VOTES_BY_CELLS) * few, 0.8, -0.7),
+            votes: scaled(24.0 * reluctance * few, 0.8, -0.7),
+            reluctance,
         }
     }
 
@@ -108,4 +110,6 @@ pub(crate) struct Rules {
     pub patience_per_cell: f32,
     /// How many votes of remote candidates are worth a hand-off.
     pub votes: f32,
+    /// How many times as many that is as in a small collection.
+    pub reluctance: f32,
 }

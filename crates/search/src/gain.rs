@@ -123,9 +123,11 @@ pub(crate) fn estimate(
         (new, new.score <= cut(&new))
     });
 
+    // A thin walk cannot afford a large collection's reluctance, since it misses more by itself.
+    let for_thinness = (thinness * thinness.min(rules.reluctance)).powi(2);
     // A long walk has shown that its results are hard to find.
     let per_vote =
-        thinness.powi(4) * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
+        for_thinness * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
     let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
     votes.resize(layout.partitions.len(), 0.0);
     for &Candidate { address, score, sightings } in &*candidates {

@@ -22,8 +22,7 @@ const ENGULFED: f32 = 0.3;
 /// The results lead clearly if the last near centroid scores this many scales worse than the first.
 const CLEAR_LEAD: f32 = 20.0;
 /// A query that is nearer to its results than to any centroid is beside a cluster, and not between some.
-/// Under the dot product, so is one that would not be far if all leaders had their mean length. It must be
-/// this many times as far from its results to count as far.
+/// It must be this many times as far from them to count as far.
 const BESIDE: f32 = 1.6;
 /// A walk needs no more than a glance at a query that is this many times as far as that.
 const PLAINLY_FAR: f32 = 2.0;
@@ -138,16 +137,8 @@ impl Walk<'_, '_> {
     /// Their edges then say little about what else is as near to it.
     fn is_far(&mut self, scale: f32) -> bool {
         let (farness, cells) = (self.farness(scale), &self.baton.progress.walk.cells);
-        let last = self.notes.beam.score_at(self.baton.judged());
-        let is_beside = match self.scoring {
-            Scoring::L2 => last < cells.home_score,
-            Scoring::Dot => {
-                let leaders = &self.notes.beam.best[..self.leaders()];
-                let lengths: f32 = leaders.iter().map(|found| found.length).sum();
-                let usual_scale = last + self.length * lengths / leaders.len() as f32;
-                (0.0..scale).contains(&(farness * usual_scale))
-            }
-        };
+        let is_beside = self.scoring == Scoring::L2
+            && self.notes.beam.score_at(self.baton.judged()) < cells.home_score;
         // Under the dot product, slight differences in length make any tight cluster seem far.
         let leads_clearly = self.scoring == Scoring::Dot && cells.spread > CLEAR_LEAD * scale;
         farness > if is_beside { BESIDE } else { 1.0 } && !leads_clearly

@@ -26,6 +26,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [first-hold-at-100m.md](first-hold-at-100m.md): what each group of changes gained on a cluster, and what stands between that and 50,000 a second.
 - [search-effort.md](search-effort.md): fewer steps, scans and hand-offs, and why fallbacks could not be made much shorter.
 - [even-effort.md](even-effort.md): moving effort from dense queries to sparse ones, and why the surplus of recall bought so little.
+- [few-dimensions.md](few-dimensions.md): what a remote candidate's vote is worth, and why far more in few dimensions.
+- [worn-graphs.md](worn-graphs.md): why searches grew dearer after writes, and what a worn graph really needs.
 - [stopping.md](stopping.md): the fitted ensemble that they replaced.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.

@@ -58,7 +58,9 @@ impl Walk<'_, '_> {
         let least = WALKED_SHARE * size.powf(WALKED_BY_SIZE);
         match self.baton.progress.walk.filtering.plan {
             Plan::Walk(share) if share >= least => {
-                self.notes.counts.rules.slack *= share.powf(SLACK_POWER)
+                let (rules, factor) = (&mut self.notes.counts.rules, share.powf(SLACK_POWER));
+                rules.slack *= factor;
+                rules.scattered_slack *= factor;
             }
             _ => self.begin_scan(),
         }

@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"math"
 	"math/rand"
 	"net/http"
@@ -70,12 +71,32 @@ func (r *recording) searchWithFilters(ctx context.Context) {
 	if r.filters > 0 {
 		name := r.name(history.TransientRole + "filters")
 		c := &filters.Clients{Log: r.log, Space: r.loads[0].Space, AnyURL: func() string { return r.anyURL(name) }, AllCalls: r.allCalls}
-		jobs := []func(){func() { r.tell(history.PayloadPromise, "with a filter", c.Run(ctx, r.filters)) }}
+		jobs := []func(){func() { r.tell(history.PayloadPromise, "with a filter", c.Run(ctx, r.filters)) }, func() { r.countReassignments(ctx, name) }}
 		if r.backups > 0 {
 			jobs = append(jobs, func() { r.keepBackingUp(ctx, name, c) }, func() { r.exportInParts(ctx, name, c) })
 		}
 		parallel.AtMost(len(jobs), len(jobs), func(i int) { jobs[i]() })
 	}
+}
+
+// countReassignments shows whether a collection's cells changed. The record leaves out transient collections.
+func (r *recording) countReassignments(ctx context.Context, name string) {
+	most := map[int]int{}
+	for turn := 0; ctx.Err() == nil; turn++ {
+		if status, err := api.GetStatus(r.urls[turn%len(r.urls)]); err == nil {
+			for _, p := range status.Partitions {
+				if p.Collection == name && p.Reassignments > most[p.ID] {
+					most[p.ID] = p.Reassignments
+				}
+			}
+		}
+		time.Sleep(time.Second)
+	}
+	total := 0
+	for _, count := range most {
+		total += count
+	}
+	log.Printf("%d vectors of %s were reassigned", total, name)
 }
 
 // inBatches returns the ids, in no fixed order.

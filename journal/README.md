@@ -28,6 +28,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [even-effort.md](even-effort.md): moving effort from dense queries to sparse ones, and why the surplus of recall bought so little.
 - [few-dimensions.md](few-dimensions.md): what a remote candidate's vote is worth, and why far more in few dimensions.
 - [worn-graphs.md](worn-graphs.md): why searches grew dearer after writes, and what a worn graph really needs.
+- [many-results-and-dot.md](many-results-and-dot.md): less slack for many results, a gain under the dot product that was taken back, and unreached cells.
 - [stopping.md](stopping.md): the fitted ensemble that they replaced.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.

@@ -44,3 +44,10 @@ An import of 330,000 took 70,000 inserts and 35,000 deletes. This is the recall 
 
 New vertices are missed in 2.7% of cases, and the last row brings that to 1.6%. But the old ones, which are most, stay at 1.8% whatever linking does, against 1.45% in the import.
 By estimate, the last row would cost the main job as much in linking as it saves in searches.
+
+## Replacing everything
+    trellis bench load --rows 300k --seed 92
+    trellis bench replace --times 2 --count 3k --deadline-ms 2000
+
+On five real servers with the chosen slack, recall was 0.988 after one pass and 0.989 after two, against 0.991 for a fresh import. Vertices settled at 18.9 edges.
+Searches took 103 and 104 steps against 80, **which is 1.30 times where the aim is 1.2.**

@@ -75,3 +75,5 @@ Incremental backups took as many cores and mostly did less harm, which points to
 So a backup now keeps to its floor, a fifth of the ceiling, on a server whose searches take 3% of their threads' time. Lowering the ceiling itself would have slowed backups that disturb nobody.
 At the floor, five servers copied 10M f16 vectors in 42 s under 9,500 searches a second, with 0.4 more cores in all. That was on 16 cores of a busy host, **which cannot show the gain**:
 p99 alone ranged from 8 to 16 ms, and waiting for cores held the old rule near its floor too.
+
+That backup was restored onto one server, and its 10,058,062 ids were compared with listings from before and after the job. Each came once. None was missing that both listings had, and none was there that neither had.

@@ -188,6 +188,7 @@ page names no format changed none. The README's
 - [bug-W17-oversized-cell.md](bug-W17-oversized-cell.md): searches missed a group in the newest slabs of an oversized cell.
 - [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search.
 - [bug-W19-rows-along-a-line.md](bug-W19-rows-along-a-line.md): searches by dot product missed later rows whose codes erred by more than any score.
+- [bug-W20-receding-last-result.md](bug-W20-receding-last-result.md): an exact search missed a vector when its last result was overwritten.
 - [bug-columns-from-a-damaged-block.md](bug-columns-from-a-damaged-block.md): a damaged block gave points the filter values of others.
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.

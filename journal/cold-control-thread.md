@@ -64,7 +64,7 @@ A probe build changed these while it ran. The first column is from single runs o
 | Followers hear of every commit at once | none | +2% | 3.4 | 59 |
 | ... and a leader waits a turn, to apply with them | none | -1% | 2.7 | 60 |
 
-A longer beat is the only large gain, and at 100M a write has no time to give for it. In the last row the closings were longer, so searches waited no less, and it was removed.
+A longer beat is the only large gain, and at 100M a write has no time to give for it. In the last row, which is commit d632029d, the closings were longer, so searches waited no less, and it was removed.
 Followers that ack to each other would merge the same two closings, so they were not built.
 
 Linking visits now start in the last quarter of a beat, and not with it. A search's p99 was 8.9 ms against 9.4 to 10.2 in one trial, the same in a second, and 27 against 39 in overload. That is weak evidence, but it costs nothing.

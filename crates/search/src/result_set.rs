@@ -14,7 +14,7 @@ use crate::payloads::CarriedPayload;
 use crate::request::{Answer, EngineHit, Reason, Trace};
 use crate::view::View;
 
-/// How many hits are kept beyond `k`, to replace any that turn out to have been overwritten.
+/// How many hits are kept beyond `k`.
 const SPARE_HITS: usize = 2;
 const ID_WORDS: usize = 128;
 
@@ -120,7 +120,7 @@ impl ResultSet {
             self.hits.reserve(self.ranked.len());
             for found in std::mem::take(&mut self.ranked) {
                 self.note_measured(found.precise);
-                if is_new(found.hit.id) { self.hits.push(found) } else { self.append(found) }
+                if is_new(found.hit.id) { self.hits.push(found) } else { self.append(found, k) }
             }
             self.keep_nearest(k);
         }
@@ -134,15 +134,20 @@ impl ResultSet {
 
     /// Keeps `found` if it is among the `k` nearest.
     pub fn add_hit(&mut self, found: VersionedHit, k: usize) {
-        self.append(found);
+        self.append(found, k);
         self.keep_nearest(k);
     }
 
     /// Appends a hit, unless its id has a newer one.
-    fn append(&mut self, found: VersionedHit) {
+    fn append(&mut self, found: VersionedHit, k: usize) {
         // While an overwrite is under way, both of an id's vectors are stored.
         if let Some(duplicate) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
             if self.hits[duplicate].version >= found.version {
+                return;
+            }
+            // The last result must not recede, since others have been ruled out by it. The old vector
+            // was live during the search, so it may stand.
+            if !self.has_room_at(found.hit.distance, k) {
                 return;
             }
             self.hits.remove(duplicate);
@@ -154,5 +159,34 @@ impl ResultSet {
         // A stable sort finds the run of earlier hits, and only merges that.
         self.hits.sort_by_key(VersionedHit::order);
         self.hits.truncate(k + SPARE_HITS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The results of a search for two, which meets vectors of these ids, versions and distances.
+    fn after_meeting(vectors: &[(u64, u64, f32)]) -> Vec<(u64, u64, f32)> {
+        let mut results = ResultSet::default();
+        for &(id, version, distance) in vectors {
+            let hit = EngineHit { id: PointKey::integer(id), distance, payload: None };
+            results.ranked.push(VersionedHit { hit, version, precise: distance.into() });
+            results.add_ranked(2);
+        }
+        results
+            .hits
+            .iter()
+            .map(|at| (at.hit.id.to_integer(), at.version, at.hit.distance))
+            .collect()
+    }
+
+    #[test]
+    fn an_overwrite_during_a_search_never_makes_its_last_result_recede() {
+        let (first, last, beyond, within) = ((1, 1, 1.0), (2, 1, 5.0), (1, 2, 7.0), (1, 3, 3.0));
+        assert_eq!(after_meeting(&[first, last, beyond]), [first, last]);
+        assert_eq!(after_meeting(&[first, last, (2, 2, 7.0)]), [first, last]);
+        assert_eq!(after_meeting(&[first, last, within, first]), [within, last]);
+        assert_eq!(after_meeting(&[first, beyond, last]), [last, beyond]);
     }
 }

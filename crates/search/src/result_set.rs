@@ -75,7 +75,12 @@ impl ResultSet {
 
     /// Whether a vector at this distance would be among the `k` results.
     pub fn has_room_at(&self, distance: f32, k: usize) -> bool {
-        self.hits.get(k - 1).is_none_or(|kth| distance <= kth.hit.distance)
+        self.last_distance(k).is_none_or(|last| distance <= last)
+    }
+
+    /// That of the last result, if there are `k`. The hits must be in order.
+    fn last_distance(&self, k: usize) -> Option<f32> {
+        Some(self.hits.get(k - 1)?.hit.distance)
     }
 
     /// Whether a vector at this distance would add its id to the `k` results.
@@ -118,9 +123,10 @@ impl ResultSet {
             };
             self.hits.iter().for_each(|found| _ = is_new(found.hit.id));
             self.hits.reserve(self.ranked.len());
+            let last = self.last_distance(k);
             for found in std::mem::take(&mut self.ranked) {
                 self.note_measured(found.precise);
-                if is_new(found.hit.id) { self.hits.push(found) } else { self.append(found, k) }
+                if is_new(found.hit.id) { self.hits.push(found) } else { self.append(found, last) }
             }
             self.keep_nearest(k);
         }
@@ -134,12 +140,12 @@ impl ResultSet {
 
     /// Keeps `found` if it is among the `k` nearest.
     pub fn add_hit(&mut self, found: VersionedHit, k: usize) {
-        self.append(found, k);
+        self.append(found, self.last_distance(k));
         self.keep_nearest(k);
     }
 
     /// Appends a hit, unless its id has a newer one.
-    fn append(&mut self, found: VersionedHit, k: usize) {
+    fn append(&mut self, found: VersionedHit, last: Option<f32>) {
         // While an overwrite is under way, both of an id's vectors are stored.
         if let Some(duplicate) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
             if self.hits[duplicate].version >= found.version {
@@ -147,7 +153,7 @@ impl ResultSet {
             }
             // The last result must not recede, since others have been ruled out by it. The old vector
             // was live during the search, so it may stand.
-            if !self.has_room_at(found.hit.distance, k) {
+            if last.is_some_and(|last| found.hit.distance > last) {
                 return;
             }
             self.hits.remove(duplicate);
@@ -168,10 +174,16 @@ mod tests {
 
     /// The results of a search for two, which meets vectors of these ids, versions and distances.
     fn after_meeting(vectors: &[(u64, u64, f32)]) -> Vec<(u64, u64, f32)> {
+        after_batches(vectors, 1)
+    }
+
+    fn after_batches(vectors: &[(u64, u64, f32)], size: usize) -> Vec<(u64, u64, f32)> {
         let mut results = ResultSet::default();
-        for &(id, version, distance) in vectors {
-            let hit = EngineHit { id: PointKey::integer(id), distance, payload: None };
-            results.ranked.push(VersionedHit { hit, version, precise: distance.into() });
+        for batch in vectors.chunks(size) {
+            for &(id, version, distance) in batch {
+                let hit = EngineHit { id: PointKey::integer(id), distance, payload: None };
+                results.ranked.push(VersionedHit { hit, version, precise: distance.into() });
+            }
             results.add_ranked(2);
         }
         results
@@ -188,5 +200,12 @@ mod tests {
         assert_eq!(after_meeting(&[first, last, (2, 2, 7.0)]), [first, last]);
         assert_eq!(after_meeting(&[first, last, within, first]), [within, last]);
         assert_eq!(after_meeting(&[first, beyond, last]), [last, beyond]);
+    }
+
+    #[test]
+    fn nor_do_two_overwrites_that_are_ranked_together() {
+        let (first, last, within, beyond) = ((1, 1, 1.0), (2, 1, 5.0), (1, 2, 3.0), (2, 2, 7.0));
+        let met = [first, last, (3, 1, 9.0), within, beyond];
+        assert_eq!(after_batches(&met, 3)[..2], [within, last]);
     }
 }

@@ -47,7 +47,7 @@ The four were not timed apart. By the first profile, these were their shares:
 - **Over 1%:** outboxes, inboxes and queues were found in B-trees. They are now found by position, but the first cache miss remains, and that was most of it.
 
 The second profile had page faults under `VecDeque::push_back`. Replaying the log at a start had left Raft's queue of outputs megabytes long, and **a ring moves on through all of its memory however little it holds.**
-That queue and the sockets' buffers now go back to their start when they are empty.
+That queue and the sockets' buffers now go back to their start when they are empty. With that the gain was 9%, in runs whose two builds could not hand searches off to each other.
 
 ## Other beats
 A probe build changed these while it ran. The first column is from single runs of 3 s. The second is from one run at 22,000 searches a second, which was overload, with each setting for 1.5 s in turn.
@@ -74,6 +74,9 @@ Linking visits now start in the last quarter of a beat, and not with it. A searc
   early on and 230 late. An insert took 302 µs in the first minute and 299 in the last.
 - **25,000 a second on the ten** took about 520 µs each. After 66 s the collection had twice the vectors that it was imported with, and its cells were [split](growth.md). Each upsert earns one reassignment,
   which 16 cores had no room for. Writes then waited up to 5 s, and 5% of the run's were refused. Five minutes at 10M add only three quarters, but that was not run.
+- Those two were before the last changes. After them, the ten took 25,000 a second for 10 s, at about 410 µs each and with a p99 of 707 ms.
+  **A repeat of the five minutes fell behind,** on cores that other work had filled. Linking got 0.9 of the 1.35 cores that it needs, and 94% of the writes were refused or timed out, though about half were stored.
+  No long page fault showed behind the gate, but that run is poor evidence.
 
 ## Wrong guesses
 - That checkpoints or sweeps made the bad minutes.

@@ -24,3 +24,5 @@ At e7a5fe8, 86 were caught as they stood: 33 of them by seeds, of which the late
 | `follower-acks-early` | **Missed** by the test that it named. Probably a commit by two now waits for notaries, which hides it. But a commit by all rests on the acknowledgements alone. | The new `an_entry_that_only_the_leader_has_synced_is_not_committed` |
 | `short-grant` | Seed 7 once caught it. We stopped the seeds after 6 minutes of CPU. Probably the grantors' confirmation of every answer now hides it. | The new `a_voter_that_is_cut_off_stops_answering_before_a_write_settles_without_it` |
 | `crowded-zone`, `ignored-fence`, `ignored-hold` | Few seeds reach them, and we stopped after 5 minutes of CPU each. | Tests that existed, which their patches now name |
+
+All five were then seen to be caught, and so were the eleven bugs of `scripts/check-unsafe --planted`.

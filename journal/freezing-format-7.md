@@ -19,3 +19,4 @@ A model that wrote none of the changes read each test that had been listed as re
 | A frozen server is one of two, and not of three | Left, and slightly weaker. Among three there is no burst to explain. |
 | The API's fuzzing repeats a late scroll, count or delete by filter | As strict. Only a documented 504 is repeated, and only once the request's own deadline has run out. With no deadline it still fails. |
 | The expected failure of F1 became an ordinary test | As strict, with the same set-up. |
+| A search's wait for probes no longer counts a hedge's late start | Stricter for nine searches in ten, at 12 ms and not 16. For a coordinator's first twenty it is 18. A second round trip still fails it. |

@@ -26,3 +26,6 @@ At e7a5fe8, 86 were caught as they stood: 33 of them by seeds, of which the late
 | `crowded-zone`, `ignored-fence`, `ignored-hold` | Few seeds reach them, and we stopped after 5 minutes of CPU each. | Tests that existed, which their patches now name |
 
 All five were then seen to be caught, and so were the eleven bugs of `scripts/check-unsafe --planted`.
+
+**At 1ee3939 all 93 that there then were are caught,** the latest by seed 49. A run just before it missed `unchecked-forgetting`, but another run was overwriting its programs, and it was not repeated.
+So give each run its own `--scratch`.

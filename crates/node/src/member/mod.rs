@@ -341,9 +341,10 @@ impl Member {
         self.resource_monitor.keep_last_room(cx, &self.replicas);
         self.resource_monitor.watch_progress(cx, &self.replicas);
         self.metadata_voter.checkpoint_if_wanted(cx);
+        // A replica has one file task at a time, and under writes one of the other two is always due.
+        self.replicas.repair(cx);
         self.replicas.checkpoint_next(cx);
         self.replicas.collect_garbage(cx, &self.transfers);
-        self.replicas.repair(cx);
         self.metadata_voter.resume_if_revived(cx, &self.gossip, &mut self.changes);
         self.changes.tick(cx);
         self.lookups.repeat(cx);

@@ -45,6 +45,14 @@ fn log_bytes(disk: &MemoryDisk) -> u64 {
     names.map(|name| disk.open(&name).unwrap().size_bytes().unwrap()).sum()
 }
 
+fn damage_large_blobs(disk: &MemoryDisk) {
+    for (name, _) in disk.files().iter().filter(|(_, bytes)| bytes.len() > 2 * PAGE_BYTES) {
+        if name.starts_with("blob-") {
+            disk.flip_bit(name, 8 * 2 * PAGE_BYTES as u64);
+        }
+    }
+}
+
 /// Overwrites the same 50 ids, which writes about 16 KiB of entries each round.
 fn overwrite(cluster: &mut Cluster, at: &str, collection: CollectionId, rounds: usize) {
     for _ in 0..rounds {
@@ -252,11 +260,7 @@ fn a_damaged_replica_that_nobody_can_repair_does_not_keep_the_log_long() {
     overwrite(&mut cluster, "a", collection, 10);
     // This is the third block of the directory's table, and of the segment that has the other ids.
     let disk = cluster.hosts["a"].disk.clone();
-    for (name, _) in disk.files().iter().filter(|(_, bytes)| bytes.len() > 2 * PAGE_BYTES) {
-        if name.starts_with("blob-") {
-            disk.flip_bit(name, 8 * 2 * PAGE_BYTES as u64);
-        }
-    }
+    damage_large_blobs(&disk);
     let more = Operation::Write((1000..1400).map(upsert).collect());
     cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(5)));
     overwrite(&mut cluster, "a", collection, 150);
@@ -267,4 +271,29 @@ fn a_damaged_replica_that_nobody_can_repair_does_not_keep_the_log_long() {
     cluster.run_for(10);
     assert!(cluster.warnings("a").concat().contains("damaged"));
     assert_eq!(cluster.stored("a", collection), Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_damaged_replica_is_repaired_though_a_checkpoint_is_always_due() {
+    let mut cluster = start(&["a", "b", "c"], short_log);
+    let (collection, _) = create(&mut cluster, "c");
+    let first = Operation::Write((0..4000).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, first, Duration::from_secs(5)));
+    cluster.run_for(5);
+    let disk = cluster.hosts["c"].disk.clone();
+    let write_for_a_second = |cluster: &mut Cluster| {
+        let end = cluster.now + Duration::from_secs(1);
+        while cluster.now < end {
+            let writes = Operation::Write((0..50).map(upsert).collect());
+            cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+        }
+    };
+    write_for_a_second(&mut cluster);
+    damage_large_blobs(&disk);
+    let is_damaged = Vec::from_iter((0..10).map(|_| {
+        write_for_a_second(&mut cluster);
+        cluster.warnings("a").concat().contains("damaged")
+    }));
+    assert!(is_damaged.contains(&true), "the damage was not found");
+    assert_eq!(is_damaged[7..], [false; 3], "{is_damaged:?}");
 }

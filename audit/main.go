@@ -77,6 +77,7 @@ type settings struct {
 	senders        int
 	checks         bool
 	census         bool
+	exact          bool
 	requireWitness bool
 	once           bool
 	losePartition  bool
@@ -136,6 +137,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
 	f.BoolVar(&s.longVectors, "long-vectors", false, "also keep saving long vectors under dot, and seek each through every server")
 	f.BoolVar(&s.census, "census", false, "also keep searching for all the vectors of a small collection, while they move")
+	f.BoolVar(&s.exact, "exact", false, "also keep making exact searches, whose last hits are being overwritten")
 	f.IntVar(&s.payloads, "payloads", 0, "clients that write and read payloads, in a collection of string ids")
 	f.IntVar(&s.filters, "filters", 0, "clients that change payloads, and search with filters")
 	f.BoolVar(&s.allCalls, "all-calls", false, "have those clients also scroll, count, delete by filter, and use Qdrant's API")

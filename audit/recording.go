@@ -103,7 +103,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 	}
 	var workers sync.WaitGroup
 	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.searchWithFilters, r.loads[1].KeepCounting,
-		r.switchAliases, r.importTogether, r.checkBesideWrites,
+		r.switchAliases, r.searchExactly, r.importTogether, r.checkBesideWrites,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },

@@ -45,7 +45,7 @@ Every test that was changed from 14884cc to 435f49a was compared with its old fo
 | A test of the allocator was renamed. Those of `Scored::reached` and of lending cores went with their code. | Nothing is lost. |
 
 ## The runs at 435f49a
-[docs/audit.md](../docs/audit.md#results) has the totals. Each was `local -rows 10000 -rate 60 -calm 1s -hold 4s -k 1 -k 100` and then one of these. Seeds 14 and 22 had no AVX-512. `OLD` is d7f54cc, and `JOLTS` is
+They recorded 311,904 requests amid 195 faults and 16 rollbacks, and did not judge time. Each was `local -rows 10000 -rate 60 -calm 1s -hold 4s -k 1 -k 100` and then one of these. Seeds 14 and 22 had no AVX-512. `OLD` is d7f54cc, and `JOLTS` is
 `stutter,pausing,freeze,isolate,split,mute,deafen,slow,cut-link,kill-leaders,freeze-majority,rolling-restart,storm`.
 
     -seed 11 -rate 20 -filters 4 -all-calls -payloads 2 -for 100s -faults JOLTS,kill-all,empty-disk,rollback-among-few

@@ -47,7 +47,7 @@ At 46,000 a search took 203 µs of drivers, 163 of workers, 73 of control thread
 
 ## A gate for each replica lost
 A server closes its gate about five times in a beat. At 38,000 a closing waited 217 µs for walks, and then lasted 191 µs. So we built a gate for each replica, which a walk entered as it first reached that replica.
-Linking kept the server's gate.
+Linking kept the server's gate. That design and the sweep of settings are at 4850bbdb.
 
 | p99 of a search; of a write, ms | One gate | One for each replica |
 |---|---|---|

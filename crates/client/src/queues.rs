@@ -103,7 +103,7 @@ impl Queues {
         queue.unsent.push_back((tag, query));
         queue.waiting.insert(tag, reply);
         self.unanswered += 1;
-        let (count, until) = self.lingering.unwrap_or((0, now + LINGER));
+        let (count, until) = self.lingering.unwrap_or((0, now + trellis_types::knobs::us(3, 1000)));
         self.lingering = Some((count + 1, until));
         if is_urgent || !self.may_linger(now) {
             self.release();
@@ -125,7 +125,7 @@ impl Queues {
 
     fn may_linger(&self, now: Instant) -> bool {
         self.lingering.is_some_and(|(count, until)| {
-            now < until && count < MAX_LINGERING && 2 * count < self.unanswered
+            now < until && count < trellis_types::knobs::k(17, 16) as usize && 2 * count < self.unanswered
         })
     }
 

@@ -120,7 +120,7 @@ impl Linker {
                 continue;
             }
             let is_full = self.waiting.len() >= VISITS_PER_JOB;
-            if self.jobs >= MAX_JOBS || !is_full && !cx.due(cx.entry_pace.beat_after(arrived)) {
+            if self.jobs >= trellis_types::knobs::k(11, 16) as usize || !is_full && !cx.due(cx.entry_pace.beat_after(arrived)) {
                 return;
             }
             let is_alike = |(_, search): &mut (_, LinkSearch)| search.collection == collection;

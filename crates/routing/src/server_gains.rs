@@ -57,7 +57,7 @@ impl<'a> ServerGains<'a> {
 
 /// Turns a server's load score into a preference, whose unit is the share of the total gain.
 pub fn preference(load_score: f32) -> f32 {
-    -0.3 * load_score
+    -0.01 * trellis_types::knobs::k(8, 30) as f32 * load_score
 }
 
 /// A server's load from 0 to 1, raised by a backlog that it reported `age` ago.

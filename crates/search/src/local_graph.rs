@@ -28,7 +28,7 @@ const NOT_HERE: u8 = u8::MAX;
 struct LockedReplica<'a> {
     partition: PartitionId,
     shared: &'a SharedIndex,
-    guard: OnceCell<(ReplicaRead, RwLockReadGuard<'a, VectorIndex>)>,
+    guard: OnceCell<(ReplicaRead, RwLockReadGuard<'a, VectorIndex>, trellis_store::ReplicaPass<'a>)>,
 }
 
 impl<'a> LockedReplicas<'a> {
@@ -78,10 +78,11 @@ impl<'a> LockedReplicas<'a> {
     pub fn get(&self, partition: PartitionId) -> Option<&VectorIndex> {
         let replica = self.find(partition)?;
         let lock = || {
+            let pass = replica.shared.enter();
             let (read, index) =
                 (ReplicaRead::begin(partition, replica.shared), replica.shared.read());
             self.has_revoked_edges.update(|any| any || index.revoked.sources().next().is_some());
-            (read, index)
+            (read, index, pass)
         };
         Some(&replica.guard.get_or_init(lock).1)
     }

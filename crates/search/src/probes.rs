@@ -266,10 +266,10 @@ impl Rounds {
     }
 
     pub fn next_due(&self) -> Moment {
-        match self.askers.max(1) >= self.expected {
+        match self.askers.max(1) >= self.expected.min(trellis_types::knobs::k(14, 12) as usize) {
             _ if self.wanted.is_empty() && self.foreseen.is_empty() => Moment::NEVER,
             true => Moment::ZERO,
-            false => self.last_sent + self.gap,
+            false => self.last_sent + self.gap.min(trellis_types::knobs::us(0, 3000)),
         }
     }
 

@@ -143,7 +143,7 @@ impl Walker {
         let (point, steps) = (baton.point(&collection.layout), baton.progress.results.trace.steps);
         let scratch = &mut self.scratch;
         let slice_edges =
-            self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
+            (trellis_types::knobs::k(19, 8192) as usize).div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let time_left = sliced.deadline() - now;
         let tools = Tools { scratch, slice_edges, time_left, is_first, is_last, shortlist_room };
         let walked = walk(&mut baton, &point, &collection, tools, now);

@@ -135,7 +135,8 @@ impl Control {
         self.window = (turn, writes, beat(pacer::WINDOW).after(turn + pacer::WINDOW / 2));
         let rate = writes.saturating_sub(writes_before) as f32 / (turn - began).as_secs_f32();
         let is_paced = self.pacer.observe(rate, self.search_load);
-        self.turns = is_paced.then(|| beat(BEAT).turns());
+        let me = self.handle.identity().map_or(0, |it| it.1.0);
+        self.turns = is_paced.then(|| Beat { period: BEAT, offset: offset - trellis_types::knobs::us(10, 0) * (me % 10) }.turns());
         self.node.handle(Input::Beat(is_paced.then(|| beat(BEAT))), turn);
     }
 

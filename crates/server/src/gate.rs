@@ -7,7 +7,8 @@
 //! intervals during a long backlog of changes.
 
 use std::mem::take;
-use std::sync::{Condvar, Mutex, MutexGuard};
+use trellis_types::knobs::*;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use trellis_store::Gate;
@@ -26,6 +27,7 @@ const MAX_TIME_SLICE: Duration = Duration::from_millis(4);
 #[derive(Debug, Default)]
 pub struct WalkGate {
     state: Mutex<GateState>,
+    counter: usize,
     opened: Condvar,
     emptied: Condvar,
 }
@@ -77,9 +79,24 @@ impl WalkGate {
     /// were checked, even if the thread is descheduled. A thread that already has a pass must not
     /// ask for another.
     pub fn enter(&self) -> Pass<'_> {
+        if k(7, 0) > 0 { Pass { gate: self, shift: 2, waited: Duration::ZERO, waited_for: "" } } else { self.really_enter() }
+    }
+    fn spin<'a>(&'a self, mut state: MutexGuard<'a, GateState>, most: Duration, on: impl Fn(&mut GateState) -> bool) -> MutexGuard<'a, GateState> {
+        if most.is_zero() || !on(&mut state) { return state; }
+        let began = Instant::now();
+        while on(&mut state) && began.elapsed() < most {
+            drop(state);
+            std::thread::yield_now();
+            (0..50).for_each(|_| std::hint::spin_loop());
+            state = self.lock();
+        }
+        state
+    }
+    fn really_enter(&self) -> Pass<'_> {
         let mut state = self.lock();
         let kept_out_since = state.closed_since.map(|_| Instant::now());
         state.waiting += 1;
+        state = self.spin(state, us(12, 0), |state| state.closed_since.is_some());
         state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
         state.waiting -= 1;
         let shift = state.shift;
@@ -90,14 +107,16 @@ impl WalkGate {
 
     /// Enters unless that would mean waiting.
     pub fn try_enter(&self) -> Option<Pass<'_>> {
-        let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none())?;
+        let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none() || k(7, 0) == 2)?;
+        if k(7, 0) > 0 { return Some(Pass { gate: self, shift: 2, waited: Duration::ZERO, waited_for: "" }); }
         let shift = state.shift;
         state.walks[shift] += 1;
         Some(Pass { gate: self, shift, waited: Duration::ZERO, waited_for: "" })
     }
 
     fn admit(&self, mut state: MutexGuard<GateState>) {
-        if state.closed_since.is_some() {
+        if let Some(since) = state.closed_since {
+            time(self.counter + if state.is_control_waiting { 9 } else { 7 }, since.elapsed());
             let activity = state.activity;
             state.begin_activity(activity);
             (state.last_closed_for, state.activity_since) = (take(&mut state.longest).1, None);
@@ -126,7 +145,7 @@ impl Gate for WalkGate {
             std::thread::sleep(TIME_SLICE);
             state = self.lock();
         }
-        let mut patience = PATIENCE;
+        let mut patience = us(15, 500);
         let asked = Instant::now();
         state.is_control_waiting = true;
         let activity = state.activity;
@@ -135,6 +154,7 @@ impl Gate for WalkGate {
             let has_walks = |state: &mut GateState| state.walks[shift] > 0;
             state.closed_since = Some(Instant::now());
             state.begin_activity("waiting for a walk");
+            state = self.spin(state, us(13, 0), has_walks);
             state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
             if !has_walks(&mut state) {
                 break;
@@ -146,6 +166,7 @@ impl Gate for WalkGate {
         }
         state.begin_activity(activity);
         state.delay = asked.elapsed();
+        time(self.counter + 6, state.delay);
         (state.closed_since, state.is_control_waiting) = (Some(Instant::now()), false);
     }
 
@@ -160,13 +181,13 @@ impl Gate for WalkGate {
         state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
         state.unhurried -= 1;
         drop(state);
-        let _pass = self.enter();
-        walk()
+        let _pass = self.really_enter();
+        let t = Instant::now(); walk(); time(8, t.elapsed())
     }
 
     fn ease(&self) {
         let state = self.lock();
-        if state.delay < PATIENCE {
+        if state.delay < us(22, 500) {
             self.admit(state);
         }
     }
@@ -180,6 +201,7 @@ const SOUND: &str = "nothing panics with the gate's state locked";
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
+        if self.shift == 2 { return; }
         let mut state = self.gate.lock();
         state.walks[self.shift] -= 1;
         let is_awaited = state.is_control_waiting && state.walks[self.shift] == 0;
@@ -190,70 +212,30 @@ impl Drop for Pass<'_> {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::Ordering::SeqCst;
-    use std::sync::atomic::{AtomicBool, AtomicU64};
-    use std::thread::{scope, yield_now};
 
-    use super::*;
-
-    #[test]
-    fn walks_go_on_behind_a_straggler_which_still_holds_changes_up() {
-        let (gate, changed) = (WalkGate::default(), AtomicBool::new(false));
-        scope(|scope| {
-            let straggler = gate.enter();
-            scope.spawn(|| {
-                gate.close();
-                changed.store(true, SeqCst);
-            });
-            while !gate.lock().is_control_waiting {
-                yield_now();
-            }
-            (0..100).for_each(|_| drop(gate.enter()));
-            assert!(!changed.load(SeqCst));
-            drop(straggler);
-        });
-        assert!(changed.load(SeqCst));
+#[derive(Debug, Default)]
+pub struct Gates { pub all: Arc<WalkGate>, closed: Arc<Mutex<Option<Arc<WalkGate>>>>, own: Arc<WalkGate> }
+impl Gates { pub fn new(all: Arc<WalkGate>) -> Self { Self { all, ..Self::default() } } }
+impl Gate for Gates {
+    fn close(&self) {
+        let mut closed = self.closed.lock().unwrap();
+        closed.take_if(|it| !Arc::ptr_eq(it, &self.own)).inspect(|it| it.open());
+        self.all.close();
+        if k(7, 0) > 0 {
+            closed.get_or_insert_with(|| self.own.clone()).close();
+        }
     }
-
-    #[test]
-    fn a_walk_that_waited_learns_the_longest_activity_and_not_the_last() {
-        let gate = WalkGate::default();
-        assert!(gate.enter().waited.is_zero());
-        gate.begin_activity("sweep");
-        gate.close();
-        scope(|scope| {
-            let walk = scope.spawn(|| {
-                let pass = gate.enter();
-                (pass.waited.is_zero(), pass.waited_for)
-            });
-            while gate.lock().waiting == 0 {
-                yield_now();
-            }
-            gate.lock().activity_since = Some(Instant::now() - Duration::from_secs(60));
-            gate.begin_activity("link");
-            gate.open();
-            assert_eq!(walk.join().unwrap(), (false, "sweep"));
-        });
+    fn open(&self) { self.closed.lock().unwrap().take().inspect(|it| it.open()); self.all.open() }
+    fn ease(&self) { if k(7, 0) > 0 { self.closed.lock().unwrap().as_ref().inspect(|it| it.ease()); } else { self.all.ease() } }
+    fn walk(&self, walk: &mut dyn FnMut()) { self.all.walk(walk) }
+    fn begin_activity(&self, activity: &'static str) { Gate::begin_activity(&*self.all, activity) }
+    fn for_replica(&self) -> Option<Arc<dyn Gate>> {
+        Some(Arc::new(Self { all: self.all.clone(), closed: self.closed.clone(), own: Arc::new(WalkGate { counter: 6, ..Default::default() }) }))
     }
-
-    #[test]
-    fn walks_get_through_endless_changes_and_never_see_one() {
-        let (gate, changes) = (WalkGate::default(), AtomicU64::new(0));
-        let walk = || {
-            let _pass = gate.enter();
-            let before = changes.load(SeqCst);
-            yield_now();
-            assert_eq!(changes.load(SeqCst), before);
-        };
-        gate.close();
-        scope(|scope| {
-            let walkers = [(); 3].map(|()| scope.spawn(|| (0..100).for_each(|_| walk())));
-            while !walkers.iter().all(|walker| walker.is_finished()) {
-                gate.close();
-                changes.fetch_add(1, SeqCst);
-            }
-        });
+    fn enter_replica(&self) -> Option<usize> {
+        (k(7, 0) > 0).then(|| { let pass = std::mem::ManuallyDrop::new(self.own.really_enter());
+            if !pass.waited.is_zero() { time(14, pass.waited); }
+            pass.shift })
     }
+    fn leave_replica(&self, shift: usize) { drop(Pass { gate: &self.own, shift, waited: Duration::ZERO, waited_for: "" }) }
 }

@@ -41,7 +41,7 @@ impl Jobs {
         for (lane, name, threads) in [
             (Lane::Log, "log", 1),
             (Lane::Quick, "lookup", 4),
-            (Lane::Link, "link", search_threads),
+            (Lane::Link, "link", 4),
             (Lane::Transfer, "transfer", 2),
             (Lane::Slow, "background", search_threads.clamp(2, 4)),
             (Lane::Plan, "plan", 1),

@@ -11,6 +11,9 @@ pub trait Gate: std::fmt::Debug + Send + Sync {
     fn close(&self);
 
     fn open(&self);
+    fn for_replica(&self) -> Option<std::sync::Arc<dyn Gate>> { None }
+    fn enter_replica(&self) -> Option<usize> { None }
+    fn leave_replica(&self, _: usize) {}
 
     /// Runs a walk on any other thread, once the gate is open.
     fn walk(&self, walk: &mut dyn FnMut());

@@ -78,6 +78,8 @@ pub struct Provisional {
     pub replaces: Address,
 }
 
+pub struct ReplicaPass<'a>(&'a dyn Gate, Option<usize>);
+impl Drop for ReplicaPass<'_> { fn drop(&mut self) { self.1.inspect(|&shift| self.0.leave_replica(shift)); } }
 /// Keeps what every search writes out of the cache lines that every search only reads.
 #[repr(align(128))]
 struct Apart<T>(T);
@@ -130,8 +132,9 @@ impl SharedIndex {
 
     /// Puts the index behind the gate that its server's walks go through.
     pub fn behind(self, gate: Arc<dyn Gate>) -> Self {
-        Self { gate, ..self }
+        Self { gate: gate.for_replica().unwrap_or(gate), ..self }
     }
+    pub fn enter(&self) -> ReplicaPass<'_> { ReplicaPass(&*self.gate, self.gate.enter_replica()) }
 
     /// Locks the index for reading. A thread that already holds a guard of this index must not take
     /// another.

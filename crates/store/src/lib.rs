@@ -34,6 +34,7 @@ pub use directory_share::directory_share;
 pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile};
 pub use error::{Error, Result};
 pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
+pub use index::ReplicaPass;
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use inline_grantors::{InlineGrantors, InlineQuorum};

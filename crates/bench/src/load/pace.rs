@@ -90,7 +90,7 @@ pub async fn napping_loop<F: Future>(
         while let Some(Some(result)) = in_flight.next().now_or_never() {
             record(result);
         }
-        std::thread::sleep((now + NAP).saturating_sub(began.elapsed()));
+        std::thread::sleep((now + trellis_types::knobs::us(9, 500)).saturating_sub(began.elapsed()));
         // This lets the requests' timers fire.
         tokio::task::yield_now().await;
     }

@@ -128,6 +128,15 @@ impl Searches<'_> {
         let sent = began.elapsed();
         let result = client.search(collection, request).await;
         let span = SearchSpan { sent, answered: began.elapsed() };
+        trellis_types::knobs::hist(0, span.answered - due);
+        trellis_types::knobs::time(5, sent - due);
+        if let Ok(reply) = &result {
+            let trace = reply.trace.as_ref().unwrap();
+            trellis_types::knobs::time(10, Duration::from_millis(trace.servers.len().saturating_sub(1) as u64));
+            if trace.servers.len() < 2 { trellis_types::knobs::hist(2, span.answered - due); }
+            if reply.partial { trellis_types::knobs::time(11, Duration::from_secs(1)); }
+            if reply.partial && trellis_types::knobs::k(20, 0) > 0 || span.answered - due > trellis_types::knobs::us(21, 9999999) { eprintln!("SLOW {:?} {trace:?}", span.answered - due); }
+        }
         let reply = match result {
             Ok(reply) => reply,
             Err(error) => return failed(span, error.code.name()),

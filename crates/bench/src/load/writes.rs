@@ -56,7 +56,7 @@ impl Writer<'_> {
             async move { (due, self.send_once(run, numbers, calls).await, run.began.elapsed()) }
         };
         let schedule = run.trial.writes(self.write).take_while(|_| !run.stop.load(Relaxed));
-        let record = |(due, outcomes, now): (_, Vec<_>, _)| tally.record(due, now, &outcomes);
+        let record = |(due, outcomes, now): (_, Vec<_>, std::time::Duration)| { trellis_types::knobs::hist(1, now.saturating_sub(due) / 10); tally.record(due, now, &outcomes) };
         open_loop(run.began, schedule, request, record).await?;
         file_error.map_or(Ok((tally, next)), Err)
     }

@@ -183,7 +183,7 @@ impl Driver {
             let queue_bytes = (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize
                 / drivers_among(handle.threads());
             let engine = Engine::new(ThreadId { server, thread: self.thread }, random_seed())
-                .lending(self.shared.pool.workers.div_ceil(drivers_among(handle.threads())))
+                .lending(3)
                 .with_probes(self.shared.probes.clone())
                 .with_queue_bytes(queue_bytes.max(LEAST_QUEUE_BYTES))
                 .with_keys(self.shared.keys.clone())

@@ -47,7 +47,7 @@ use crate::priority::Priority;
 use crate::transport::Stream;
 
 /// The part of a search that only its driver can do is about a quarter of it.
-const THREADS_PER_DRIVER: usize = 4;
+const THREADS_PER_DRIVER: usize = 8;
 
 /// Waiting saves CPU, which is worth more the less of it is left. See journal/patience.md.
 const PATIENCE_AT_FULL_LOAD: Duration = Duration::from_millis(12);
@@ -243,7 +243,7 @@ impl Searchers {
         let workers_busy =
             Duration::from_nanos(self.shared.workers_busy_nanos.load(Ordering::Relaxed));
         let busy =
-            (busy.sum::<Duration>() + workers_busy) / (count + self.shared.pool.workers as u32);
+            (busy.sum::<Duration>() + workers_busy) / 4;
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
         let (mut meter, now) = (self.load.lock(), now());

@@ -56,11 +56,12 @@ impl<J> State<J> {
         Some(queued)
     }
 
+    fn pat(&self) -> Duration { trellis_types::knobs::us(1, self.patience.as_micros() as u64) }
     /// How many workers should be awake, if a thread may have so much work waiting.
     fn needed(&self, each: Duration) -> usize {
         let beside_drivers = self.jobs.len().saturating_sub(1);
         let for_backlog = beside_drivers.min(self.backlog.div_duration_f32(each) as usize);
-        self.long + for_backlog.max(self.is_left.into())
+        (self.long + match trellis_types::knobs::k(18, 0) { 0 => for_backlog.max(self.is_left.into()), _ => for_backlog + usize::from(self.is_left) }).min(trellis_types::knobs::k(6, 3) as usize)
     }
 }
 
@@ -78,7 +79,7 @@ impl<J> Pool<J> {
     /// Whether it needs more jobs to wake every worker, and to last while a driver serves its sockets.
     /// The rest wait in the engine, where the most urgent go first.
     pub fn has_room(&self) -> bool {
-        self.change(|state| state.backlog < MOST_PATIENCE * (3 * self.workers as u32) / 2)
+        self.change(|state| state.backlog < MOST_PATIENCE * (3 * trellis_types::knobs::k(6, 3) as u32) / 2)
     }
 
     /// Queues a job that should take about `cost`. Before it sleeps, the driver must call [`Self::take`]
@@ -102,6 +103,7 @@ impl<J> Pool<J> {
         })
     }
 
+    pub fn awake(&self) -> usize { self.change(|state| self.workers - state.asleep.len()) }
     /// Leaves all jobs to the workers.
     pub fn leave(&self) {
         self.change(|state| state.is_left = !state.jobs.is_empty());
@@ -115,7 +117,7 @@ impl<J> Pool<J> {
                 state.long -= usize::from(std::mem::take(&mut was_long));
                 state.asleep.retain(|other| other.id() != me.id());
                 let is_needed = self.workers - state.asleep.len()
-                    <= state.needed(state.patience / SLEEP_DIVISOR as u32);
+                    <= state.needed(state.pat() / SLEEP_DIVISOR as u32);
                 let next = is_needed.then(|| state.remove(0)).flatten();
                 state.asleep.extend(next.is_none().then(|| me.clone()));
                 next
@@ -123,7 +125,13 @@ impl<J> Pool<J> {
             if let Some(Queued { job, urgency, .. }) = next {
                 return (job, urgency == Long);
             }
+            let (began, spin) = (std::time::Instant::now(), trellis_types::knobs::us(4, 0));
+            while began.elapsed() < spin && self.state.lock().unwrap().asleep.iter().any(|it| it.id() == me.id()) {
+                thread::yield_now();
+                (0..100).for_each(|_| std::hint::spin_loop());
+            }
             thread::park();
+            trellis_types::knobs::time(9, began.elapsed());
         }
     }
 
@@ -132,7 +140,7 @@ impl<J> Pool<J> {
         let mut state = self.state.lock().expect("a panic ends the process");
         let result = change(&mut state);
         let awake = self.workers - state.asleep.len();
-        let is_short = !state.jobs.is_empty() && awake < state.needed(state.patience);
+        let is_short = !state.jobs.is_empty() && awake < state.needed(state.pat());
         let sleeper = state.asleep.pop_if(|_| is_short);
         drop(state);
         sleeper.inspect(thread::Thread::unpark);

@@ -52,7 +52,7 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
         // A driver stops only with the process.
         let _ = drivers[usize::from(driver)].send((SearcherEvent::Returned(returned), ended));
         unyielded += ended - began;
-        if unyielded >= YIELD_EVERY {
+        if unyielded >= trellis_types::knobs::us(5, 1500) {
             unyielded = Duration::ZERO;
             std::thread::yield_now();
         }

@@ -27,7 +27,7 @@ impl Driver {
         let (mut time, away, mut has_worked) = (began, began - self.turn_ended, false);
         // The sockets may have taken so long for one key's flood. So while several keys wait, their
         // walks get as long.
-        let limit = |keys| if keys > 1 { away.clamp(TURN, LONGEST_TURN) } else { TURN };
+        let limit = |keys| if keys > 1 { away.clamp(TURN, LONGEST_TURN) } else { trellis_types::knobs::us(16, 400) };
         while self.joined.as_ref().is_some_and(|it| time - began < limit(it.0.waiting_keys())) {
             // With no worker, what is ready leaves before a long job.
             if has_worked
@@ -41,7 +41,7 @@ impl Driver {
                 break;
             }
             // While the gate is closed, a driver with workers goes on serving its sockets.
-            let pass = match shared.gate.try_enter() {
+            let pass = match shared.gate.try_enter().filter(|_| (shared.pool.awake() as u64) < trellis_types::knobs::k(2, 99)) {
                 Some(pass) => pass,
                 None if shared.pool.workers == 0 && self.lent > 0 => shared.gate.enter(),
                 None => {

@@ -121,7 +121,7 @@ fn start(
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
     let node_config = trellis_node::Config {
-        gate: gate.clone(),
+        gate: Arc::new(gate::Gates::new(gate.clone())),
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();

@@ -103,7 +103,13 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let (mut events, mut due) = (Vec::new(), Moment::NEVER);
         loop {
-            let is_idle = !self.has_worked && !self.may_have_jobs;
+            let mut is_idle = !self.has_worked && !self.may_have_jobs;
+            let until = self.turn_ended + trellis_types::knobs::us(24, 0);
+            while is_idle && until > self.turn_ended && inbox.is_empty() && now() < until {
+                tokio::task::yield_now().await;
+                if inbox.is_empty() { std::thread::yield_now(); }
+                is_idle = now() < due;
+            }
             // Only an idle thread needs its timer. One that fires a little early is left alone, since
             // another event usually comes first. One that nothing waits for would wake it in vain.
             if is_idle && (due < timer_at || due - timer_at > STALE_TIMER || timer.is_elapsed()) {

@@ -86,7 +86,7 @@ impl<J> Pool<J> {
     /// until that gives none, or else [`Self::leave`].
     pub fn push(&self, job: J, urgency: Urgency, cost: Duration) {
         self.change(|state| {
-            let is_behind = |other: &Queued<J>| urgency != Urgent || other.urgency == Urgent;
+            let is_behind = |other: &Queued<J>| if trellis_types::knobs::k(23, 0) > 0 { urgency == Urgency::Usual || other.urgency != Urgency::Usual } else { urgency != Urgent || other.urgency == Urgent };
             let cost = if urgency == Long { Duration::ZERO } else { cost };
             state.jobs.insert(state.jobs.partition_point(is_behind), Queued { job, urgency, cost });
             state.backlog += cost;

@@ -125,7 +125,7 @@ impl Queues {
 
     fn may_linger(&self, now: Instant) -> bool {
         self.lingering.is_some_and(|(count, until)| {
-            now < until && count < trellis_types::knobs::k(17, 16) as usize && 2 * count < self.unanswered
+            now < until && count < trellis_types::knobs::k(17, 16) as usize && trellis_types::knobs::k(25, 2) as usize * count < self.unanswered
         })
     }
 

@@ -107,7 +107,12 @@ impl Driver {
             let until = self.turn_ended + trellis_types::knobs::us(24, 0);
             while is_idle && until > self.turn_ended && inbox.is_empty() && now() < until {
                 tokio::task::yield_now().await;
-                if inbox.is_empty() { std::thread::yield_now(); }
+                if inbox.is_empty() {
+                    let began = now();
+                    std::thread::yield_now();
+                    while now() < began + trellis_types::knobs::us(26, 20) { (0..16).for_each(|_| std::hint::spin_loop()); }
+                    self.shared.workers_busy_nanos.fetch_sub((now() - began).as_nanos() as u64, Relaxed);
+                }
                 is_idle = now() < due;
             }
             // Only an idle thread needs its timer. One that fires a little early is left alone, since

@@ -171,7 +171,7 @@ impl Searchers {
         let probes = Arc::new(Probes::new(random_seed()));
         let (threads, drivers) = (handle.threads(), drivers_among(handle.threads()));
         let (pool, api) = (Pool::new(threads - drivers), Arc::new(api));
-        let workers_busy_nanos = AtomicU64::new(0);
+        let workers_busy_nanos = AtomicU64::new(1 << 50);
         let shared =
             Arc::new(Shared { handle, api, gate, date, keys, probes, pool, workers_busy_nanos });
         let (next_for_api, next_for_others, load, write_quotas) = Default::default();

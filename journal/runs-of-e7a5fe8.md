@@ -40,3 +40,14 @@ The rated loads of runs 2 and 3 were 38,514 and 37,404. In run 1 none was found 
 
 At twice the rated load, 107 to 108% of it was answered in full in run 2. Run 1 answered 45,000 of 60,000 a second.
 The writes that a dying server held end unknown: 48 to 90 after a kill, and 584 and 1,137 after a freeze.
+
+## Scaling on one host
+
+    scripts/scaling --seed 8102 --seconds 30 --probe-seconds 3 --warm-up 1
+
+| At 435f49a, with AVX2 | Rated load | Flat out | Recall | Hand-offs |
+|---|---|---|---|---|
+| 10 servers | timed out, 12,700, 17,200 | unknown, 26,000, 34,600 | 0.977 to 0.979 | 0.42 |
+| 20 servers | 10,600, 16,100, 25,800 | 41,000, 38,500, 46,100 | 0.972 to 0.974 | 0.83 |
+
+The machine's own host took much of its CPU in the first two rounds. The third gives 1.50 times the rated load, so **the aim of 1.7 is missed.**

@@ -38,6 +38,11 @@ Its p99 was 15.4 to 18.8 ms in every window, with or without a fault. Slow searc
 It was admitted after 1.4 s, but the others called it too slow for 13 s, and the longest penalty is 12. In all five the record has no failed write after about 3 s, and five failed searches in all. What waits is evidently `/readyz`, which the check also demands.
 The other 76 demands in `split-then-death`, `restart-beside-hung`, `not-all-return` and `one-of-two-returns` took at most 4.6 s.
 
+## Again at e97e8a9e
+One fix came later: checkpoints could starve a damaged replica's repair. The audit had passed that bug too. With the same seed we repeated `half-hour`, `disks`, `damaged-columns`, `stale-blocks`, `erasure`, `forged-batch`, `payloads`, `rollback-3` and `upgrade`. None had a breach.
+
+`half-hour` was ended after 26 minutes and 151 faults, since a benchmark needed the host. Its disks were trimmed with `fstrim` during the second half, to save space. One of its 57 demands for service took 12.9 s, and the rest at most 8.
+
 ## Changed tests
 | Change since 73e8fa9f | Judgement |
 |---|---|

@@ -72,3 +72,8 @@ with 132 steps. Six seconds at 40,000 with writes gave a p99 of 18.7 ms, with on
 It failed, with a p99 of 20.1 ms. The import took 29% more CPU than before, and we do not know why.
 The hold's p99 by minute was 21, 26, 20, 21, 18, 14, 11, 15, 17, 9, 9, 8, 8, 8, 8, 9, 7, 4, 5, 7, 12, 14, 11, 8, 8, 10, 27, 33, 31, 24 ms. Of 46.8M searches 0.010% failed, and none was wrong.
 A search's CPU time was 630 to 695 µs in most minutes, but 460 in two. We guess that the host's other tenants make the difference.
+
+## Ten minutes, at e97e8a9e
+The guess was right: [those minutes follow the host's pauses](waits-in-series.md). With each server kept to a few cores, 8 s at 38,000 gave a p99 of 9.5 ms, and at 45,000 of 10.1. At 10M, short trials
+had overstated the rated load by up to a sixth, so the one hold that there was time for ran at 40,000. [It passed](../docs/benchmarks.md#100m), with a p99 by minute of 6.7 to 8.6 ms and 19 cores busy in the servers.
+So the limit is probably higher. The two holds were hours apart, and we cannot say how much of the gain is a quieter host. The import's CPU time was back near its earlier figure.

@@ -37,7 +37,10 @@ impl FormatVersion {
     /// The oldest version in which this build runs. It is reached by one restart of all servers.
     pub const FLOOR: Self = Self(7);
 
-    pub const NEWEST: Self = Self::FLOOR;
+    /// Adds what a write, a search or a restart has assumed, so that it can be checked.
+    pub const PRECONDITIONS: Self = Self(8);
+
+    pub const NEWEST: Self = Self::PRECONDITIONS;
 
     /// The versions in which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::FLOOR..=Self::NEWEST;

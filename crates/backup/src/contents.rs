@@ -8,12 +8,14 @@ use std::pin::pin;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use trellis_types::PointKey;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::pack::{Key, Pack};
 use crate::{Manifest, Repository};
+
+pub const PACKS_AT_ONCE: usize = 8;
 
 pub struct Contents {
     repository: Repository,
@@ -64,6 +66,16 @@ impl Contents {
             }
         }
         Ok(rows)
+    }
+
+    /// Reads and verifies every pack, and tells `progress` how many points each has.
+    pub async fn verify(&self, progress: impl Fn(u64)) -> Result<()> {
+        let packs = stream::iter(0..self.packs.len()).map(|pack| self.read(pack));
+        let mut packs = packs.buffer_unordered(PACKS_AT_ONCE);
+        while let Some(rows) = packs.try_next().await? {
+            progress(rows.len() as u64);
+        }
+        Ok(())
     }
 
     /// The pack and row of each record whose id has a newer one.

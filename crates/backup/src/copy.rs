@@ -84,7 +84,7 @@ struct Earlier {
 }
 
 impl Earlier {
-    /// What is found damaged or missing is left out, and so is written again.
+    /// Reads every pack back. What is damaged or missing is left out, and so is written again.
     async fn load(repository: &Repository, part: ObjectId, host: &mut impl Host) -> Result<Self> {
         let warn = |error: &anyhow::Error| tracing::warn!("a backup writes again: {error:#}");
         let mut packs = repository.packs_of(part).await.inspect_err(warn).unwrap_or_default();
@@ -104,12 +104,13 @@ impl Earlier {
             let mut all = pin!(repository.keys(&packs).zip(futures::stream::iter(&packs)));
             while let Some((keys, pack)) = all.next().await {
                 let keys = keys.inspect_err(warn).unwrap_or_default();
-                if repository.has(pack.bodies).await {
+                if repository.get(pack.bodies).await.inspect_err(warn).is_ok() {
                     let live = (0..).zip(keys).filter(|&(row, _)| pack.has(row as usize));
                     rows.extend(live.map(|(row, key): (u32, _)| (key.digest, first + row)));
                 }
                 first += pack.rows;
-                host.pay(ROW_COST * pack.rows, 0).await?;
+                let kib = (pack.bodies.len / 1024) as u32;
+                host.pay(ROW_COST * pack.rows + READ_COST_PER_KIB * kib, 0).await?;
             }
         }
         Ok(Self { packs, rows, is_kept: vec![false; first as usize] })

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! PLACE/COLLECTION/NAME.json            a manifest: the settings, and a part for each partition
-//!                  NAME.running         there while a backup is being written
+//!                  NAME.*running        a backup's claim, mark and draft, while it is being written
 //!                  data/NAME/HASH-LEN   parts and packs, under the backup that wrote them
 //! ```
 //!
@@ -12,19 +12,24 @@
 //! Every object is named by its hash, and the manifest is written last. So damage is found, and a backup
 //! that was interrupted does not exist. journal/backups.md has the reasons for the design.
 
+mod claim;
 mod contents;
 mod copy;
+mod directory;
+mod listing;
 mod manifest;
 mod names;
 mod pack;
 mod place;
 mod prune;
 mod repository;
+mod store;
 
-pub use contents::{Contents, Row};
+pub use claim::Claim;
+pub use contents::{Contents, PACKS_AT_ONCE, Row};
 pub use copy::{Copied, Host, copy};
 pub use manifest::Manifest;
 pub use names::{Name, ObjectId};
 pub use place::{Place, S3_SCHEME, open_bucket};
 pub use prune::{Pruned, prune};
-pub use repository::{MARK_INTERVAL, Repository};
+pub use repository::Repository;

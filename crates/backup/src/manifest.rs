@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use trellis_api::CollectionSettings;
 use trellis_types::format::FormatVersion;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::repository::Damage;
 use crate::{Name, ObjectId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +51,7 @@ impl Manifest {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let sealed = serde_json::from_slice::<Sealed>(bytes).ok();
         let sound = sealed.filter(|sealed| sealed.checksum == checksum(sealed.backup.get()));
-        let text = sound.context("it is damaged")?.backup.get();
+        let text = sound.ok_or_else(|| Damage("it is damaged".into()))?.backup.get();
         let Versioned { format } = serde_json::from_str(text)?;
         ensure!(format <= FormatVersion::NEWEST.0, "it is in format {format}; use a newer build");
         Ok(serde_json::from_str(text)?)

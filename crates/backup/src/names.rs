@@ -31,6 +31,12 @@ impl Name {
         let now = Utc::now().naive_utc().trunc_subsecs(3);
         Self(last.map_or(now, |last| now.max(last.0 + TimeDelta::milliseconds(1))))
     }
+
+    /// The name with which a file's name begins, and the rest.
+    pub(crate) fn split_off(file: &str) -> Option<(Self, &str)> {
+        let (name, rest) = file.split_at(file.find('Z')? + 1);
+        Some((name.parse().ok()?, rest))
+    }
 }
 
 impl ObjectId {

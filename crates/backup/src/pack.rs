@@ -1,7 +1,7 @@
 //! Packs of records, and the parts that list them.
 //!
 //! A pack is two objects. Its *bodies* are the records' vectors and payloads, end to end. Its *keys* are
-//! a twentieth of that, and are all that the next backup reads.
+//! a twentieth of that, and are all that the next backup compares.
 
 use std::collections::BTreeSet;
 
@@ -104,6 +104,14 @@ impl Repository {
     /// The keys of each pack in turn.
     pub(crate) fn keys<'a>(&'a self, packs: &'a [Pack]) -> impl Stream<Item = Result<Vec<Key>>> {
         stream::iter(0..packs.len()).map(|at| self.keys_of(&packs[at])).buffered(READS_AT_ONCE)
+    }
+
+    /// Reads and verifies all of a part's packs.
+    pub async fn verify_part(&self, part: ObjectId) -> Result<()> {
+        for pack in self.packs_of(part).await? {
+            tokio::try_join!(self.keys_of(&pack), self.get(pack.bodies))?;
+        }
+        Ok(())
     }
 
     /// Every object that a backup needs.

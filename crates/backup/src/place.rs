@@ -1,21 +1,19 @@
 //! Where backups are kept.
 
 use std::fmt;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result, ensure};
-use object_store::ObjectStore;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
 use serde::Deserialize;
 
 use crate::Repository;
+use crate::directory::{Directory, make_folder};
+use crate::store::Store;
 
 pub const S3_SCHEME: &str = "s3://";
 
@@ -37,22 +35,20 @@ impl Place {
     /// Makes a directory that is missing, as private as a server's data is.
     pub fn prepare(&self) -> Result<()> {
         let Self::Directory(path) = self else { return Ok(()) };
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-        made.with_context(|| format!("cannot make {self}"))
+        make_folder(path).with_context(|| format!("cannot make {self}"))
     }
 
     /// The backups of one collection. Its connections belong to the runtime that first uses it.
     pub fn open(&self, collection: &str) -> Result<Repository> {
         trellis_api::validate_name(collection)?;
-        let store: Arc<dyn ObjectStore> = match self {
+        let store = match self {
             Self::Directory(path) => {
                 std::fs::read_dir(path).with_context(|| format!("cannot read {self}"))?;
-                let files = LocalFileSystem::new_with_prefix(path)?;
-                let files = files.with_fsync(true).with_automatic_cleanup(true);
-                Arc::new(PrefixStore::new(files, collection))
+                Store::Directory(Directory(path.join(collection)))
             }
             Self::S3 { bucket, prefix } => {
-                Arc::new(PrefixStore::new(open_bucket(bucket)?, prefix.clone().join(collection)))
+                let folder = prefix.clone().join(collection);
+                Store::Bucket(Arc::new(PrefixStore::new(open_bucket(bucket)?, folder)))
             }
         };
         Ok(Repository::new(

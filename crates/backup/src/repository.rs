@@ -1,63 +1,66 @@
 //! The files of one collection's backups. Whatever is read is checked against its name or checksum.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use chrono::Utc;
-use futures::TryStreamExt;
-use object_store::path::Path as Key;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 
+use crate::directory::UNFINISHED;
+use crate::listing::{Listing, manifest_key, mark_key};
+use crate::store::{Entry, Store};
 use crate::{Manifest, Name, ObjectId};
 
-/// How often a running backup renews its mark. One that has missed ten turns has been interrupted.
-pub const MARK_INTERVAL: Duration = Duration::from_secs(60);
-const MARK_LIFETIME: Duration = MARK_INTERVAL.saturating_mul(10);
 const DATA: &str = "data/";
 
 #[derive(Clone)]
 pub struct Repository {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     shown_as: Arc<str>,
 }
 
-#[derive(Default)]
-pub(crate) struct Listing {
-    pub whole: BTreeSet<Name>,
-    pub running: BTreeSet<Name>,
-    pub interrupted: BTreeSet<Name>,
+/// A file is missing or has the wrong bytes. Any other error says nothing about the file.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Damage(pub String);
+
+/// The file of an object, which may be half written.
+pub(crate) struct Object {
+    pub id: ObjectId,
+    pub file: Entry,
 }
 
-fn manifest_key(name: Name) -> Key {
-    format!("{name}.json").into()
+impl Object {
+    pub fn is_finished(&self) -> bool {
+        !self.file.key.contains(UNFINISHED)
+    }
 }
 
-fn mark_key(name: Name) -> Key {
-    format!("{name}.running").into()
+fn object_key(id: ObjectId) -> String {
+    format!("{DATA}{id}")
 }
 
-fn object_key(id: ObjectId) -> Key {
-    format!("{DATA}{id}").into()
+/// Turns [`Damage`] into `None`.
+pub(crate) fn if_sound<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.is::<Damage>() => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 impl Repository {
-    pub(crate) fn new(store: Arc<dyn ObjectStore>, shown_as: String) -> Self {
+    pub(crate) fn new(store: Store, shown_as: String) -> Self {
         Self { store, shown_as: shown_as.into() }
     }
 
     /// The backups that were finished.
     pub async fn names(&self) -> Result<BTreeSet<Name>> {
-        Ok(self.list().await?.whole)
+        Ok(self.list().await?.finished)
     }
 
     pub async fn manifest(&self, name: Name) -> Result<Manifest> {
-        let key = manifest_key(name);
-        let manifest = Manifest::decode(&self.read(&key).await?);
-        manifest.with_context(|| format!("cannot use {self}/{key}"))
+        self.manifest_at(&manifest_key(name)).await
     }
 
     /// The backup of this name, or else the newest.
@@ -70,105 +73,104 @@ impl Repository {
         }
     }
 
-    /// Says that a backup is running, so that nothing is pruned. Do so before choosing what it builds on.
-    pub async fn mark(&self, name: Name) -> Result<()> {
-        self.write(&mark_key(name), PutPayload::new()).await
-    }
-
-    pub async fn unmark(&self, name: Name) -> Result<()> {
-        self.remove(&mark_key(name)).await
-    }
-
-    /// Fails unless this is the place in which the backup was begun.
-    pub async fn check_marked(&self, name: Name) -> Result<()> {
-        match self.store.head(&mark_key(name)).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                bail!("{self} is not the same place for all servers; use S3 or a shared volume")
+    /// The newest backup of each cluster that has one here. The newest of all comes first.
+    pub async fn newest_of_each_cluster(&self) -> Result<Vec<Manifest>> {
+        let (mut newest, mut damaged) = (vec![self.find(None).await?], None);
+        for &name in self.names().await?.range(..newest[0].name).rev() {
+            match if_sound(self.manifest(name).await)? {
+                None => damaged = Some(name),
+                Some(manifest) if newest.iter().any(|it| it.cluster == manifest.cluster) => {}
+                Some(manifest) => match damaged {
+                    Some(name) => {
+                        bail!("{name} is damaged, and may be a cluster's newest; give --name")
+                    }
+                    None => newest.push(manifest),
+                },
             }
-            found => found.map(drop).with_context(|| format!("cannot read {self}")),
         }
+        Ok(newest)
     }
 
-    /// Makes a backup exist, if all that it needs is there.
-    pub async fn finish(&self, manifest: &Manifest) -> Result<()> {
-        let (needed, sizes) = (self.needed_by(manifest).await?, self.objects().await?);
-        if let Some(&lacking) = needed.iter().find(|id| sizes.get(id) != Some(&id.len)) {
-            bail!("{self}/{} is missing or cut short", object_key(lacking));
-        }
-        self.write(&manifest_key(manifest.name), manifest.encode().into()).await
+    /// Whether a backup was begun in this place.
+    pub async fn is_marked(&self, name: Name) -> Result<bool> {
+        self.has(&mark_key(name)).await
     }
 
-    pub(crate) async fn forget(&self, name: Name) -> Result<()> {
-        self.remove(&manifest_key(name)).await
+    pub(crate) async fn manifest_at(&self, key: &str) -> Result<Manifest> {
+        let manifest = Manifest::decode(&self.read(key).await?);
+        manifest.with_context(|| format!("cannot use {self}/{key}"))
+    }
+
+    /// Fails unless all of a backup's objects are there, at their full length.
+    pub(crate) async fn check_present(&self, manifest: &Manifest) -> Result<()> {
+        let mut lacking = self.needed_by(manifest).await?;
+        for object in self.objects().await? {
+            if object.is_finished() && object.file.len == object.id.len {
+                lacking.remove(&object.id);
+            }
+        }
+        lacking
+            .first()
+            .map_or(Ok(()), |&id| bail!("{self}/{} is missing or cut short", object_key(id)))
+    }
+
+    /// Closes a directory to other users, with whatever is in it already.
+    pub(crate) async fn make_private(&self) {
+        // Some file systems have no modes.
+        if let Store::Directory(files) = &self.store
+            && let Err(error) = files.run(|files| files.make_private()).await
+        {
+            tracing::warn!("cannot make {self} private: {error:#}");
+        }
     }
 
     pub(crate) async fn list(&self) -> Result<Listing> {
-        let found = self.store.list_with_delimiter(None).await;
-        let mut listing = Listing::default();
-        for file in found.with_context(|| format!("cannot list {self}"))?.objects {
-            let Some((name, kind)) = file.location.as_ref().rsplit_once('.') else { continue };
-            let names = match kind {
-                "json" => &mut listing.whole,
-                "running" if Utc::now() < file.last_modified + MARK_LIFETIME => {
-                    &mut listing.running
-                }
-                "running" => &mut listing.interrupted,
-                _ => continue,
-            };
-            names.extend(name.parse::<Name>().ok());
-        }
-        Ok(listing)
+        self.files(None).await.map(Listing::new)
     }
 
-    /// Every object that is there, with the size that it really has.
-    pub(crate) async fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
-        let (mut files, mut objects) = (self.store.list(Some(&DATA.into())), BTreeMap::new());
-        while let Some(file) =
-            files.try_next().await.with_context(|| format!("cannot list {self}"))?
-        {
-            let id = file.location.as_ref().strip_prefix(DATA).and_then(|id| id.parse().ok());
-            objects.extend(id.map(|id: ObjectId| (id, file.size)));
-        }
-        Ok(objects)
+    pub(crate) async fn objects(&self) -> Result<Vec<Object>> {
+        let object = |file: Entry| {
+            let id = file.key.strip_prefix(DATA)?.split(UNFINISHED).next()?.parse().ok()?;
+            Some(Object { id, file })
+        };
+        Ok(self.files(Some(DATA)).await?.into_iter().filter_map(object).collect())
     }
 
     pub(crate) async fn put(&self, backup: Name, bytes: Vec<u8>) -> Result<ObjectId> {
         let id = ObjectId::of(backup, &bytes);
-        self.write(&object_key(id), bytes.into()).await.map(|()| id)
+        self.write(&object_key(id), bytes).await.map(|()| id)
     }
 
     pub(crate) async fn get(&self, id: ObjectId) -> Result<Bytes> {
         let key = object_key(id);
         let bytes = self.read(&key).await?;
-        ensure!(ObjectId::of(id.backup, &bytes) == id, "{self}/{key} is damaged");
+        ensure!(ObjectId::of(id.backup, &bytes) == id, Damage(format!("{self}/{key} is damaged")));
         Ok(bytes)
     }
 
-    pub(crate) async fn has(&self, id: ObjectId) -> bool {
-        self.store.head(&object_key(id)).await.is_ok_and(|file| file.size == id.len)
+    /// It reads the file, because NFS may answer a mere lookup from its cache.
+    pub(crate) async fn has(&self, key: &str) -> Result<bool> {
+        Ok(if_sound(self.read(key).await)?.is_some())
     }
 
-    pub(crate) async fn delete(&self, id: ObjectId) -> Result<()> {
-        self.remove(&object_key(id)).await
+    pub(crate) async fn write(&self, key: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        let written = self.store.write(key.into(), bytes.into()).await;
+        written.with_context(|| format!("cannot write {self}/{key}"))
     }
 
-    async fn read(&self, key: &Key) -> Result<Bytes> {
-        match async { self.store.get(key).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => bail!("{self}/{key} is missing"),
-            read => read.with_context(|| format!("cannot read {self}/{key}")),
-        }
+    pub(crate) async fn remove(&self, keys: impl IntoIterator<Item = String>) -> Result<()> {
+        let removed = self.store.remove(Vec::from_iter(keys)).await;
+        removed.with_context(|| format!("cannot remove files from {self}"))
     }
 
-    async fn write(&self, key: &Key, bytes: PutPayload) -> Result<()> {
-        let written = self.store.put(key, bytes).await;
-        written.map(drop).with_context(|| format!("cannot write {self}/{key}"))
+    async fn files(&self, folder: Option<&'static str>) -> Result<Vec<Entry>> {
+        self.store.list(folder).await.with_context(|| format!("cannot list {self}"))
     }
 
-    async fn remove(&self, key: &Key) -> Result<()> {
-        match self.store.delete(key).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            removed => removed.with_context(|| format!("cannot remove {self}/{key}")),
-        }
+    async fn read(&self, key: &str) -> Result<Bytes> {
+        let read = self.store.read(key.into()).await;
+        let read = read.with_context(|| format!("cannot read {self}/{key}"))?;
+        Ok(read.ok_or_else(|| Damage(format!("{self}/{key} is missing")))?)
     }
 }
 

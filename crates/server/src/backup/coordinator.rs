@@ -19,7 +19,7 @@ use trellis_api::proto::{
     copy_event,
 };
 use trellis_api::{CLUSTER_HEADER, CollectionSettings, Error, validate_name};
-use trellis_backup::{MARK_INTERVAL, Manifest, Name, Place, Repository};
+use trellis_backup::{Claim, Manifest, ObjectId, Place, Repository};
 use trellis_cluster::CollectionMetadata;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, PartitionId, ServerId};
@@ -46,7 +46,8 @@ pub async fn run(
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
     let repository = place.open(name)?;
-    let backup = Name::after(repository.names().await?.pop_last());
+    let claim = Claim::new(&repository).await?;
+    let backup = claim.name;
     let manifest = RefCell::new(Manifest {
         format: metadata.format().0,
         name: backup,
@@ -56,29 +57,19 @@ pub async fn run(
         new_bytes: 0,
         parts: BTreeMap::new(),
     });
-    let (failures, read_rows) = Default::default();
+    let (failures, read_rows, unverified) = Default::default();
     let coordinator =
-        Coordinator { handle, events, id, folder: name, manifest, failures, read_rows };
+        Coordinator { handle, events, id, folder: name, manifest, failures, read_rows, unverified };
 
-    repository.mark(backup).await?;
-    let outcome = tokio::select! {
-        outcome = while_wanted(events, coordinator.back_up(&repository, &request)) => outcome,
-        Err(error) = keep_marked(&repository, backup) => Err(error),
+    let work = async {
+        let manifest = while_wanted(events, coordinator.back_up(&repository, &request)).await?;
+        claim.finish(&manifest).await.map(|()| manifest)
     };
-    // A mark that is left behind expires.
-    let _ = repository.unmark(backup).await;
-    let Manifest { rows, new_bytes, .. } = outcome?;
+    let Manifest { rows, new_bytes, .. } = claim.hold_for(work).await?;
     let done =
         BackedUp { name: backup.to_string(), place: repository.to_string(), rows, new_bytes };
     tracing::info!(done.place, done.name, rows, new_bytes, "finished a backup");
     Ok(events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await?)
-}
-
-async fn keep_marked(repository: &Repository, backup: Name) -> Result<()> {
-    loop {
-        sleep(MARK_INTERVAL).await;
-        repository.mark(backup).await?;
-    }
 }
 
 fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
@@ -102,6 +93,8 @@ struct Coordinator<'a> {
     /// How many rounds each server has failed. Later ones avoid it.
     failures: RefCell<BTreeMap<ServerId, usize>>,
     read_rows: RefCell<u64>,
+    /// The parts whose servers did not read back what they built on, as in a rolling upgrade.
+    unverified: RefCell<BTreeMap<u32, ObjectId>>,
 }
 
 /// The call to a server that is watching its share.
@@ -124,7 +117,7 @@ impl Coordinator<'_> {
         let (mut waiting_since, mut failed_copies) = (Instant::now(), 0);
         loop {
             let error = match self.watch_all().await {
-                Ok(shares) => match self.copy_all(shares).await {
+                Ok(shares) => match self.copy_all(repository, shares).await {
                     Ok(()) => break,
                     Err(error) if failed_copies == MAX_FAILED_COPIES => return Err(error),
                     Err(error) => {
@@ -141,8 +134,7 @@ impl Coordinator<'_> {
             tracing::warn!("a backup begins another round: {error:#}");
             sleep(RETRY_PAUSE).await;
         }
-        let manifest = self.manifest.borrow().clone();
-        repository.finish(&manifest).await.map(|()| manifest)
+        Ok(self.manifest.borrow().clone())
     }
 
     /// The collection's partitions, by a linearizable lookup.
@@ -187,6 +179,7 @@ impl Coordinator<'_> {
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
             .connect_lazy();
         let (cut, second) = oneshot::channel();
         let steps = stream::iter([Step::Watch(self.order(&partitions))])
@@ -212,13 +205,20 @@ impl Coordinator<'_> {
     }
 
     /// The others go on when one fails, since the next round builds on what they write.
-    async fn copy_all(&self, shares: Vec<Share>) -> Result<()> {
+    async fn copy_all(&self, repository: &Repository, shares: Vec<Share>) -> Result<()> {
         let is_dealt = |id| shares.iter().any(|share| share.partitions.contains(&PartitionId(id)));
         self.manifest.borrow_mut().parts.retain(|&id, _| is_dealt(id));
         self.manifest.borrow_mut().rows = 0;
         self.read_rows.take();
         let copy = |share: Share| self.blaming(share.server, self.copy(share));
-        join_all(shares.into_iter().map(copy)).await.into_iter().collect()
+        let mut outcomes = join_all(shares.into_iter().map(copy)).await;
+        for (partition, part) in self.unverified.take() {
+            if let Err(error) = repository.verify_part(part).await {
+                self.manifest.borrow_mut().parts.remove(&partition);
+                outcomes.push(Err(error));
+            }
+        }
+        outcomes.into_iter().collect()
     }
 
     async fn copy(&self, Share { mut partitions, cut, mut events, .. }: Share) -> Result<()> {
@@ -236,7 +236,11 @@ impl Coordinator<'_> {
                     let at = partitions.iter().position(|id| id.0 == copied.partition);
                     partitions.swap_remove(at.context(OUT_OF_TURN)?);
                     let mut manifest = self.manifest.borrow_mut();
-                    manifest.parts.insert(copied.partition, copied.part.parse()?);
+                    let part = copied.part.parse()?;
+                    if !copied.verified {
+                        self.unverified.borrow_mut().insert(copied.partition, part);
+                    }
+                    manifest.parts.insert(copied.partition, part);
                     manifest.rows += copied.rows;
                     manifest.new_bytes += copied.new_bytes;
                 }

@@ -50,7 +50,9 @@ impl Worker<'_> {
         let Step::Watch(order) = next(&mut steps).await? else { bail!("it must watch first") };
         let (id, backup) = (CollectionId(order.collection), order.backup.parse()?);
         let repository = place.open(&order.folder)?;
-        repository.check_marked(backup).await.map_err(|e| Error::invalid(format!("{e:#}")))?;
+        let unshared = "is not the same place for all servers; use S3 or a shared volume";
+        let is_marked = repository.is_marked(backup).await?;
+        ensure!(is_marked, Error::invalid(format!("{repository} {unshared}")));
         let replica = |&partition: &u32| {
             self.handle.view().collections.get(&id)?.local.get(&PartitionId(partition)).cloned()
         };
@@ -73,7 +75,8 @@ impl Worker<'_> {
                 trellis_backup::copy(&repository, backup, cut, earlier, self).await?;
             self.claim = None;
             let part = part.to_string();
-            self.tell(Event::Copied(CopiedPart { partition, part, rows, new_bytes })).await?;
+            let copied = CopiedPart { partition, part, rows, new_bytes, verified: true };
+            self.tell(Event::Copied(copied)).await?;
         }
         Ok(())
     }

@@ -9,15 +9,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
-use trellis_backup::{Contents, Manifest, Name, Place, Pruned, Repository};
+use trellis_backup::{Contents, Manifest, Name, PACKS_AT_ONCE, Place, Pruned, Repository};
 use trellis_client::{Access, BackupRequest, Client, ErrorCode, ImportOptions, RowSource};
 
 use self::source::BackupRows;
 use crate::output::{print, table};
-
-const PACKS_AT_ONCE: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
@@ -53,9 +50,12 @@ pub enum BackupCommand {
     Prune {
         #[command(flatten)]
         folder: Folder,
-        /// How many to keep
+        /// How many to keep of each cluster's
         #[arg(long, value_name = "N")]
         keep: NonZeroUsize,
+        /// A cluster that is gone. Its backups count as those of the cluster that made the newest
+        #[arg(long, value_name = "CLUSTER")]
+        replaced: Vec<String>,
     },
 }
 
@@ -73,7 +73,7 @@ pub struct Folder {
 pub struct Chosen {
     #[command(flatten)]
     folder: Folder,
-    /// Which backup, as `list` shows it [default: the newest]
+    /// Which backup, as `list` shows it [default: a cluster's newest]
     #[arg(long)]
     name: Option<Name>,
 }
@@ -85,11 +85,12 @@ impl Folder {
 }
 
 impl Chosen {
-    async fn open(&self) -> Result<(Manifest, Contents)> {
-        let repository = self.folder.open()?;
-        let manifest = repository.find(self.name).await?;
-        let contents = Contents::open(repository, &manifest).await?;
-        Ok((manifest, contents))
+    /// The named backup, or else the newest of each cluster.
+    async fn find(&self, repository: &Repository) -> Result<Vec<Manifest>> {
+        match self.name {
+            Some(_) => Ok(vec![repository.find(self.name).await?]),
+            None => repository.newest_of_each_cluster().await,
+        }
     }
 }
 
@@ -105,11 +106,22 @@ pub async fn run(command: BackupCommand) -> Result<()> {
             let name = new_name.as_ref().unwrap_or(&backup.folder.collection);
             restore(access, &backup, name).await.context("the restore failed")
         }
-        BackupCommand::Prune { folder, keep } => {
-            let Pruned { backups, bytes } = trellis_backup::prune(&folder.open()?, keep).await?;
-            print(&format!("Backups deleted: {backups}, which freed {}.", ByteSize(bytes)))
+        BackupCommand::Prune { folder, keep, replaced } => {
+            prune(&folder.open()?, keep, &replaced).await
         }
     }
+}
+
+async fn prune(repository: &Repository, keep: NonZeroUsize, replaced: &[String]) -> Result<()> {
+    let Pruned { backups, bytes, clusters } =
+        trellis_backup::prune(repository, keep, replaced).await?;
+    if clusters.len() > 1 {
+        let clusters = clusters.join(", ");
+        eprintln!(
+            "Backups are kept for each of the clusters {clusters}. If one is gone, give it as --replaced."
+        );
+    }
+    print(&format!("Backups deleted: {backups}, which freed {}.", ByteSize(bytes)))
 }
 
 async fn create(access: Access, request: BackupRequest) -> Result<()> {
@@ -141,16 +153,27 @@ async fn list(repository: &Repository) -> Result<()> {
 }
 
 async fn verify(backup: Chosen) -> Result<()> {
-    let (manifest, contents) = backup.open().await?;
-    let progress = ProgressBar::new(contents.pack_rows().sum());
-    let packs = stream::iter(0..contents.pack_rows().count()).map(|pack| contents.read(pack));
-    let mut packs = packs.buffer_unordered(PACKS_AT_ONCE);
-    while let Some(rows) = packs.try_next().await? {
-        progress.inc(rows.len() as u64);
+    let repository = backup.folder.open()?;
+    for manifest in backup.find(&repository).await? {
+        let contents = Contents::open(repository.clone(), &manifest).await?;
+        let progress = ProgressBar::new(contents.pack_rows().sum());
+        contents.verify(|points| progress.inc(points)).await?;
+        let points = HumanCount(progress.position());
+        progress.finish_and_clear();
+        print(&format!("{} is whole (points: {points}).", manifest.name))?;
     }
-    let points = HumanCount(progress.position());
-    progress.finish_and_clear();
-    print(&format!("{} is whole (points: {points}).", manifest.name))
+    Ok(())
+}
+
+/// Of several clusters' backups, a cluster is given only its own.
+async fn choose(client: &Client, mut found: Vec<Manifest>) -> Result<Manifest> {
+    if found.len() > 1 {
+        let cluster = client.cluster().await?.cluster;
+        found.retain(|manifest| manifest.cluster == cluster);
+    }
+    found
+        .pop()
+        .context("several other clusters have backups there; give --name, as `list` shows it")
 }
 
 async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
@@ -159,7 +182,10 @@ async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
         Ok(_) => bail!("`{name}` exists; delete it, or choose another name with --as"),
         Err(error) => ensure!(error.code == ErrorCode::NotFound, error),
     }
-    let (Manifest { name: from, settings, .. }, contents) = backup.open().await?;
+    let repository = backup.folder.open()?;
+    let manifest = choose(&client, backup.find(&repository).await?).await?;
+    let contents = Contents::open(repository, &manifest).await?;
+    let Manifest { name: from, settings, .. } = manifest;
     let rows = Arc::new(BackupRows::new(contents, &settings));
     if rows.is_empty() {
         client.create_collection(name, settings).await?;

@@ -99,6 +99,22 @@ fn a_backup_restores_string_ids_payloads_and_settings_onto_fewer_servers() {
 }
 
 #[test]
+fn a_cluster_that_shares_its_place_restores_its_own_backup() {
+    let (backups, live) = Backups::of_servers(1);
+    let flags = vec![format!("--backups={}", backups.0.path().display())];
+    let staging = Cluster::up_as(ClusterOptions { flags, ..ClusterOptions::new(BINARY, 1) });
+    for (id, cluster) in [(1, &live), (2, &staging)] {
+        cluster.http(0).create("c", json!({"dim": 1})).ok();
+        cluster.http(0).save("c", [(id, &[1.0][..])]);
+        backups.create(cluster);
+    }
+    assert_eq!(succeed(&mut backups.command(&live, "verify")).lines().count(), 2);
+    succeed(backups.command(&live, "restore").arg("--as=copy"));
+    assert_eq!(hit_ids(&live.http(0).search("copy", &[1.0], 9)), [1]);
+    fail(&mut backups.command(&Cluster::up(1), "restore"), "give --name");
+}
+
+#[test]
 fn a_backup_has_every_saved_write_while_ids_move_between_partitions() {
     const ROWS: u64 = 12_000;
     let (backups, cluster) = Backups::of_servers(4);

@@ -1,7 +1,11 @@
 //! Backups of replicas that are changed by hand, at the worst moments.
 
-use std::collections::BTreeMap;
+mod pruning;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::num::NonZeroUsize;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -9,7 +13,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use tempfile::TempDir;
 use trellis_api::CollectionSettings;
-use trellis_backup::{Contents, Host, Manifest, Name, Place, Repository, copy, prune};
+use trellis_backup::{
+    Claim, Contents, Host, Manifest, Name, Place, Pruned, Repository, copy, prune,
+};
 use trellis_graph::Graph;
 use trellis_store::{
     Blobs, CheckpointOptions, Cut, MemoryDisk, Record, SharedIndex, VectorIndex, Watch,
@@ -17,6 +23,14 @@ use trellis_store::{
 use trellis_types::{Address, CellId, PartitionId};
 
 const DIM: usize = 64;
+const DAMAGES: [fn(&Path); 2] = [
+    |file| fs::remove_file(file).unwrap(),
+    |file| {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[20] ^= 1;
+        fs::write(file, bytes).unwrap();
+    },
+];
 
 /// Each id's revision, which also makes its vector and its payload.
 type Points = BTreeMap<u64, u8>;
@@ -90,13 +104,14 @@ struct Folder {
 
 impl Folder {
     fn new() -> Self {
-        let dir = TempDir::new().unwrap();
+        // In memory, thousands of syncs take no time.
+        let dir = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         Self { repository: Place::Directory(dir.path().into()).open("c").unwrap(), dir }
     }
 
-    async fn write(&self, cuts: Vec<Cut>) -> Manifest {
-        let last = self.repository.find(None).await.ok();
-        let name = Name::after(last.as_ref().map(|last| last.name));
+    async fn write(&self, cuts: Vec<Cut>) -> (Claim, Manifest) {
+        let claim = Claim::new(&self.repository).await.unwrap();
+        let (name, last) = (claim.name, self.repository.find(None).await.ok());
         let (mut parts, mut rows, mut new_bytes) = (BTreeMap::new(), 0, 0);
         for (partition, cut) in (0..).zip(cuts) {
             rows += cut.rows();
@@ -106,13 +121,17 @@ impl Folder {
             new_bytes += copied.new_bytes;
         }
         let cluster = String::new();
-        Manifest { format: 7, name, cluster, settings: settings(), rows, new_bytes, parts }
+        (claim, Manifest { format: 7, name, cluster, settings: settings(), rows, new_bytes, parts })
     }
 
     async fn back_up(&self, replica: &Replica) -> Manifest {
-        let manifest = self.write(vec![replica.watch().cut()]).await;
-        self.repository.finish(&manifest).await.unwrap();
+        let (claim, manifest) = self.write(vec![replica.watch().cut()]).await;
+        claim.hold_for(claim.finish(&manifest)).await.unwrap();
         manifest
+    }
+
+    async fn prune(&self, keep: usize) -> Result<Pruned> {
+        prune(&self.repository, keep.try_into().unwrap(), &[]).await
     }
 
     async fn read(&self, name: Option<Name>) -> Result<Points> {
@@ -169,7 +188,8 @@ async fn a_point_is_there_once_whenever_it_moves() {
         replicas[at].remove(7);
         replicas[at].checkpoint(&blobs);
         let folder = Folder::new();
-        folder.repository.finish(&folder.write(cuts).await).await.unwrap();
+        let (claim, manifest) = folder.write(cuts).await;
+        claim.finish(&manifest).await.unwrap();
         let found = folder.read(None).await.unwrap();
         assert!(found.get(&7) >= Some(&when_all_were_watched), "{moves:05b} gave {found:?}");
     }
@@ -195,25 +215,24 @@ async fn pruning_keeps_the_newest_whole_and_the_files_few_and_small() {
     for revision in 2..50 {
         (revision.into()..4000).step_by(50).for_each(|id| replica.put(id, revision));
         folder.back_up(&replica).await;
-        assert_eq!(prune(&folder.repository, 1.try_into().unwrap()).await.unwrap().backups, 1);
+        assert_eq!(folder.prune(1).await.unwrap().backups, 1);
         assert_eq!(folder.read(None).await.unwrap(), replica.points);
         assert!(folder.bytes() < whole_bytes * 7 / 4 && folder.files().len() < 45);
     }
 }
 
 #[tokio::test]
-async fn an_unfinished_backup_is_refused_and_is_pruned_only_once_it_has_fallen_silent() {
-    let (folder, keep) = (Folder::new(), 1.try_into().unwrap());
-    let manifest = folder.write(vec![Replica::with(0..9).watch().cut()]).await;
-    folder.repository.mark(manifest.name).await.unwrap();
-    assert!(folder.read(Some(manifest.name)).await.is_err());
-    assert!(prune(&folder.repository, keep).await.is_err());
+async fn backups_are_private_even_in_a_folder_that_was_not() {
+    let folder = Folder::new();
+    let own = folder.dir.path().join("c");
+    fs::create_dir(&own).unwrap();
+    fs::set_permissions(&own, fs::Permissions::from_mode(0o755)).unwrap();
+    folder.back_up(&Replica::with(0..9)).await;
     for file in folder.files() {
-        fs::File::open(file).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        for path in file.ancestors().take_while(|path| path.starts_with(&own)) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
     }
-    prune(&folder.repository, keep).await.unwrap();
-    assert_eq!(folder.files(), [] as [PathBuf; 0]);
-    assert!(folder.repository.finish(&manifest).await.is_err());
 }
 
 #[tokio::test]
@@ -239,12 +258,12 @@ async fn any_damage_to_any_file_is_refused() {
 
 #[tokio::test]
 async fn a_backup_writes_again_what_the_last_one_has_lost() {
-    for lost in 0..4 {
+    for (lost, damage) in (0..4).flat_map(|lost| DAMAGES.map(|damage| (lost, damage))) {
         let (folder, replica) = (Folder::new(), Replica::with(0..9));
         folder.back_up(&replica).await;
         let mut files = folder.files();
         files.sort_by_key(|file| file.metadata().unwrap().len());
-        fs::remove_file(&files[lost]).unwrap();
+        damage(&files[lost]);
         folder.back_up(&replica).await;
         assert_eq!(folder.read(None).await.unwrap(), replica.points);
     }

@@ -283,15 +283,25 @@ impl Handle {
         patience: Duration,
         is_so: impl Fn(&ServerStatus) -> bool,
     ) -> bool {
+        let holds =
+            |status: &Status| status.servers.iter().filter(|s| s.up).all(&is_so).then_some(());
+        self.poll_status(patience, holds).await.is_some()
+    }
+
+    /// Polls the cluster's status until `outcome` gives something, or `patience` runs out.
+    pub async fn poll_status<T>(
+        &self,
+        patience: Duration,
+        mut outcome: impl FnMut(&Status) -> Option<T>,
+    ) -> Option<T> {
         let started = Instant::now();
         while started.elapsed() < patience {
-            let status = self.status().await;
-            if status.is_ok_and(|status| status.servers.iter().filter(|s| s.up).all(&is_so)) {
-                return true;
+            if let Some(outcome) = self.status().await.ok().and_then(|status| outcome(&status)) {
+                return Some(outcome);
             }
             sleep((started.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
         }
-        false
+        None
     }
 
     async fn request(&self, request: Request) -> Result<Reply> {

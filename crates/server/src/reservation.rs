@@ -5,14 +5,14 @@
 //! that this module adds to [`Handle`].
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_graph::Router;
-use trellis_node::{ApiView, Request, ServerStatus};
+use trellis_node::{ApiView, Request, ServerStatus, Status};
 use trellis_replica::WriteLayout;
 use trellis_store::{Blobs, Manifest};
 use trellis_types::format;
@@ -123,18 +123,51 @@ impl Reservation {
         self.handle.layout(collection).await.map(drop)
     }
 
-    /// Waits until every live server can search the collection by its id. One whose disk is full cannot
-    /// store the router, and so is not waited for.
-    pub async fn served(&self) -> Result<()> {
-        let is_served =
-            |server: &ServerStatus| server.disk_full || server.served.contains(&self.collection);
+    /// Waits until a majority of each partition has its rows, and every live server can search the
+    /// collection by its id. One whose disk is full cannot store the router, and so is not waited for.
+    /// Fails if full disks keep a partition from a majority for `room_timeout`.
+    pub async fn served(&self, room_timeout: Duration) -> Result<()> {
+        let mut had_room_at = Instant::now();
+        let outcome = |status: &Status| {
+            // A server says so only if each partition has a leader, and a replica has no vote before it
+            // has its rows. So at least one must say so.
+            let serves = |server: &ServerStatus| server.served.contains(&self.collection);
+            let mut awaited = status.servers.iter().filter(|server| server.up && !server.disk_full);
+            if status.servers.iter().any(serves) && awaited.all(serves) {
+                return Some(Ok(()));
+            }
+            match self.check_room(status) {
+                Ok(()) => had_room_at = Instant::now(),
+                failure if had_room_at.elapsed() >= room_timeout => return Some(failure),
+                Err(_) => {}
+            }
+            None
+        };
         let too_slow = "the new replicas did not all start; see `trellis status`";
         tokio::select! {
-            served = self.handle.everywhere(SERVED_TIMEOUT, is_served) => {
-                served.then_some(()).ok_or_else(|| Error::unavailable(too_slow))
+            outcome = self.handle.poll_status(SERVED_TIMEOUT, outcome) => {
+                outcome.unwrap_or_else(|| Err(Error::unavailable(too_slow)))
             }
             () = self.handle.import_ended(self.collection) => Err(gone()),
         }
+    }
+
+    /// Fails unless a majority of each partition's servers have room on their disks.
+    fn check_room(&self, Status { metadata, servers, .. }: &Status) -> Result<()> {
+        for partition in metadata.partitions_of(self.collection) {
+            let voters = metadata.voters(partition);
+            let full = servers.iter().filter(|it| it.disk_full && voters.contains(&it.id));
+            let full = Vec::from_iter(full.map(|server| server.id.to_string()));
+            if 2 * full.len() >= voters.len() {
+                let message = format!(
+                    "the collection does not fit on the disks (full servers: {}); make room, add \
+                     servers, or import fewer rows",
+                    full.join(", ")
+                );
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+        }
+        Ok(())
     }
 
     /// Makes the collection visible, and waits a while for every live server to show it.

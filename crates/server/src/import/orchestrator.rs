@@ -25,6 +25,8 @@ use crate::reservation::Reservation;
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the collection is kept from searches while its records are read into the caches.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time for which replicas wait for room on full disks.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a failure, a worker that does not answer within this time is given up.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -96,8 +98,11 @@ impl Orchestrator {
             tracing::warn!(%error, lost, "resuming an import");
         }
 
+        let writing = Instant::now();
         self.run(ImportStage::Writing, BuildTask::Write).await?;
-        self.watch(ImportStage::Replicating, reservation.served()).await?;
+        // The space of the build's temporary files comes back gradually, so a larger build waits longer.
+        let room_timeout = ROOM_TIMEOUT + writing.elapsed();
+        self.watch(ImportStage::Replicating, reservation.served(room_timeout)).await?;
         let _ = timeout(PRELOAD_TIMEOUT, self.preload()).await;
         reservation.publish().await?;
         tracing::info!(collection = settings.name, rows, "imported");

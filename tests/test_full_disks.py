@@ -1,0 +1,53 @@
+"""An import onto disks that it fills."""
+
+import contextlib
+import json
+import socket
+import subprocess
+
+import numpy as np
+import pytest
+
+from harness import PATIENCE_S, TRELLIS, eventually, fetch, random_vectors
+
+OWN_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
+MOUNT = 'mount -t tmpfs -o size=256m none "$0"'
+
+
+@contextlib.contextmanager
+def server(data, first):
+    """A server whose disk counts as full after 24 MiB."""
+    data.mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    init = "true" if first else '"$1" init --data "$0"'
+    command = [TRELLIS, "serve", "--exit-with-stdin", "--data", data, "--listen", address]
+    command += ["--threads=1", "--memory=512MiB", "--reserve-disk=232MiB"]
+    command += ["--join", first] if first else []
+    script = f'{MOUNT} && {init} && exec "$@"'
+    with subprocess.Popen([*OWN_MOUNTS, script, data, *command], stdin=subprocess.PIPE):
+        eventually(lambda: fetch(f"http://{address}/readyz"))
+        yield address
+
+
+def test_an_import_that_cannot_be_replicated_fails_and_leaves_nothing(tmp_path):
+    if subprocess.run([*OWN_MOUNTS, MOUNT, tmp_path], check=False).returncode:
+        pytest.skip("it needs user namespaces, for small disks")
+    np.save(tmp_path / "rows.npy", random_vectors(20_000, dim=1024))
+    with (
+        server(tmp_path / "0", None) as first,
+        server(tmp_path / "1", first),
+        server(tmp_path / "2", first),
+    ):
+        command = [TRELLIS, "import", f"--url=http://{first}", "--collection=c", "rows.npy"]
+        done = subprocess.run(
+            command,
+            cwd=tmp_path,
+            check=False,
+            capture_output=True,
+            text=True,
+            timeout=3 * PATIENCE_S,
+        )
+        assert done.returncode == 1 and "does not fit on the disks" in done.stderr, done
+        assert json.loads(fetch(f"http://{first}/v1/collections"))["collections"] == []
+        eventually(lambda: "full disk" not in fetch(f"http://{first}/v1/cluster"))

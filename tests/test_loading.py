@@ -58,6 +58,39 @@ def table(path, **columns):
     return path
 
 
+def frame(path, index, **columns):
+    pd.DataFrame({"vector": list(ROWS), **columns}, index).to_parquet(path, row_group_size=7)
+    return path
+
+
+@pytest.mark.parametrize("ids", [range(1, 41), range(900, 782, -3), range(40)], ids=str)
+@pytest.mark.parametrize("name", ["id", "sku", None])
+def test_an_evenly_spaced_index_of_pandas_gives_the_ids(load, target, tmp_path, ids, name):
+    flags = [] if name == "id" else ["--id-column", name or "__index_level_0__"]
+    load(frame(tmp_path / "f", pd.RangeIndex(ids, name=name), n=range(40)), "--payload", *flags)
+    got = target.get(ids)
+    assert np.array_equal(got.vectors, ROWS) and got.payloads == [{"n": n} for n in range(40)]
+
+
+def test_an_index_of_pandas_is_never_dropped_silently(load, target, tmp_path):
+    path = tmp_path / "f"
+    for name in ["sku", None]:
+        assert "--id-column" in load(frame(path, pd.RangeIndex(1, 41, name=name)), status=1)
+    pq.write_table(pq.read_table(frame(path, pd.RangeIndex(1, 41, name="id")))[5:], path)
+    assert "index=True" in load(path, status=1)
+    frame(path, pd.RangeIndex(2000, 2040, name="year"), id=range(40))
+    assert "`year` would be left out" in load(path, status=1)
+    load(path, "--payload")
+    assert target.get([39]).payloads == [{"year": 2039}]
+
+
+def test_slices_of_a_frame_are_numbered_through_if_they_are_in_order(load, target, tmp_path):
+    slices = [frame(tmp_path / str(start), pd.RangeIndex(start, start + 40)) for start in [0, 40]]
+    assert "--row-ids" in load(*reversed(slices), status=1)
+    load(*slices)
+    assert np.array_equal(target.get(range(40, 80)).vectors, ROWS)
+
+
 def test_every_kind_of_matrix_is_numbered_through_in_the_order_given(load, target, tmp_path):
     files = []
     for dtype in ["<f2", ">f2", ">f4", ">f8", "<i2", ">i4", "<i8", "<u2", ">u4", "<u8"]:

@@ -3,8 +3,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{ConvertedType, LogicalType, Type};
+use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
 use trellis_client::IdType;
+
+use super::pandas::{RangeIndex, UNNAMED};
 
 const DEFAULT_VECTOR_NAME: &str = "vector";
 const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
@@ -20,7 +23,7 @@ pub struct ColumnChoice {
     id_column: Option<String>,
     /// Use row numbers as ids, and leave out a Parquet file's column `id` or `ids`
     #[arg(long, conflicts_with = "id_column")]
-    row_ids: bool,
+    pub(super) row_ids: bool,
     /// Leave out these columns of a Parquet file; separate them with commas, or repeat the flag
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     ignore_column: Vec<String>,
@@ -41,6 +44,15 @@ pub struct Columns {
     pub payload: Vec<TypePtr>,
     /// Whether the payload is instead the JSON text of one column, as in an export.
     pub is_json: bool,
+    /// It may be one of the columns above, though the file does not store it.
+    pub index: Option<RangeIndex>,
+}
+
+impl Columns {
+    /// The ids, and then the members of the payload.
+    pub fn others(&self) -> impl Iterator<Item = &TypePtr> {
+        self.ids.iter().map(|(ids, _)| ids).chain(&self.payload)
+    }
 }
 
 /// Indexes of leaf columns.
@@ -61,6 +73,30 @@ struct Leaf<'a> {
 impl ColumnChoice {
     /// `outside` names the columns that the file's folders give.
     pub fn choose(
+        &self,
+        footer: &FileMetaData,
+        is_export: bool,
+        outside: &[&str],
+    ) -> Result<Columns> {
+        let index = RangeIndex::of(footer)?;
+        // Every frame has an index, so one that nobody named is a column only if a flag names it.
+        let is_wanted = self.id_column.as_deref() == Some(UNNAMED) || self.is_ignored(UNNAMED);
+        let Some(own) = index.as_ref().filter(|it| it.column.name() != UNNAMED || is_wanted) else {
+            return Ok(Columns {
+                index,
+                ..self.choose_from(footer.schema_descr(), is_export, outside)?
+            });
+        };
+        let columns = self.choose_from(&own.added_to(footer.schema())?, is_export, outside)?;
+        ensure!(
+            own.fits || !columns.others().any(|column| own.is(column)),
+            "pandas saved its index `{}` as a range, which does not fit its rows; save it again with index=True",
+            own.column.name()
+        );
+        Ok(Columns { index, ..columns })
+    }
+
+    fn choose_from(
         &self,
         schema: &SchemaDescriptor,
         is_export: bool,
@@ -96,7 +132,7 @@ impl ColumnChoice {
         leaves.dedup_by_key(|leaf| schema.get_column_root_idx(leaf.index));
         let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
         let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
-        Ok(Columns { vectors, ids, payload, is_json })
+        Ok(Columns { vectors, ids, payload, is_json, index: None })
     }
 
     /// Whether a column that holds neither vectors nor ids goes into the payload.

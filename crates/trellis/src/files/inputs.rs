@@ -15,6 +15,7 @@ use trellis_client::{CollectionSettings, FieldType, IdType, Part, Point};
 use super::ReadOptions;
 use super::listing::Listed;
 use super::matrix::Matrix;
+use super::pandas::UNNAMED;
 use super::parquet::Parquet;
 
 /// A point, or why its row is none.
@@ -83,6 +84,22 @@ impl Format {
     }
 }
 
+impl Input {
+    /// Fails if pandas gave the rows other numbers than they are to get, since those may be their ids.
+    fn check_numbering(&self, first_id: u64) -> Result<()> {
+        let Format::Parquet(parquet) = &self.format else { return Ok(()) };
+        let firsts = [0, self.rows.start, first_id.saturating_add(self.rows.start)];
+        let index = parquet.index().filter(|_| !self.rows.is_empty());
+        ensure!(
+            index.is_none_or(|index| firsts.iter().any(|&first| index.counts_from(first))),
+            "pandas saved {} with an index that is not its rows' numbers; give --id-column {UNNAMED} \
+             to use it as ids, or --row-ids to number the rows",
+            self.listed.name
+        );
+        Ok(())
+    }
+}
+
 impl Inputs {
     pub fn open(listed: Vec<Listed>, options: &ReadOptions) -> Result<Self> {
         let formats: Vec<_> = listed.par_iter().map(|file| Format::open(file, options)).collect();
@@ -119,6 +136,10 @@ impl Inputs {
                 exported.is_none() || exported == own_settings,
                 "{name} and {first} are exports with different settings"
             );
+        }
+        if id_type.is_none() && !options.columns.row_ids {
+            let first_id = options.first_id.unwrap_or(0);
+            files.iter().try_for_each(|file| file.check_numbering(first_id))?;
         }
         let values = files.iter().flat_map(|file| &file.listed.columns);
         let texts = values

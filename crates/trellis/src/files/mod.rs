@@ -8,6 +8,7 @@ mod good_rows;
 mod inputs;
 mod listing;
 mod matrix;
+mod pandas;
 mod parquet;
 pub mod s3;
 mod screening;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::properties::ReaderProperties;
 use parquet::file::serialized_reader::SerializedRowGroupReader;
+use parquet::record::Field;
 use parquet::record::reader::{ReaderIter, TreeBuilder};
 use parquet::schema::types::{SchemaDescriptor, Type};
 use serde_json::{Map, Value};
@@ -17,6 +18,7 @@ use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::columns::Columns;
 use super::inputs::{Batches, Row};
+use super::pandas::RangeIndex;
 use super::values::{to_id, to_json};
 use super::vectors::{Vector, VectorReader};
 use super::{ReadOptions, export};
@@ -59,8 +61,7 @@ impl Parquet {
             .context("it is truncated or damaged, or is not Parquet")?;
         let footer = metadata.file_metadata();
         let settings = export::admit(&file, footer, options)?;
-        let columns =
-            options.columns.choose(footer.schema_descr(), settings.is_some(), outside)?.into();
+        let columns = options.columns.choose(footer, settings.is_some(), outside)?.into();
         let mut groups: Vec<Range<u64>> = Vec::new();
         for group in metadata.row_groups() {
             let start = groups.last().map_or(0, |last| last.end);
@@ -101,15 +102,17 @@ impl Parquet {
         self.columns.ids.as_ref().map(|&(_, id_type)| id_type)
     }
 
+    pub fn index(&self) -> Option<&RangeIndex> {
+        self.columns.index.as_ref()
+    }
+
     /// Reads the row group that begins at `row`. Each payload gets the members of `shared`.
     pub fn read(&self, row: u64, first_id: u64, shared: Map<String, Value>) -> Batches {
         match contained(|| self.cursor_at(row)) {
             Err(error) => Box::new([Err(error)].into_iter()),
             Ok(mut cursor) => Box::new(std::iter::from_fn(move || {
                 let rows = cursor.next_rows()?;
-                Some(contained(|| {
-                    cursor.decode(first_id + rows.start..first_id + rows.end, &shared)
-                }))
+                Some(contained(|| cursor.decode(rows, first_id, &shared)))
             })),
         }
     }
@@ -123,8 +126,8 @@ impl Parquet {
             metadata.page_index_for_row_group(index),
             ReaderProperties::builder().build().into(),
         )?;
-        let wanted =
-            Vec::from_iter(columns.ids.iter().map(|(ids, _)| ids).chain(&columns.payload).cloned());
+        let is_stored = |column: &&_| !self.index().is_some_and(|index| index.is(column));
+        let wanted = Vec::from_iter(columns.others().filter(is_stored).cloned());
         let mut others = None;
         if !wanted.is_empty() {
             let projection = Type::group_type_builder("row").with_fields(wanted).build()?;
@@ -151,37 +154,48 @@ impl RowCursor {
         Some(rows).filter(|rows| !rows.is_empty())
     }
 
-    /// Decodes the next rows, which get the ids `numbers` unless they have their own.
-    fn decode(&mut self, numbers: Range<u64>, shared: &Map<String, Value>) -> Result<Vec<Row>> {
-        let vectors = self.vectors.read(numbers.clone().count())?;
-        let row = |(number, vector)| {
+    /// Decodes the next rows, which are numbered from the file's `first_id` unless they have ids.
+    fn decode(
+        &mut self,
+        rows: Range<u64>,
+        first_id: u64,
+        shared: &Map<String, Value>,
+    ) -> Result<Vec<Row>> {
+        let vectors = self.vectors.read(rows.clone().count())?;
+        let row = |(row, vector)| {
             let others =
                 self.others.as_mut().map(|others| others.next().context("a column ends early"));
             let others = others.transpose()?.transpose()?;
-            Ok(point(&self.columns, number, vector, others.as_ref(), shared))
+            Ok(point(&self.columns, row, first_id, vector, others.as_ref(), shared))
         };
-        numbers.zip(vectors).map(row).collect()
+        rows.zip(vectors).map(row).collect()
     }
 }
 
 fn point(
     columns: &Columns,
-    number: u64,
+    row: u64,
+    first_id: u64,
     vector: Vector,
     others: Option<&parquet::record::Row>,
     shared: &Map<String, Value>,
 ) -> Row {
-    let mut fields = others.into_iter().flat_map(|row| row.get_column_iter());
+    let mut stored = others.into_iter().flat_map(|row| row.get_column_iter());
+    let index = columns.index.as_ref().map(|index| (index, Field::Long(index.at(row))));
+    let mut next = |column| match &index {
+        Some((index, field)) if index.is(column) => field,
+        _ => stored.next().expect("each stored column is read").1,
+    };
     let id = match &columns.ids {
-        Some((column, _)) => to_id(fields.next().expect("the id is read first").1, column)?,
-        None => number.into(),
+        Some((column, _)) => to_id(next(column), column)?,
+        None => (first_id + row).into(),
     };
     let (mut members, mut text) = (shared.clone(), None);
-    for ((name, field), column) in fields.zip(&columns.payload) {
-        match to_json(field, column)? {
+    for column in &columns.payload {
+        match to_json(next(column), column)? {
             Value::Null => {}
             Value::String(json) if columns.is_json => text = Some(json),
-            value => drop(members.insert(name.clone(), value)),
+            value => drop(members.insert(column.name().into(), value)),
         }
     }
     let payload = match text {

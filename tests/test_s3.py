@@ -74,6 +74,18 @@ def test_an_object_of_several_parts_arrives_whole(cluster, load, tmp_path):
         assert np.array_equal(client.collection("whole").get(range(5000)).vectors, vectors)
 
 
+def test_a_terminated_import_removes_its_downloads(s3, tmp_path):
+    np.save(tmp_path / "buckets/lake/rows.npy", random_vectors(9))
+    (downloads := tmp_path / "downloads").mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        command = [TRELLIS, "import", f"--url=http://127.0.0.1:{silent.getsockname()[1]}"]
+        command += ["--collection=c", "s3://lake/rows.npy"]
+        with subprocess.Popen(command, env=s3 | {"TMPDIR": downloads}) as importer:
+            eventually(lambda: list(downloads.glob("*/*")))
+            importer.terminate()
+    assert not list(downloads.iterdir())
+
+
 def test_what_cannot_be_read_is_named_with_the_cause(load):
     assert "s3://lake/absent: there are no files" in load("none", "s3://lake/absent").stderr
     assert "NoSuchBucket" in load("none", "s3://pond/rows").stderr

@@ -17,6 +17,7 @@ use trellis::files::Export;
 use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, Part, StoredPoint};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::interruption::interruption;
 use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -59,10 +60,11 @@ pub async fn run(args: Args) -> Result<()> {
     let unwritable = || format!("cannot write {}", args.file.display());
     let file = destination(&args.file).with_context(unwritable)?;
     let dir = file.parent().map(Path::to_owned).unwrap_or_default();
+    let interrupted = interruption()?;
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
     let (rows, is_partial) = tokio::select! {
         copied = copy(&client, &args, &collection, &draft) => copied.context("nothing was exported")?,
-        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; nothing was exported"),
+        () = interrupted => anyhow::bail!("interrupted; nothing was exported"),
     };
     draft.persist(&file).with_context(unwritable)?;
     std::fs::File::open(dir)?.sync_all()?;

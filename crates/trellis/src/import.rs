@@ -16,6 +16,7 @@ use trellis_client::{
 };
 
 use crate::append::append;
+use crate::interruption::interruption;
 use crate::output::print;
 
 #[derive(clap::Args)]
@@ -119,11 +120,12 @@ pub async fn run(args: Args) -> Result<()> {
         return load(args, None).await;
     }
     // An interruption is caught so that the downloads are removed.
+    let interrupted = interruption()?;
     let downloads = tempfile::tempdir()?;
     tokio::select! {
         biased;
         loaded = load(args, Some(downloads.path())) => loaded,
-        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+        () = interrupted => Err(anyhow!("interrupted")),
     }
 }
 

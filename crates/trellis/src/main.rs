@@ -9,6 +9,7 @@ mod drain;
 mod export;
 mod import;
 mod init;
+mod interruption;
 mod output;
 mod secrets;
 mod serve;

@@ -37,7 +37,7 @@ impl RowBatch {
                 Ok::<_, Error>(Some(text).filter(|text| !text.is_empty()))
             });
             let id = Id::of(number, id?.map(str::to_owned));
-            payload::to_store(&id, json?, schema).map_err(|bad| {
+            payload::to_import(&id, json?, schema).map_err(|bad| {
                 Error::invalid(format!("the row with id {id:.80} is bad: {}", bad.message))
             })
         };

@@ -3,9 +3,9 @@
 
 use std::borrow::Cow;
 
-use serde::ser::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
+use trellis_types::json_text::JsonText;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -18,7 +18,7 @@ pub struct Payload(String);
 
 impl Serialize for Payload {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serde_json::from_str::<&RawValue>(&self.0).map_err(S::Error::custom)?.serialize(serializer)
+        JsonText(&self.0).serialize(serializer)
     }
 }
 

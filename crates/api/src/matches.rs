@@ -63,3 +63,8 @@ pub fn parse_filter(json: Option<&str>, id_type: IdType) -> Result<Option<Filter
     });
     Ok(Some(filter.map_err(|bad| Error::invalid(bad.to_string()))?).filter(|it| !it.is_empty()))
 }
+
+/// Refuses a filter that might delete or change more points than its sender meant.
+pub fn check_write_filter(json: Option<&str>) -> Result<()> {
+    Filter::check_for_write(json.unwrap_or("{}")).map_err(|bad| Error::invalid(bad.to_string()))
+}

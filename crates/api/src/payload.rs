@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::Value;
+use trellis_filter::Json;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, Fields, PointKey, PointSchema};
 
@@ -24,8 +25,18 @@ pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
 
 /// Checks a point's id and payload, and gives its key and what is stored beside its vector.
 pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
-    let key = id.key(of.id_type)?;
     json.iter().try_for_each(|json| validate(json, &of.fields))?;
+    encode(id, json, of)
+}
+
+/// The same for a row of an import, whose sender has refused repeated names unless it restores them.
+pub fn to_import(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
+    json.iter().try_for_each(|json| validate_imported(json, &of.fields))?;
+    encode(id, json, of)
+}
+
+fn encode(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
+    let key = id.key(of.id_type)?;
     let id_text = match id {
         Id::String(text) if key.is_hashed() => text,
         _ => "",
@@ -36,24 +47,37 @@ pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointK
 /// Checks a payload, or a change to one. A change replaces whole members, so a valid change to a valid
 /// payload gives a valid one, unless that is too long.
 pub fn validate(json: &str, fields: &Fields) -> Result<()> {
+    checked(json, fields)?.repeated.map_or(Ok(()), |name| {
+        Err(Error::invalid(format!("its payload has `{name:.40}` twice in one object")))
+    })
+}
+
+/// Checks a payload that may come from a backup or an export. Those may have a name twice in an object,
+/// since servers once stored that. Only the last counts, here as in filters and changes.
+fn validate_imported(json: &str, fields: &Fields) -> Result<()> {
+    checked(json, fields).map(drop)
+}
+
+fn checked(json: &str, fields: &Fields) -> Result<Json> {
     check_length(json)?;
     let malformed = |error| Error::invalid(format!("its payload is not valid JSON: {error}"));
-    let payload: Value = serde_json::from_str(json).map_err(malformed)?;
+    let json = Json::parse(json).map_err(malformed)?;
+    let payload = &json.value;
     if !payload.is_object() {
         return Err(Error::invalid("its payload must be a JSON object"));
     }
-    if depth(&payload) > MAX_PAYLOAD_DEPTH {
+    if depth(payload) > MAX_PAYLOAD_DEPTH {
         return Err(Error::invalid(format!("nest its payload at most {MAX_PAYLOAD_DEPTH} deep")));
     }
     for (path, &kind) in fields {
-        if let Some(misfit) = misfit(&payload, Some(path), kind) {
+        if let Some(misfit) = misfit(payload, Some(path), kind) {
             let (found, wanted) = (misfit.to_string(), describe(kind));
             return Err(Error::invalid(format!(
                 "its field `{path}` has {found:.40}; give {wanted}, a list of them, or null"
             )));
         }
     }
-    Ok(())
+    Ok(json)
 }
 
 pub fn check_length(json: &str) -> Result<()> {
@@ -139,6 +163,29 @@ mod tests {
             r#"{"x": 1e999}"#,
         ] {
             assert!(validate(bad, &fields).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_repeated_name_is_refused_in_a_write_but_not_in_a_restore() {
+        for json in [r#"{"a":"x","a":1}"#, r#"{"b":[{"a":1,"\u0061":1}]}"#] {
+            assert!(validate(json, &Fields::new()).unwrap_err().message.contains("`a` twice"));
+            assert_eq!(validate_imported(json, &Fields::new()), Ok(()));
+        }
+    }
+
+    #[test]
+    fn no_name_is_special() {
+        let odd = r#"{"$serde_json::private::RawValue":"x","b":1}"#;
+        for json in [odd.to_owned(), format!(r#"{{"a":{odd}}}"#)] {
+            assert_eq!(validate(&json, &Fields::new()), Ok(()));
+            let stored = Payload { id_text: "", json: &json }.encode();
+            assert_eq!(
+                trellis_types::payload::merge(&stored, [json.as_bytes()]),
+                Some(stored.clone())
+            );
+            let point = crate::StoredPoint { payload: Some(json.clone()), ..Default::default() };
+            assert!(serde_json::to_string(&point).unwrap().contains(&json));
         }
     }
 

@@ -3,6 +3,9 @@
 //!
 //! A keyword's key is 64 bits of its SHA-256. Among a billion keywords, one shares the key of a given
 //! other with a chance of 5e-11, and to make one that does takes 2^64 hashes.
+//!
+//! A *large* integer, from 2^63 to 2^64 - 1, has no key among the signed integers. It is its own key among
+//! the booleans, which need only 0 and 1.
 
 use std::cmp::Ordering;
 use std::ops::Bound;
@@ -13,6 +16,9 @@ use sha2::{Digest, Sha256};
 use trellis_types::FieldType;
 
 const SIGN: u64 = 1 << 63;
+/// A set has the first of these keys of booleans without the second, or the reverse, if it lists large
+/// integers. In any other, such as an older server makes, each goes with its nearest float.
+const LISTS_LARGE: [u64; 2] = [2, 3];
 const TYPES: [FieldType; 4] =
     [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
 
@@ -35,9 +41,10 @@ pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
             (FieldType::Keyword, u64::from_le_bytes(*Sha256::digest(text).first_chunk()?))
         }
         Value::Bool(flag) => (FieldType::Bool, u64::from(*flag)),
-        _ => match value.as_i64() {
-            Some(integer) => (FieldType::Integer, integer_key(integer)),
-            None => (FieldType::Float, float_key(value.as_f64()?)),
+        _ => match (value.as_i64(), value.as_u64()) {
+            (Some(integer), _) => (FieldType::Integer, integer_key(integer)),
+            (_, Some(large)) => (FieldType::Bool, large),
+            _ => (FieldType::Float, float_key(value.as_f64()?)),
         },
     })
 }
@@ -54,10 +61,11 @@ fn float_key(float: f64) -> u64 {
 
 /// A value's key in a column of this type, if that can hold it exactly.
 pub(crate) fn key_as(kind: FieldType, value: &Value) -> Option<u64> {
-    match (kind, value.as_i64()) {
+    match (kind, value.as_number().and_then(Number::as_i128)) {
         (FieldType::Float, Some(whole)) => {
-            (whole as f64 as i128 == whole.into()).then(|| float_key(whole as f64))
+            (whole as f64 as i128 == whole).then(|| float_key(whole as f64))
         }
+        (FieldType::Bool, Some(_)) => None,
         _ => key_of(value).filter(|found| found.0 == kind).map(|found| found.1),
     }
 }
@@ -103,20 +111,35 @@ impl KeySet {
 
     /// The numbers that are within all of these bounds.
     pub fn between(lower: &[Bound<&Number>], upper: &[Bound<&Number>]) -> Self {
-        let (mut least, mut most) = ((i128::from(i64::MIN), 0), (i128::from(i64::MAX), u64::MAX));
+        let (mut least, mut most) = ((i128::from(i64::MIN), 0), (i128::from(u64::MAX), u64::MAX));
         for (integer, float) in lower.iter().filter_map(|&at| nearest(at, Ordering::Greater)) {
             least = (least.0.max(integer), least.1.max(float));
         }
         for (integer, float) in upper.iter().filter_map(|&at| nearest(at, Ordering::Less)) {
             most = (most.0.min(integer), most.1.min(float));
         }
-        let integers =
-            Span { first: integer_key(least.0 as i64), last: integer_key(most.0 as i64) };
-        let floats = Span { first: least.1, last: most.1 };
+        let (most_signed, least_large) = (most.0.min(i64::MAX.into()), least.0.max(SIGN.into()));
         let mut set = Self::default();
-        set.0[FieldType::Integer as usize].extend((least.0 <= most.0).then_some(integers));
-        set.0[FieldType::Float as usize].extend((least.1 <= most.1).then_some(floats));
+        let mut add =
+            |kind: FieldType, first, last| set.0[kind as usize].push(Span { first, last });
+        if least.0 <= most_signed {
+            add(FieldType::Integer, integer_key(least.0 as i64), integer_key(most_signed as i64));
+        }
+        if least.1 <= most.1 {
+            add(FieldType::Float, least.1, most.1);
+        }
+        if lower.iter().chain(upper).any(is_among_large) {
+            add(FieldType::Bool, LISTS_LARGE[0], LISTS_LARGE[0]);
+            if least_large <= most.0 {
+                add(FieldType::Bool, least_large as u64, most.0 as u64);
+            }
+        }
         set
+    }
+
+    pub(crate) fn lists_large_integers(&self) -> bool {
+        let [first, second] = LISTS_LARGE.map(|key| covers(self.spans(FieldType::Bool), key));
+        first != second
     }
 
     /// Every value that has a key, and is not in this set.
@@ -136,7 +159,16 @@ impl KeySet {
     }
 
     pub fn contains(&self, value: &Value) -> bool {
-        key_of(value).is_some_and(|(kind, key)| covers(self.spans(kind), key))
+        key_of(value).is_some_and(|key| self.has_key(key))
+    }
+
+    pub(crate) fn has_key(&self, key: (FieldType, u64)) -> bool {
+        match key {
+            (FieldType::Bool, large @ SIGN..) if !self.lists_large_integers() => {
+                covers(self.spans(FieldType::Float), float_key(large as f64))
+            }
+            (kind, key) => covers(self.spans(kind), key),
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -149,10 +181,17 @@ pub fn covers(spans: &[Span], key: u64) -> bool {
     spans.get(spans.partition_point(|span| span.last < key)).is_some_and(|span| span.first <= key)
 }
 
+/// Whether a bound may lie between a large integer and its nearest float.
+fn is_among_large(bound: &Bound<&Number>) -> bool {
+    let (Bound::Included(number) | Bound::Excluded(number)) = bound else { return false };
+    let large = SIGN as f64..=u64::MAX as f64;
+    !number.is_i64() && number.as_f64().is_some_and(|float| large.contains(&float))
+}
+
 /// The nearest integer, and the key of the nearest float, that are on the `inner` side of a bound.
 fn nearest(bound: Bound<&Number>, inner: Ordering) -> Option<(i128, u64)> {
     let (Bound::Included(number) | Bound::Excluded(number)) = bound else { return None };
-    let (float, whole) = (number.as_f64()?, number.as_i64().map(i128::from));
+    let (float, whole) = (number.as_f64()?, number.as_i128());
     let integer = whole.unwrap_or(float as i128);
     // Each is the bound itself, or has been rounded to one side of it.
     let integer_side = whole.map_or((integer as f64).partial_cmp(&float)?, |_| Ordering::Equal);

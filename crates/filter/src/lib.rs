@@ -5,6 +5,7 @@
 //! columns of `trellis_store` give the same answers from RAM.
 
 mod groups;
+mod json;
 mod keys;
 mod parse;
 mod payload;
@@ -12,6 +13,7 @@ mod text;
 mod tree;
 
 pub use groups::Groups;
+pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
 pub use payload::Document;

@@ -5,10 +5,11 @@ use std::ops::Bound;
 use serde_json::{Number, Value};
 use trellis_types::PointKey;
 
+use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
 use crate::payload::items;
 use crate::text::{TEXT_RULES, TextMatch};
-use crate::tree::{Filter, Node, Test};
+use crate::tree::{Filter, Node, Test, foregone};
 
 /// The longest JSON text of a filter.
 pub const MAX_BYTES: usize = 256 << 10;
@@ -21,6 +22,11 @@ pub const MAX_VALUES: usize = 10_000;
 const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
 const MATCHES: [&str; 8] =
     ["value", "any", "except", "text", "text_any", "phrase", "prefix", "substring"];
+const NAMED: [&str; 4] = ["has_id", "is_empty", "is_null", "nested"];
+const FIELD: [&str; 4] = ["key", "match", "range", "values_count"];
+/// Qdrant's other tests of a field. Some of its clients send each as null.
+const UNUSED_IN_FIELD: [&str; 5] =
+    ["geo_bounding_box", "geo_radius", "geo_polygon", "is_empty", "is_null"];
 const BOUNDS: [&str; 4] = ["gt", "gte", "lt", "lte"];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,20 +43,58 @@ fn bad(advice: impl Into<String>) -> BadFilter {
     BadFilter { place: String::new(), advice: advice.into() }
 }
 
+fn vacuous(needed: &str) -> BadFilter {
+    let all = Filter::EVERY_POINT;
+    bad(format!("a write needs {needed}; to choose every point, give {all} as the whole filter"))
+}
+
 /// Says that an error is in the member `name`.
 fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
     move |error| BadFilter { place: format!(".{name}{}", error.place), ..error }
 }
 
 impl Filter {
+    /// The one filter by which a write may choose every point.
+    pub const EVERY_POINT: &str = r#"{"must":[{}]}"#;
+
     /// `key_of_id` reads an id of the collection, or says what is wrong with it.
     pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
+        Self::build(&Self::read_json(json)?, key_of_id, false)
+    }
+
+    /// Checks a filter that chooses the points to delete or change, apart from its ids. A part that says
+    /// nothing holds for any point, and is usually a list or a value that its sender failed to fill.
+    pub fn check_for_write(json: &str) -> Result {
+        let json = Self::read_json(json)?;
+        if json == Self::read_json(Self::EVERY_POINT)? {
+            return Ok(());
+        }
+        match foregone(Self::build(&json, &|_| Ok(PointKey::FIRST), true)?.root()) {
+            Some(true) => Err(vacuous("a condition that some point could fail")),
+            _ => Ok(()),
+        }
+    }
+
+    /// A filter's JSON, unless something in it would be lost.
+    pub fn read_json(json: &str) -> Result<Value> {
         if json.len() > MAX_BYTES {
             return Err(bad(format!("send at most {} KiB of JSON", MAX_BYTES >> 10)));
         }
         let malformed = |error| bad(format!("it is not valid JSON: {error}"));
-        let mut parser = Parser { nodes: Vec::new(), conditions: 0, values: 0, key_of_id };
-        parser.filter(&serde_json::from_str(json).map_err(malformed)?, 1)?;
+        let Json { value, repeated } = Json::parse(json).map_err(malformed)?;
+        match (repeated, rounded_integer(json)) {
+            (Some(name), _) => Err(bad(format!("give `{name:.40}` only once in an object"))),
+            (_, Some(long)) => Err(bad(format!(
+                "{long:.50} has over 64 bits, and cannot be compared exactly; store it as a string"
+            ))),
+            _ => Ok(value),
+        }
+    }
+
+    fn build(json: &Value, key_of_id: KeyOfId, is_for_write: bool) -> Result<Self> {
+        let mut parser =
+            Parser { nodes: Vec::new(), conditions: 0, values: 0, key_of_id, is_for_write };
+        parser.filter(json, 1)?;
         Ok(Self { nodes: parser.nodes })
     }
 
@@ -65,15 +109,27 @@ struct Parser<'a> {
     conditions: usize,
     values: usize,
     key_of_id: KeyOfId<'a>,
+    is_for_write: bool,
 }
 
 impl Parser<'_> {
+    fn write_needs(&self, needed: &str, is_given: bool) -> Result {
+        if self.is_for_write && !is_given { Err(vacuous(needed)) } else { Ok(()) }
+    }
+
     /// Adds conditions, all of which hold if the filter does.
     fn filter(&mut self, filter: &Value, depth: usize) -> Result {
+        self.clauses(members(filter, CLAUSES)?, depth)
+    }
+
+    fn clauses(&mut self, clauses: [Option<&Value>; 4], depth: usize) -> Result {
         if depth > MAX_DEPTH {
             return Err(bad(format!("nest filters at most {MAX_DEPTH} deep")));
         }
-        let [must, should, min_should, must_not] = members(filter, CLAUSES)?;
+        let [must, should, min_should, must_not] = clauses;
+        let is_filled = |clause: &Value| !items(clause).is_empty();
+        self.write_needs("a condition", clauses.into_iter().flatten().any(is_filled))?;
+        self.write_needs("a condition in `should`, or no `should`", should.is_none_or(is_filled))?;
         self.list("must", must.map_or(&[], items), depth)?;
         let groups = [("should", should, Test::AtLeast(1)), ("must_not", must_not, Test::NoneOf)];
         for (name, list, test) in groups {
@@ -89,6 +145,7 @@ impl Parser<'_> {
         let (Some(list), Some(least)) = (list, least.and_then(Value::as_u64)) else {
             return Err(bad("give `conditions`, and a whole number as `min_count`"));
         };
+        self.write_needs("a `min_count` of at least 1", least > 0)?;
         let test = Test::AtLeast(least as usize);
         self.group(test, |parser| parser.list("conditions", items(list), depth))
     }
@@ -126,15 +183,24 @@ impl Parser<'_> {
                 "use at most {MAX_CONDITIONS} conditions; `any` matches one of many values"
             )));
         }
-        let has = |name: &str| condition.get(name).is_some_and(|value| !value.is_null());
-        if ["key", "match", "range", "values_count"].into_iter().any(has) {
+        let has = |name: &str| condition.get(name).is_some();
+        let given = |name: &&str| !condition[name].is_null();
+        if FIELD.iter().any(given) {
             return self.field(condition);
         }
-        let Some(name) = ["has_id", "is_empty", "is_null", "nested"].into_iter().find(|at| has(at))
-        else {
-            return self.filter(condition, depth + 1);
+        // A sender with one type for all kinds of condition gives the other kinds as null.
+        let others = [FIELD, NAMED, CLAUSES].concat();
+        let Some(name) = NAMED.into_iter().find(given) else {
+            return match FIELD.into_iter().chain(NAMED).find(|name| has(name)) {
+                Some(name)
+                    if !CLAUSES.iter().any(|at| given(at) && !items(&condition[at]).is_empty()) =>
+                {
+                    Err(inside(name)(bad("give it a value other than null")))
+                }
+                _ => self.clauses(members_beside(condition, CLAUSES, &others)?, depth + 1),
+            };
         };
-        members(condition, [name])?;
+        members_beside(condition, [name], &others)?;
         self.named(name, &condition[name], depth).map_err(inside(name))
     }
 
@@ -164,13 +230,16 @@ impl Parser<'_> {
     }
 
     fn field(&mut self, condition: &Value) -> Result {
-        let [key, tests @ ..] = members(condition, ["key", "match", "range", "values_count"])?;
+        let [key, tests @ ..] =
+            members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
         let path = path(key)?;
         let test = match tests {
             [Some(wanted), None, None] => self.matching(path, wanted).map_err(inside("match"))?,
-            [None, Some(bounds), None] => Test::In(path, range(bounds).map_err(inside("range"))?),
+            [None, Some(bounds), None] => {
+                Test::In(path, self.range(bounds).map_err(inside("range"))?)
+            }
             [None, None, Some(bounds)] => {
-                Test::Count(path, range(bounds).map_err(inside("values_count"))?)
+                Test::Count(path, self.range(bounds).map_err(inside("values_count"))?)
             }
             _ => return Err(bad("give exactly one of `match`, `range` and `values_count`")),
         };
@@ -192,11 +261,23 @@ impl Parser<'_> {
                 let text =
                     wanted.as_str().ok_or_else(|| bad(format!("give a string as `{name}`")))?;
                 let rule = TEXT_RULES[position + TEXT_RULES.len() - MATCHES.len()];
-                return Ok(Test::Text(path, TextMatch::new(rule, text)));
+                let wanted = TextMatch::new(rule, text);
+                self.write_needs("some text to look for", !wanted.is_empty())?;
+                return Ok(Test::Text(path, wanted));
             }
         };
         let advice = "match only strings, numbers, true and false; for one of several, use `any`";
         Ok(Test::In(path, set.ok_or_else(|| bad(advice))?))
+    }
+
+    fn range(&self, range: &Value) -> Result<KeySet> {
+        let bounds = members(range, BOUNDS)?;
+        if bounds.iter().flatten().any(|bound| !bound.is_number()) {
+            return Err(bad("give numbers as bounds; store a date as a Unix time"));
+        }
+        self.write_needs("a bound", bounds.iter().any(Option::is_some))?;
+        let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
+        Ok(KeySet::between(&side(gt, gte), &side(lt, lte)))
     }
 
     fn values<'v>(&mut self, list: &'v Value) -> Result<&'v [Value]> {
@@ -220,12 +301,26 @@ fn likely_breadth(condition: &Value) -> u8 {
 
 /// The members of an object that may have no others. One that is null is absent.
 fn members<'v, const N: usize>(of: &'v Value, names: [&str; N]) -> Result<[Option<&'v Value>; N]> {
+    members_beside(of, names, &[])
+}
+
+/// The same for an object that may also have `unused` members, if they are null.
+fn members_beside<'v, const N: usize>(
+    of: &'v Value,
+    names: [&str; N],
+    unused: &[&str],
+) -> Result<[Option<&'v Value>; N]> {
     let known = || names.map(|name| format!("`{name}`")).join(", ");
     let object = of.as_object().ok_or_else(|| bad(format!("give an object, with {}", known())))?;
     let mut found = [None; N];
-    for (name, value) in object.iter().filter(|(_, value)| !value.is_null()) {
-        let unknown = || bad(format!("`{name:.40}` is not supported here; use {}", known()));
-        found[names.iter().position(|known| known == name).ok_or_else(unknown)?] = Some(value);
+    for (name, value) in object {
+        match names.iter().position(|known| known == name) {
+            Some(position) => found[position] = Some(value).filter(|value| !value.is_null()),
+            None if value.is_null() && unused.contains(&name.as_str()) => {}
+            None => {
+                return Err(bad(format!("`{name:.40}` is not supported here; use {}", known())));
+            }
+        }
     }
     Ok(found)
 }
@@ -238,15 +333,6 @@ pub(crate) fn path(key: Option<&Value>) -> Result<String> {
         return Err(bad("give a `key` such as `a`, `a.b` or `a[].b`, with no index or quotes"));
     }
     Ok(path.to_owned())
-}
-
-fn range(range: &Value) -> Result<KeySet> {
-    let bounds = members(range, BOUNDS)?;
-    if bounds.iter().flatten().any(|bound| !bound.is_number()) {
-        return Err(bad("give numbers as bounds; store a date as a Unix time"));
-    }
-    let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
-    Ok(KeySet::between(&side(gt, gte), &side(lt, lte)))
 }
 
 fn side<'v>(open: Option<&'v Number>, closed: Option<&'v Number>) -> [Bound<&'v Number>; 2] {

@@ -4,6 +4,7 @@ use serde_json::Value;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, PointKey};
 
+use crate::json::Json;
 use crate::keys::key_as;
 use crate::tree::{Condition, Filter, Test};
 
@@ -23,7 +24,7 @@ pub struct Document(pub(crate) Value);
 impl Document {
     pub fn parse(stored: &[u8]) -> Self {
         let json = Payload::decode(stored).map(|payload| payload.json).filter(|it| !it.is_empty());
-        Self(json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default())
+        Self(json.and_then(|json| Some(Json::parse(json).ok()?.value)).unwrap_or_default())
     }
 
     /// The distinct keys of a declared field, in order. `None` if they would not stand for its values: if

@@ -33,6 +33,10 @@ impl TextMatch {
         Self { rule, text: if is_literal { text.to_owned() } else { spaced(text) } }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.text == Self::new(self.rule, "").text
+    }
+
     pub(crate) fn holds_for(&self, value: &str) -> bool {
         let (text, mut wanted) = (&self.text, self.text.split_whitespace());
         match self.rule {

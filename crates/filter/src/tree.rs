@@ -91,6 +91,11 @@ impl Filter {
         Some(ids)
     }
 
+    /// Whether it names a number from 2^63 to 2^64, which servers from before format 8 round.
+    pub fn has_large_integers(&self) -> bool {
+        self.tests().any(|test| matches!(test, Test::In(_, set) if set.lists_large_integers()))
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
             Test::All | Test::AtLeast(_) | Test::NoneOf | Test::KeyWithin(..) => 0,
@@ -108,6 +113,23 @@ fn listed_ids((test, children): Condition) -> Option<Vec<PointKey>> {
         Test::HasId(ids) => Some(ids.clone()),
         Test::All => children.filter_map(listed_ids).min_by_key(Vec::len),
         Test::AtLeast(1..) => Some(children.map(listed_ids).collect::<Option<Vec<_>>>()?.concat()),
+        _ => None,
+    }
+}
+
+/// What a condition says of every point, if its empty lists decide that.
+pub(crate) fn foregone((test, children): Condition) -> Option<bool> {
+    let outcomes = Vec::from_iter(children.map(foregone));
+    let count = |outcome| outcomes.iter().filter(|&&other| other == outcome).count();
+    let (sure, open) = (count(Some(true)), count(None));
+    let at_least = |least| (sure >= least || sure + open < least).then_some(sure >= least);
+    match test {
+        Test::All => at_least(outcomes.len()),
+        Test::AtLeast(least) => at_least(*least),
+        Test::NoneOf => at_least(1).map(|any| !any),
+        Test::Nested(_) => at_least(outcomes.len()).filter(|all| !all),
+        Test::HasId(ids) => ids.is_empty().then_some(false),
+        Test::In(_, set) => (*set == KeySet::default()).then_some(false),
         _ => None,
     }
 }

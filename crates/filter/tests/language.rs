@@ -1,7 +1,10 @@
 //! What filters mean, and which are refused.
 
-use serde_json::{Value, json};
-use trellis_filter::{BadFilter, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
+use serde_json::{Number, Value, json};
+use trellis_filter::{
+    BadFilter, Document, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test, covers,
+};
+use trellis_types::FieldType;
 use trellis_types::payload::Payload;
 
 fn parse(filter: Value) -> Result<Filter, BadFilter> {
@@ -108,4 +111,94 @@ fn ids_are_listed_only_if_no_other_can_match() {
     assert_eq!(listed(json!({"should": [one, two]})), Some(2));
     assert_eq!(listed(json!({"should": [one, is("a", 1)]})), None);
     assert_eq!(listed(json!({"must_not": [one]})), None);
+}
+
+fn matches(condition: Value, json: &str) -> bool {
+    let filter = parse(json!({"must": condition})).unwrap();
+    filter.matches(7.into(), &Payload { id_text: "", json }.encode())
+}
+
+#[test]
+fn a_null_unknown_repeated_or_rounded_condition_is_refused() {
+    for filter in [
+        r#"{"must": [{"has_id": null}]}"#,
+        r#"{"must": [{"has_id": null, "must": []}]}"#,
+        r#"{"should": [{"is_empty": null}]}"#,
+        r#"{"must": [{"key": null, "match": null}]}"#,
+        r#"{"must": [{"unknown": null}]}"#,
+        r#"{"owner": null}"#,
+        r#"{"must": [{"has_id": []}], "must": []}"#,
+        r#"{"must": {"key": "a\\", "match": {"value": 18446744073709551617}}}"#,
+    ] {
+        assert!(Filter::parse(filter, &|_| unreachable!()).is_err(), "{filter}");
+    }
+    assert!(parse(json!({"must": is("a", "\"18446744073709551617")})).is_ok());
+}
+
+#[test]
+fn a_write_takes_no_part_that_says_nothing() {
+    let check = |filter: &Value| Filter::check_for_write(&filter.to_string());
+    for part in [
+        json!({}),
+        json!({"must": null}),
+        json!({"must_not": []}),
+        json!({"must": is("a", 1), "should": []}),
+        json!({"min_should": {"conditions": [is("a", 1)], "min_count": 0}}),
+        json!({"key": "a", "range": {"lt": null}}),
+        json!({"key": "a", "values_count": {}}),
+        json!({"key": "a", "match": {"prefix": ""}}),
+        json!({"nested": {"key": "a", "filter": {}}}),
+    ] {
+        let filter = json!({"should": [is("a", 1), part]});
+        assert!(check(&filter).is_err() && parse(filter).is_ok(), "{part}");
+    }
+    assert!(check(&json!({"must_not": {"has_id": []}})).is_err());
+    let spelled_out = json!({"key": "a", "range": {"lt": 1, "gt": null}, "geo_radius": null});
+    for filter in [
+        json!({"must": [{}]}),
+        json!({"must": {"has_id": []}}),
+        json!({"must": [spelled_out], "should": null, "must_not": []}),
+    ] {
+        assert_eq!(check(&filter), Ok(()));
+    }
+}
+
+#[test]
+fn numbers_keep_their_order_over_all_of_i64_u64_and_f64() {
+    let near = |at: i128| (at - 2..at + 3).filter_map(|n| Some((n, json!(Number::from_i128(n)?))));
+    let edges = [-1 << 63, 0, 1 << 53, 1 << 63, (1 << 63) + 2048, 1 << 64];
+    let floats = edges.map(|edge| (edge, json!(edge as f64)));
+    let numbers = Vec::from_iter(edges.into_iter().flat_map(near).chain(floats));
+    let time = |step| (i128::from(step), json!(f64::from_bits(1.7e9f64.to_bits() + step)));
+    for numbers in [numbers, (0..50u64).map(time).collect()] {
+        for ((a, stored), (b, asked)) in
+            numbers.iter().flat_map(|a| numbers.iter().map(move |b| (a, b)))
+        {
+            let json = &json!({"n": stored}).to_string();
+            let range = |bound: &str| json!({"key": "n", "range": {bound: asked}});
+            for (condition, holds) in [
+                (is("n", asked.clone()), a == b),
+                (json!({"key": "n", "match": {"except": [asked]}}), a != b),
+                (range("lt"), a < b),
+                (range("lte"), a <= b),
+                (range("gt"), a > b),
+                (range("gte"), a >= b),
+            ] {
+                assert_eq!(matches(condition.clone(), json), holds, "{condition} of {json}");
+                let filter = parse(json!({"must": condition})).unwrap();
+                let Some(Test::In(_, set)) = filter.tests().next() else { panic!() };
+                let document = Document::parse(&Payload { id_text: "", json }.encode());
+                for kind in [FieldType::Integer, FieldType::Float, FieldType::Bool] {
+                    if let Some(&[key]) = document.keys("n", kind, &mut Vec::new()) {
+                        assert_eq!(covers(set.spans(kind), key), holds, "{condition} of {json}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn no_name_hides_a_payload_from_filters() {
+    assert!(matches(is("a", 2), r#"{"$serde_json::private::RawValue": "x", "a": 1, "a": 2}"#));
 }

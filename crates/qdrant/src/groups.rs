@@ -4,6 +4,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use trellis_api::{Error, Result, SearchRequest, limits};
+use trellis_filter::Json;
 
 use crate::query::{AT_ONCE, Request};
 use crate::reads::DEFAULT_LIMIT;
@@ -55,7 +56,7 @@ impl<B: Backend> Points<'_, B> {
             let found =
                 self.find(SearchRequest { with_payload: true, ..search }, threshold, false).await?;
             for (_, hit) in &found {
-                let payload = serde_json::from_str(hit.payload()).map_err(Error::internal)?;
+                let payload = Json::parse(hit.payload()).map_err(Error::internal)?.value;
                 add_values(&payload, &Vec::from_iter(key.split('.')), &mut values, limit);
                 seen.push(hit.id());
             }
@@ -81,7 +82,7 @@ fn add_values(value: &Value, path: &[&str], values: &mut Vec<Value>, limit: usiz
         }
         (Value::Object(_), [name, rest @ ..]) => add_values(&value[name], rest, values, limit),
         (_, [])
-            if (value.is_string() || value.is_i64())
+            if (value.is_string() || value.is_i64() || value.is_u64())
                 && values.len() < limit
                 && !values.contains(value) =>
         {

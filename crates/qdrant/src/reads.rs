@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use serde_json::value::RawValue;
 use trellis_api::{
     Error, ErrorCode, FilterRequest, Id, Result, ScrollRequest, StoredPoint, limits,
 };
+use trellis_types::json_text::JsonText;
 
 use crate::scores::as_stored;
 use crate::selection::{Selection, WithPayload, WithVector};
@@ -26,7 +26,7 @@ pub struct Shown {
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f32>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    payload: Option<Box<RawValue>>,
+    payload: Option<JsonText<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vector: Option<Vec<f32>>,
 }
@@ -76,7 +76,7 @@ impl<B: Backend> Points<'_, B> {
             id: PointId::stored(Id::of(id, string_id)),
             version: score.map(|_| 0),
             score,
-            payload: selection.payload(payload)?,
+            payload: selection.payload(payload),
             vector: selection.has_vector.then(|| as_stored(self.target.metric, vector)),
         })
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use serde_json::value::{RawValue, to_raw_value};
-use trellis_api::{Error, Result, limits};
+use trellis_api::{Result, limits};
+use trellis_types::json_text::{self, JsonText};
 
 use crate::unsupported;
 use crate::values::plain_path;
@@ -60,47 +60,38 @@ impl Selection {
         Ok(Self { has_payload, has_vector, paths, includes })
     }
 
-    pub fn payload(&self, json: Option<String>) -> Result<Option<Box<RawValue>>> {
-        let select = || {
-            let whole = RawValue::from_string(json.unwrap_or_else(|| "{}".into()))?;
+    pub fn payload(&self, json: Option<String>) -> Option<JsonText<String>> {
+        self.has_payload.then(|| {
+            let whole = json.unwrap_or_else(|| "{}".into());
             let paths = Vec::from_iter(self.paths.iter().map(String::as_str));
             if paths.is_empty() && !self.includes {
-                return Ok(whole);
+                return JsonText(whole);
             }
-            Ok(self.select(&whole, &paths)?.unwrap_or(whole))
-        };
-        self.has_payload
-            .then(select)
-            .transpose()
-            .map_err(|error: serde_json::Error| Error::internal(error))
+            JsonText(self.select(&whole, &paths).unwrap_or(whole))
+        })
     }
 
     /// What is left of a value, whose members the `paths` name. Numbers stay as they were written.
-    fn select(
-        &self,
-        value: &RawValue,
-        paths: &[&str],
-    ) -> serde_json::Result<Option<Box<RawValue>>> {
-        if value.get().starts_with('[') {
-            let items: Vec<&RawValue> = serde_json::from_str(value.get())?;
-            let kept = items.iter().filter_map(|item| self.select(item, paths).transpose());
-            return to_raw_value(&kept.collect::<serde_json::Result<Vec<_>>>()?).map(Some);
+    fn select(&self, value: &str, paths: &[&str]) -> Option<String> {
+        if let Some(items) = json_text::items(value) {
+            let kept = Vec::from_iter(items.iter().filter_map(|item| self.select(item, paths)));
+            return Some(format!("[{}]", kept.join(",")));
         }
-        if !value.get().starts_with('{') {
-            return Ok((!self.includes).then(|| value.to_owned()));
-        }
+        let Some(members) = json_text::members(value) else {
+            return (!self.includes).then(|| value.to_owned());
+        };
         let mut kept = BTreeMap::new();
-        for (name, member) in serde_json::from_str::<BTreeMap<String, &RawValue>>(value.get())? {
+        for (name, member) in members {
             let inner = Vec::from_iter(
                 paths.iter().filter_map(|path| path.strip_prefix(&name)?.strip_prefix('.')),
             );
             let is_named = paths.contains(&&*name);
             let member = match is_named || inner.is_empty() {
                 true => (is_named == self.includes).then(|| member.to_owned()),
-                false => self.select(member, &inner)?,
+                false => self.select(member, &inner),
             };
             kept.extend(member.map(|member| (name, member)));
         }
-        to_raw_value(&kept).map(Some)
+        Some(json_text::object(&kept))
     }
 }

@@ -8,7 +8,7 @@ use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use trellis_api::{Error, Id, Result, limits};
+use trellis_api::{Error, Id, Result, check_write_filter, limits};
 use uuid::Uuid;
 
 /// An unsigned integer or a UUID, which one collection may mix. Trellis has both as strings: plain digits,
@@ -115,14 +115,23 @@ impl<'de> Deserialize<'de> for Unsupported {
 #[derive(Clone)]
 pub struct Filter(pub String);
 
+impl Filter {
+    /// The filter of a delete or a change, for which `{}` means every point.
+    pub fn for_write(self) -> Result<String> {
+        match self.0.chars().filter(|c| !c.is_whitespace()).eq("{}".chars()) {
+            true => Ok(trellis_filter::Filter::EVERY_POINT.to_owned()),
+            false => check_write_filter(Some(&self.0)).map(|()| self.0),
+        }
+    }
+}
+
 impl<'de> Deserialize<'de> for Filter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = <&RawValue>::deserialize(deserializer)?.get();
-        // One that is longer is refused later.
-        if !text.contains("has_id") || text.len() > limits::MAX_QUERY_BYTES {
+        if !text.contains("has_id") {
             return Ok(Self(text.to_owned()));
         }
-        let mut filter = serde_json::from_str(text).map_err(de::Error::custom)?;
+        let mut filter = trellis_filter::Filter::read_json(text).map_err(de::Error::custom)?;
         convert_ids(&mut filter).map_err(de::Error::custom)?;
         Ok(Self(filter.to_string()))
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use trellis_api::{
@@ -126,9 +127,8 @@ impl<B: Backend> Points<'_, B> {
                 let ids = ids.0.iter().map(PointId::to_own).collect();
                 all_saved(&self.backend.delete(&self.target, ids).await?.results)
             }
-            (None, Some(Filter(filter))) => {
-                // Here a filter with no condition deletes every point.
-                let filter = Some(format!(r#"{{"must":[{filter}]}}"#));
+            (None, Some(filter)) => {
+                let filter = Some(filter.for_write()?);
                 let request = FilterRequest { filter, deadline_ms: Some(self.time_left_ms()?) };
                 self.backend.delete_by_filter(&self.target, request).await.map(drop)
             }
@@ -147,8 +147,9 @@ impl<B: Backend> Points<'_, B> {
         let Self { backend, target, .. } = self;
         let change = |point: &StoredPoint| {
             let former = point.payload.as_deref().filter(|_| replaces).unwrap_or("{}");
-            let mut members: Members = serde_json::from_str(former).map_err(Error::internal)?;
-            members.values_mut().for_each(|member| *member = None);
+            let former: BTreeMap<String, IgnoredAny> =
+                serde_json::from_str(former).map_err(Error::internal)?;
+            let mut members = Members::from_iter(former.into_keys().map(|name| (name, None)));
             members.extend(set.clone());
             Ok(PayloadChange::new(
                 point.id(),
@@ -159,8 +160,8 @@ impl<B: Backend> Points<'_, B> {
             limits::MAX_K.min(CHANGE_BYTES.div_ceil(change(&StoredPoint::default())?.set.len()));
         let (mut points, mut next) = match (selected.points, selected.filter) {
             (Some(ids), None) => (self.all_existing(&ids.0).await?, None),
-            (None, Some(Filter(filter))) => {
-                let (filter, limit) = (Some(filter), Some(at_once as u32));
+            (None, Some(filter)) => {
+                let (filter, limit) = (Some(filter.for_write()?), Some(at_once as u32));
                 (Vec::new(), Some(ScrollRequest { filter, limit, ..Default::default() }))
             }
             _ => return Err(no_selection()),
@@ -233,6 +234,7 @@ impl Selected {
         payload::check_length(json)?;
         let set: Members = serde_json::from_str(json)
             .map_err(|_| Error::invalid("give an object as `payload`"))?;
+        payload::validate(json, &Default::default())?;
         // Trellis would remove the member.
         match set.values().any(Option::is_none) {
             true => Err(unsupported("setting a key to null, other than by an upsert,")),

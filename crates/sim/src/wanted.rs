@@ -26,7 +26,7 @@ pub fn members(write: u64) -> String {
 
 /// The number of the write that last set a stored payload's members.
 pub fn last_write(stored: &[u8]) -> Option<u64> {
-    Payload::decode(stored)?.members()?.get("write")?.get().parse().ok()
+    Payload::decode(stored)?.members()?.get("write")?.parse().ok()
 }
 
 #[derive(Clone, Copy, Debug)]

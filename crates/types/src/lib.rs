@@ -4,6 +4,7 @@
 pub mod format;
 mod grantors;
 mod ids;
+pub mod json_text;
 mod layout_version;
 pub mod misfit;
 pub mod payload;

@@ -3,12 +3,10 @@
 //! The stored form is the length of the id's text in two bytes, that text, and then a JSON object as
 //! its writer spelled it. A point that has neither stores no bytes at all.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::Address;
+use crate::json_text::{self, Members};
 
 /// The longest JSON text of a payload.
 pub const MAX_JSON_BYTES: usize = 64 << 10;
@@ -32,9 +30,6 @@ pub struct PayloadRef {
     pub revision: u64,
 }
 
-/// An object's members. Their values stay text, so that no number is rounded.
-pub type Members<'a> = BTreeMap<String, &'a RawValue>;
-
 impl<'a> Payload<'a> {
     pub fn encode(self) -> Vec<u8> {
         if self == Self::default() {
@@ -55,11 +50,7 @@ impl<'a> Payload<'a> {
     }
 
     pub fn members(self) -> Option<Members<'a>> {
-        if self.json.is_empty() {
-            Some(Members::new())
-        } else {
-            serde_json::from_str(self.json).ok()
-        }
+        if self.json.is_empty() { Some(Members::new()) } else { json_text::members(self.json) }
     }
 }
 
@@ -70,14 +61,14 @@ pub fn merge<'a>(stored: &'a [u8], changes: impl IntoIterator<Item = &'a [u8]>) 
     let payload @ Payload { id_text, .. } = Payload::decode(stored)?;
     let mut members = payload.members()?;
     for change in changes {
-        for (name, value) in serde_json::from_slice::<Members>(change).ok()? {
-            match value.get() {
+        for (name, value) in json_text::members(str::from_utf8(change).ok()?)? {
+            match value {
                 "null" => members.remove(&name),
                 _ => members.insert(name, value),
             };
         }
     }
-    let json = &serde_json::to_string(&members).ok()?;
+    let json = &json_text::object(&members);
     (json.len() <= MAX_JSON_BYTES).then(|| Payload { id_text, json }.encode())
 }
 

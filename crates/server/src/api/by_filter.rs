@@ -1,7 +1,8 @@
 //! Scrolling through the points that match a filter, counting them, and deleting them.
 
 use trellis_api::{
-    Error, ErrorCode, FilterRequest, Outcome, PointCount, PointPage, Result, ScrollRequest, limits,
+    Error, ErrorCode, FilterRequest, Outcome, PointCount, PointPage, Result, ScrollRequest,
+    check_write_filter, limits,
 };
 
 use super::call::Call;
@@ -87,11 +88,7 @@ impl Service {
         let FilterRequest { filter, deadline_ms } = request;
         let mut matches =
             Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
-        if !matches.has_filter() {
-            return Err(Error::invalid(
-                r#"give a `filter` with a condition; to delete every point, give {"must": [{}]}"#,
-            ));
-        }
+        check_write_filter(filter.as_deref())?;
         matches.expect_deletion();
         let mut count = 0;
         while matches.cursor().is_some() {

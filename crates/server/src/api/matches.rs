@@ -19,6 +19,7 @@ use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector};
 use trellis_search::{EngineRequest, SearchError};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
@@ -76,6 +77,13 @@ impl<'a> Matches<'a> {
         let metadata = service.handle.metadata()?;
         if metadata.partitions_of(collection).any(|id| metadata.losses(id) > 0) {
             return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));
+        }
+        if metadata.format() < FormatVersion::PRECONDITIONS
+            && filter.as_ref().is_some_and(Filter::has_large_integers)
+        {
+            return Err(Error::invalid(
+                "older servers round numbers from 2^63 to 2^64, so finalize the upgrade first",
+            ));
         }
         let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
             None => (Method::Listing, Vec::new(), Some(first)),

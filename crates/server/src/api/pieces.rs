@@ -13,7 +13,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use prost::Message;
 use tonic::Status;
-use trellis_api::{GetReply, StoredPoint};
+use trellis_api::{Error, GetReply, Result, StoredPoint};
 
 use super::call::Call;
 use crate::connections::Direction;
@@ -47,7 +47,7 @@ pub fn print(mut reply: GetReply, call: Call) -> Response {
     let closing = empty.strip_prefix(OPENING).expect("the points come first").to_owned();
     let pieces = pieces.then(move |(number, points)| {
         let call = call.clone();
-        async move { call.offload(move || print_piece(&points, number == 0)).await }
+        async move { call.offload(move || print_piece(&points, number == 0)).await? }
     });
     let body = Body::from_stream(pieces.chain(stream::iter([Ok(closing.into_bytes())])));
     ([(CONTENT_TYPE, "application/json")], body).into_response()
@@ -80,12 +80,12 @@ fn take_points(
     })
 }
 
-fn print_piece(points: &[StoredPoint], is_first: bool) -> Vec<u8> {
+fn print_piece(points: &[StoredPoint], is_first: bool) -> Result<Vec<u8>> {
     let mut json = Vec::new();
     for point in points {
         let before = if is_first && json.is_empty() { OPENING } else { "," };
         json.extend_from_slice(before.as_bytes());
-        serde_json::to_writer(&mut json, point).expect("a point is plain data");
+        serde_json::to_writer(&mut json, point).map_err(Error::internal)?;
     }
-    json
+    Ok(json)
 }

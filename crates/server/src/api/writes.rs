@@ -15,7 +15,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Refusal, Write, WriteOutcome, Written};
-use trellis_types::payload::Members;
+use trellis_types::json_text::{self, Members};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -188,10 +188,11 @@ fn validate_changes(
         let mut members = Members::new();
         for &index in &indexes {
             members.extend(
-                serde_json::from_str::<Members>(&changes[index].set).map_err(Error::internal)?,
+                json_text::members(&changes[index].set)
+                    .ok_or_else(|| Error::internal("a valid change is no object"))?,
             );
         }
-        let json = serde_json::to_string(&members).map_err(Error::internal)?;
+        let json = json_text::object(&members);
         payload::check_length(&json).map_err(placed(indexes[0]))?;
         let json = Bytes::from(json);
         indexes.into_iter().for_each(|index| valid[index] = (key, json.clone()));

@@ -85,7 +85,7 @@ impl PayloadHistory<'_> {
 /// What an upsert put in a stored payload, and the numbers of the changes in it.
 fn parts(stored: &[u8]) -> Option<(Option<&str>, BTreeSet<u64>)> {
     let mut members = Payload::decode(stored)?.members()?;
-    let base = members.remove("upsert").map(|value| value.get());
+    let base = members.remove("upsert");
     members.retain(|name, _| !crate::wanted::MEMBERS.contains(&name.as_str()));
     Some((base, members.keys().map(|name| name.parse().ok()).collect::<Option<_>>()?))
 }

@@ -68,8 +68,9 @@ impl Rules {
         let bad = |reason: String| format!(", id {id:.80}: {reason}");
         let store = if self.is_restore { Space::restore } else { Space::store };
         store(&self.space, &vector).map_err(|reason| bad(reason.to_string()))?;
-        let (key, _) = payload::to_store(&id, payload.as_deref(), &self.points)
-            .map_err(|error| bad(error.message))?;
+        let check = if self.is_restore { payload::to_import } else { payload::to_store };
+        let (key, _) =
+            check(&id, payload.as_deref(), &self.points).map_err(|error| bad(error.message))?;
         Ok((id, key.bits()))
     }
 }

@@ -1,0 +1,11 @@
+# 412: a backup waited for good for a silent server
+
+**Found by** an independent test of backups.
+
+**How it showed.** One of five servers was frozen while copying. `backup create` was still waiting after 100 s.
+
+**Cause.** The coordinator drops its channel once the call has begun, so the connection counted as idle, and was never pinged.
+
+**Fix.** It is pinged while idle too. The same fault now ended in a whole backup after 19 s. An import that waits for a hung disk is not fixed by this.
+
+**Test.** The fault was repeated on real processes. The repository has no test of it.

@@ -1,0 +1,11 @@
+# 413: a backup failed if one server could not reach the store
+
+**Found by** an independent test of backups.
+
+**How it showed.** S3 answered 503 to one of five servers, and `backup create` failed with no second round.
+
+**Cause.** Any failure to read the backup's mark was reported as a place that is not shared, which is final.
+
+**Fix.** Only a mark that is missing is. After any other failure, the next round goes round that server. An import that loses a server while planning is not fixed by this.
+
+**Test.** The fault was repeated on real processes. The repository has no test of it.

@@ -12,6 +12,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 use trellis_api::{CLUSTER_HEADER, Error, Result};
+use trellis_security::PemFile;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often to send an HTTP/2 ping. A host that loses power closes no connection, so only
@@ -78,9 +79,9 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(access: &Access) -> Result<Self> {
-        let read = |path: &PathBuf| match std::fs::read(path) {
-            Ok(pem) => Ok(Certificate::from_pem(pem)),
-            Err(error) => Err(Error::invalid(format!("cannot read {}: {error}", path.display()))),
+        let read = |path: &PathBuf| match PemFile::read(path) {
+            Ok(file) => Ok(Certificate::from_pem(file.tidy())),
+            Err(error) => Err(Error::invalid(format!("cannot read {}: {error:#}", path.display()))),
         };
         let header = |key| match AsciiMetadataValue::try_from(format!("Bearer {key}")) {
             Ok(mut header) => {

@@ -1,7 +1,6 @@
 //! A cluster's own certificate authority, which lives in a directory.
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +12,7 @@ use rcgen::{
 use rustls::pki_types::ServerName;
 use time::{Duration, OffsetDateTime};
 
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, secret_file};
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, save, secret_file};
 
 const CA_KEY_FILE: &str = "ca-key.pem";
 const CA_DAYS: u16 = 3650;
@@ -44,9 +43,9 @@ impl Authority {
             // Never overwrite a key. Even if its certificate is missing here, it may be the only
             // copy of a key that is in use.
             let file = secret_file().create_new(true).open(&key_path);
-            file.and_then(|mut file| file.write_all(key.serialize_pem().as_bytes()))
+            file.and_then(|file| save(file, &key_path, key.serialize_pem()))
                 .with_context(|| format!("cannot create {}", key_path.display()))?;
-            fs::write(dir.join(CA_FILE), params.self_signed(&key)?.pem())?;
+            save_public(&dir.join(CA_FILE), params.self_signed(&key)?.pem())?;
         }
         let key = fs::read_to_string(&key_path)
             .with_context(|| format!("cannot read the authority's key, {}", key_path.display()))?;
@@ -75,12 +74,16 @@ impl Authority {
 
         let (dir, key) = (self.dir.join(first), KeyPair::generate()?);
         fs::create_dir_all(&dir)?;
-        let mut key_file = secret_file().truncate(true).open(dir.join(KEY_FILE))?;
-        key_file.write_all(key.serialize_pem().as_bytes())?;
-        fs::write(dir.join(CERTIFICATE_FILE), params.signed_by(&key, &self.issuer)?.pem())?;
-        fs::copy(self.certificate_path(), dir.join(CA_FILE))?;
+        let key_path = dir.join(KEY_FILE);
+        save(secret_file().truncate(true).open(&key_path)?, &key_path, key.serialize_pem())?;
+        save_public(&dir.join(CERTIFICATE_FILE), params.signed_by(&key, &self.issuer)?.pem())?;
+        save_public(&dir.join(CA_FILE), fs::read(self.certificate_path())?)?;
         Ok(dir)
     }
+}
+
+fn save_public(path: &Path, text: impl AsRef<[u8]>) -> Result<()> {
+    Ok(save(File::create(path)?, path, text)?)
 }
 
 fn params(subject: &str, names: &[&str], days: u16) -> Result<CertificateParams> {

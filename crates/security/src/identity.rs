@@ -9,16 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{
-    CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
-};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig, ServerConnection};
 use tonic::transport::{ClientTlsConfig, Endpoint};
 
 use crate::peers::PeerVerifier;
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, REVOKED_FILE, crypto};
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, PemFile, REVOKED_FILE, crypto};
 
 pub struct Identity {
     /// The configuration for incoming connections. A caller with no certificate is accepted, and
@@ -37,15 +34,19 @@ impl Identity {
     /// Reads `ca.pem`, `cert.pem`, `key.pem` and any `revoked.pem`, and checks that the certificate
     /// would be accepted both by peers and by clients that reach this server as `host`.
     pub fn load(dir: &Path, host: &str) -> Result<Self> {
-        let read = |name| fs::read(dir.join(name)).with_context(|| format!("cannot read {name}"));
-        let ca_pem = read(CA_FILE)?;
-        let chain_pem = read(CERTIFICATE_FILE)?;
-        let key_pem = read(KEY_FILE)?;
+        let read = |name: &str, how: fn(&Path) -> Result<PemFile>| {
+            how(&dir.join(name)).with_context(|| format!("cannot read {name}"))
+        };
+        let authorities = read(CA_FILE, PemFile::read_certificates)?.certificates();
+        let chain_file = read(CERTIFICATE_FILE, PemFile::read)?;
+        let key_file = read(KEY_FILE, PemFile::read)?;
         let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&ca_pem).flatten());
+        for authority in &authorities {
+            roots.add(authority.clone()).context("a certificate in ca.pem is damaged")?;
+        }
         let roots = Arc::new(roots);
-        let chain: Vec<_> = CertificateDer::pem_slice_iter(&chain_pem).flatten().collect();
-        let key = PrivateKeyDer::from_pem_slice(&key_pem).context("key.pem holds no key")?;
+        let chain = chain_file.certificates();
+        let key = key_file.private_key().context("key.pem holds no key")?;
 
         let crypto = crypto();
         let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), crypto.clone());
@@ -62,7 +63,7 @@ impl Identity {
         verify_server_name(&own.try_into()?, &host.try_into()?).with_context(|| {
             format!("clients would not accept cert.pem; give --advertise a name in it, not {host}")
         })?;
-        let expires_at_s = expiry(&chain, &ca_pem, &peers.usual);
+        let expires_at_s = expiry(&chain, &authorities, &peers.usual);
 
         let mut accepting = ServerConfig::builder_with_provider(crypto.clone())
             .with_safe_default_protocol_versions()?
@@ -79,7 +80,7 @@ impl Identity {
             .with_client_auth_cert(chain, key)?;
         dialing.resumption = Resumption::disabled();
         let dialing_grpc = ClientTlsConfig::new()
-            .identity(tonic::transport::Identity::from_pem(chain_pem, key_pem))
+            .identity(tonic::transport::Identity::from_pem(chain_file.tidy(), key_file.tidy()))
             .domain_name(PEER_NAME);
         Ok(Self {
             accepting: accepting.into(),
@@ -115,21 +116,28 @@ impl Identity {
 }
 
 fn revoked_keys(dir: &Path) -> Result<Vec<SubjectPublicKeyInfoDer<'static>>> {
-    let pem = match fs::read(dir.join(REVOKED_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        read => read?,
-    };
-    let keys = CertificateDer::pem_slice_iter(&pem).map(|certificate| {
-        Ok(ParsedCertificate::try_from(&certificate?)?.subject_public_key_info())
-    });
-    let keys: Vec<_> = keys.collect::<Result<_>>()?;
-    anyhow::ensure!(!keys.is_empty() || pem.trim_ascii().is_empty(), "it holds no certificate");
+    let path = dir.join(REVOKED_FILE);
+    // A link to a file that is not there is an error, and not an empty list.
+    if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+        return Ok(Vec::new());
+    }
+    let certificates = PemFile::read_certificates(&path)?.certificates();
+    let keys = certificates
+        .iter()
+        .map(|certificate| Ok(ParsedCertificate::try_from(certificate)?.subject_public_key_info()));
+    let keys: Vec<_> = keys.collect::<Result<_>>().context("a certificate in it is damaged")?;
+    let is_blank = || fs::read(&path).is_ok_and(|text| !text.iter().any(u8::is_ascii_graphic));
+    anyhow::ensure!(!keys.is_empty() || is_blank(), "it holds no certificate");
     Ok(keys)
 }
 
-/// The Unix time at which a chain stops being valid. `ca_pem` may also hold an authority that is
+/// The Unix time at which a chain stops being valid. `authorities` may also hold one that is
 /// being replaced, which does not count.
-fn expiry(chain: &[CertificateDer], ca_pem: &[u8], verifier: &WebPkiServerVerifier) -> u64 {
+fn expiry(
+    chain: &[CertificateDer],
+    authorities: &[CertificateDer],
+    verifier: &WebPkiServerVerifier,
+) -> u64 {
     let name = Identity::peer_name();
     // The verifier tells a certificate's last moment only when it finds that it has passed.
     let end_of_time = UnixTime::since_unix_epoch(Duration::from_secs(u64::MAX));
@@ -154,8 +162,8 @@ fn expiry(chain: &[CertificateDer], ca_pem: &[u8], verifier: &WebPkiServerVerifi
             alone.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).is_ok()
         })
     };
-    let authorities = CertificateDer::pem_slice_iter(ca_pem).flatten().filter(is_issuer);
-    let authority = authorities.map(|authority| expiry_of(&authority)).max();
+    let authorities = authorities.iter().filter(|authority| is_issuer(authority));
+    let authority = authorities.map(expiry_of).max();
     chain.iter().map(expiry_of).chain(authority).min().unwrap_or(u64::MAX)
 }
 
@@ -209,6 +217,46 @@ mod tests {
             caller.process_new_packets().is_ok() && !caller.is_handshaking()
         };
         assert!(is_accepted(&kept, "kept") && !is_accepted(&drained, "drained"));
+    }
+
+    #[test]
+    fn every_certificate_in_a_list_is_revoked_or_the_list_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let text = |host| fs::read_to_string(issue(dir.path(), host).join(CERTIFICATE_FILE));
+        let [first, second] = ["first", "second"].map(|host| text(host).unwrap());
+        let path = dir.path().join(REVOKED_FILE);
+        let revoke = |more: &str| {
+            fs::write(&path, format!("{}{more}", first.trim_end())).unwrap();
+            revoked_keys(dir.path())
+        };
+        let gaps = ["", "\n", "\n ", "\n\u{feff}", "\n# retired in May\n"];
+        let pasted = [second.replace('\n', "\r\n"), second.replace('\n', "\n    ")];
+        for more in gaps.map(|gap| format!("{gap}{second}")).iter().chain(&pasted) {
+            assert_eq!(revoke(more).unwrap().len(), 2, "{more:?}");
+        }
+        let refusals = [
+            (second[..200].to_owned(), "END line"),
+            (second[20..].to_owned(), "END line"),
+            (second.replace("-----", "\u{2014}"), "END line"),
+            (second.chars().flat_map(|letter| [letter, '\0']).collect(), "UTF-16"),
+            (second.replace("CERTIFICATE", "X509 CRL"), "X509 CRL"),
+        ];
+        for (more, cause) in refusals {
+            let error = format!("{:#}", revoke(&format!("\n{more}")).unwrap_err());
+            assert!(error.contains(cause), "{error}");
+        }
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("not-mounted", &path).unwrap();
+        assert!(revoked_keys(dir.path()).is_err());
+    }
+
+    #[test]
+    fn an_authority_counts_though_no_newline_ends_the_one_before_it() {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = dirs.each_ref().map(|dir| issue(dir.path(), "host"));
+        let texts = [&old, &new].map(|dir| fs::read_to_string(dir.join(CA_FILE)).unwrap());
+        fs::write(new.join(CA_FILE), [texts[0].trim_end(), &texts[1]].concat()).unwrap();
+        Identity::load(&new, "host").unwrap();
     }
 
     #[test]

@@ -5,7 +5,6 @@
 //! ```
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -13,10 +12,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ring::digest::{SHA256, digest};
 use subtle::ConstantTimeEq;
 
-use crate::secret_file;
+use crate::{save, secret_file};
 
 /// Failed attempts are not rate-limited, so a key must be too long to guess.
 const MIN_KEY_BYTES: usize = 24;
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
@@ -54,11 +54,10 @@ impl Keys {
         let mut random = [0; 16];
         getrandom::fill(&mut random).map_err(|error| anyhow!("no randomness: {error}"))?;
         let key = format!("{:032x}", u128::from_le_bytes(random));
-        let mut file = secret_file().append(true).open(path)?;
-        if fs::read(path)?.last().is_some_and(|&byte| byte != b'\n') {
-            writeln!(file)?;
-        }
-        writeln!(file, "{} {key}", right.name())?;
+        let file = secret_file().append(true).open(path)?;
+        let is_mid_line = fs::read(path)?.last().is_some_and(|&byte| byte != b'\n');
+        let gap = if is_mid_line { "\n" } else { "" };
+        save(file, path, format!("{gap}{} {key}\n", right.name()))?;
         Ok(key)
     }
 
@@ -101,9 +100,16 @@ impl FromStr for Keys {
 /// Parses one line of the file. An error never quotes the line, because that could put a key in a
 /// log.
 fn parse_line(line: &str) -> Result<Option<(Right, String)>> {
+    ensure!(!line.trim_end().contains('\r'), "end each line with LF or CR LF, not with CR alone");
+    let line = line.trim_start_matches(BYTE_ORDER_MARK);
     let words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
     match words.collect::<Vec<_>>()[..] {
         [] => Ok(None),
+        [_, key] if key.contains('#') => bail!("put a space before the `#` that begins a comment"),
+        [_, key] if key.starts_with(['"', '\'']) => bail!("write the key without quotes"),
+        [_, key] if !key.bytes().all(|byte| byte.is_ascii_graphic()) => {
+            bail!("a key must be printable ASCII")
+        }
         [right, key] if key.len() >= MIN_KEY_BYTES => Ok(Some((right.parse()?, key.to_owned()))),
         _ => bail!("write a right, and then a key of at least {MIN_KEY_BYTES} characters"),
     }
@@ -124,6 +130,25 @@ mod tests {
         assert_eq!(keys.right_of(writer.as_bytes()), Some(Right::ReadWrite));
         for wrong in ["", &writer[..31], &format!("{writer}0")] {
             assert_eq!(keys.right_of(wrong.as_bytes()), None);
+        }
+    }
+
+    #[test]
+    fn a_file_gives_the_key_that_its_writer_meant_or_is_refused() {
+        let key = "1".repeat(32);
+        for text in [format!("\u{feff}read-only {key}\r\n"), format!(" read-only\t{key} #shop")] {
+            let keys: Keys = text.parse().unwrap();
+            assert_eq!(keys.right_of(key.as_bytes()), Some(Right::ReadOnly));
+        }
+        let refusals = [
+            (format!("read-only {key}#shop"), "a space before"),
+            (format!("read-only \"{key}\""), "without quotes"),
+            (format!("read-only {key}\u{200b}"), "ASCII"),
+            (format!("read-only {key} # shop\rread-write {key}2"), "CR alone"),
+        ];
+        for (text, cause) in refusals {
+            let error = format!("{:#}", text.parse::<Keys>().err().expect(cause));
+            assert!(error.contains(cause), "{error}");
         }
     }
 

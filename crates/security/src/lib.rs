@@ -8,9 +8,12 @@ mod authority;
 mod identity;
 mod keys;
 mod peers;
+mod pem_file;
 
 use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
@@ -18,6 +21,7 @@ use rustls::crypto::CryptoProvider;
 pub use crate::authority::Authority;
 pub use crate::identity::Identity;
 pub use crate::keys::{Keys, Right};
+pub use crate::pem_file::PemFile;
 
 /// The name in a certificate that marks its holder as a server of the cluster, at any address.
 /// Requiring it means that other certificates from the same authority are not accepted as servers'.
@@ -41,4 +45,11 @@ fn secret_file() -> OpenOptions {
     let mut options = File::options();
     options.create(true).write(true).mode(0o600);
     options
+}
+
+/// Writes to the open file at `path`, and syncs it and its name, since no server starts without it.
+fn save(mut file: File, path: &Path, text: impl AsRef<[u8]>) -> io::Result<()> {
+    file.write_all(text.as_ref())?;
+    file.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()
 }

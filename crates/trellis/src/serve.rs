@@ -5,9 +5,9 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::{env, fs, process, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 use trellis_server::Config;
 
 #[derive(Parser)]
@@ -28,12 +28,14 @@ pub fn run(mut args: Args) -> Result<()> {
         let file = read().with_context(|| format!("cannot use {}", path.display()))?;
         args.lay_over(file, env::args_os().skip(1));
     }
-    let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
+    let filter = log_filter(&env::var_os("TRELLIS_LOG").unwrap_or_default().to_string_lossy())
+        .context("cannot use TRELLIS_LOG")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // Without this a failed write to the log would panic, so closing the terminal would end the
     // server.
     let log = log.log_internal_errors(false);
-    if args.settings.log_json {
+    let log_json = args.settings.log_json;
+    if log_json {
         log.json().flatten_event(true).init();
     } else {
         log.with_ansi(io::stderr().is_terminal()).init();
@@ -45,7 +47,28 @@ pub fn run(mut args: Args) -> Result<()> {
         });
     }
     trellis_server::log_fatal_signals()?;
-    trellis_server::serve(args.settings, crate::BUILD_NAME)
+    match trellis_server::serve(args.settings, crate::BUILD_NAME) {
+        Err(error) if log_json => {
+            tracing::error!("{error:#}");
+            process::exit(1)
+        }
+        outcome => outcome,
+    }
+}
+
+/// Reads levels such as `warn,trellis_node=debug`. Whatever they leave out is logged from `info` up,
+/// and the error that ends the server always is.
+fn log_filter(levels: &str) -> Result<EnvFilter> {
+    let (mut general, mut modules) = ("info", vec![concat!(module_path!(), "=error")]);
+    for level in levels.split(',').map(str::trim).filter(|level| !level.is_empty()) {
+        // The library would take a misspelt level for the name of a module.
+        ensure!(
+            level.contains('=') || level.parse::<LevelFilter>().is_ok(),
+            "`{level}` is not `error`, `warn`, `info`, `debug`, `trace`, `off` or `MODULE=LEVEL`"
+        );
+        if level.contains('=') { modules.push(level) } else { general = level }
+    }
+    Ok(EnvFilter::try_new(format!("{general},{}", modules.join(",")))?)
 }
 
 impl Args {
@@ -85,6 +108,15 @@ mod tests {
         assert_eq!((config.zone.as_deref(), config.memory), (Some("b"), Some(ByteSize::gib(2))));
         assert_eq!([config.join, config.allow_host], [["a:1"], ["b"]]);
         assert!(config.insecure && config.log_json && config.revive && !config.share_files);
+    }
+
+    #[test]
+    fn no_misspelt_or_empty_level_turns_the_log_off() {
+        let most = |levels| log_filter(levels).unwrap().max_level_hint().unwrap();
+        let expected =
+            [LevelFilter::INFO, LevelFilter::WARN, LevelFilter::DEBUG, LevelFilter::INFO];
+        assert_eq!(["", "WARN", "warn, raft=debug", "raft=off"].map(most), expected);
+        assert!(log_filter("warning").is_err() && log_filter("raft=loud").is_err());
     }
 
     #[test]

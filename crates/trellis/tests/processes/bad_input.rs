@@ -156,3 +156,13 @@ fn a_command_with_no_cluster_to_talk_to_says_so() {
     fail(&mut trellis(["status", "--url", "ftp://somewhere"]), "not a URL");
     fail(trellis(["cluster", "start", "--dir"]).arg(scratch_dir().path()), "cluster up");
 }
+
+#[test]
+fn with_log_json_the_error_that_ends_a_server_is_json_too() {
+    let mut serve =
+        trellis(["serve", "--log-json", "--listen=127.0.0.1:0", "--tls=missing", "--data"]);
+    let output = serve.arg(scratch_dir().path()).env("TRELLIS_LOG", "off").output().unwrap();
+    let line = crate::harness::json(&String::from_utf8(output.stderr).unwrap());
+    assert!(line["message"].as_str().unwrap().contains("ca.pem"), "{line}");
+    assert_eq!(output.status.code(), Some(1));
+}

@@ -20,6 +20,7 @@ TRELLIS = Path(os.environ.get("TRELLIS", ROOT / "target/release/trellis")).resol
 PATIENCE_S = 60
 # What the commands print goes here, so that standard output is left for a caller's own results.
 STDERR = 2
+CLAIMS = contextlib.ExitStack()
 
 
 def eventually(condition):
@@ -28,6 +29,22 @@ def eventually(condition):
         assert time.monotonic() < deadline, "it never came true"
         time.sleep(0.05)
     return result
+
+
+def claim_ports(count):
+    """The first of `count` ports that no other test will be given while this process lasts.
+
+    They are below the range of outgoing connections, and apart from those that `trellis cluster up`
+    and the audit choose. A claim is an abstract socket, so it holds while its server is down.
+    """
+    for base in range(20_000, 28_000, 10):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
+            for block in range(base, base + count, 10):
+                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0trellis-tests-{block}")
+            if not any(is_listening(f"127.0.0.1:{port}") for port in range(base, base + count)):
+                CLAIMS.push(claims.pop_all())
+                return base
+    raise AssertionError("no ports are free")
 
 
 def is_listening(address):
@@ -51,7 +68,8 @@ class Cluster(contextlib.AbstractContextManager):
     def __init__(self, directory, servers, *flags, memory="512MiB", threads=1, env=None):
         self.directory, self.env = directory / "cluster", env
         sizes = ["--servers", str(servers), "--memory", memory, "--threads", str(threads)]
-        self.command("up", *sizes, *flags)
+        ports = [] if "--base-port" in flags else ["--base-port", str(claim_ports(servers))]
+        self.command("up", *sizes, *ports, *flags)
         self.urls = [server["url"] for server in self.cluster_file["servers"]]
         credentials = self.cluster_file.get("credentials", {})
         self.ca, self.api_key = credentials.get("ca"), credentials.get("api_key")

@@ -1,28 +1,15 @@
 """Runs the guides' `sh` and `python` blocks as they are written, in order, in one shell."""
 
-import contextlib
 import os
-import random
 import re
-import socket
 import subprocess
 
 import pytest
 
-from harness import ROOT, TRELLIS
+from harness import ROOT, TRELLIS, claim_ports
 
 # The binary is built already. And ports are changed, since the reader may be using the guides' own.
 PREAMBLE = "set -euo pipefail; cargo() { :; }; export TRELLIS_URL=http://127.0.0.1:7700"
-
-
-def free_base_port():
-    """Below the range of outgoing connections, and above that of `trellis cluster up`."""
-    while True:
-        base = random.randrange(20_000, 30_000, 10)
-        with contextlib.suppress(OSError):
-            for port in range(base, base + 10):
-                socket.create_server(("127.0.0.1", port)).close()
-            return base
 
 
 def blocks(guide):
@@ -31,7 +18,7 @@ def blocks(guide):
 
 
 def as_script(blocks):
-    base, script = free_base_port(), "\n".join([PREAMBLE, *blocks])
+    base, script = claim_ports(10), "\n".join([PREAMBLE, *blocks])
     return re.sub(r"\b770(\d)\b", lambda port: str(base + int(port[1])), script)
 
 

@@ -1,7 +1,6 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
 import os
-import socket
 import subprocess
 
 import numpy as np
@@ -9,15 +8,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import TRELLIS, Cluster, eventually, is_listening, random_vectors
+from harness import TRELLIS, Cluster, claim_ports, eventually, is_listening, random_vectors
 
 
 @pytest.fixture
 def s3(tmp_path):
     """The whole environment of a command that uses the server."""
     (tmp_path / "buckets/lake").mkdir(parents=True)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
+    address = "127.0.0.1", claim_ports(1)
     server = subprocess.Popen(
         ["s3s-fs", "--access-key", "pinfold", "--secret-key", "secret", "--host", address[0]]
         + ["--port", str(address[1]), tmp_path / "buckets"],

@@ -1,12 +1,11 @@
 """What the tests of installing share. They also use `harness`, from tests/."""
 
 import os
-import socket
 import subprocess
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, claim_ports
 
 for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
     del os.environ[name]
@@ -35,8 +34,5 @@ def start():
 
 @pytest.fixture
 def addresses():
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(4)]
-    found = ["{}:{}".format(*free.getsockname()) for free in sockets]
-    for free in sockets:
-        free.close()
-    return found
+    base = claim_ports(4)
+    return [f"127.0.0.1:{port}" for port in range(base, base + 4)]

@@ -21,7 +21,7 @@ use trellis_store::{Disk, RealDisk, read_depth};
 use crate::cluster_file::ClusterFile;
 use crate::cores::own_cores;
 use crate::process::{self, ProcessState};
-use crate::{Credentials, LocalServer, ports};
+use crate::{Credentials, LocalServer, Ports, environment};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -84,6 +84,7 @@ pub struct LocalCluster {
     file: ClusterFile,
     /// The processes that this value started, and must reap.
     children: BTreeMap<usize, Child>,
+    ports: Ports,
 }
 
 /// The fields of a `/healthz` reply.
@@ -108,7 +109,8 @@ impl LocalCluster {
             "{} already holds a cluster; use `trellis cluster start`, or another directory",
             dir.display()
         );
-        let ports = ports::consecutive(options.base_port, count)?;
+        let mut ports = Ports::default();
+        let chosen = ports.consecutive(options.base_port, count)?;
         let host = rustix::system::sysinfo();
         let host_bytes = host.totalram * u64::from(host.mem_unit);
         let mut file = ClusterFile {
@@ -132,8 +134,8 @@ impl LocalCluster {
             file.credentials = Some(credentials);
             file.flags.extend(flags);
         }
-        let mut cluster = Self { dir, binary, detached, file, children: BTreeMap::new() };
-        if let Err(error) = cluster.grow(ports) {
+        let mut cluster = Self { dir, binary, detached, file, children: BTreeMap::new(), ports };
+        if let Err(error) = cluster.grow(chosen) {
             cluster.discard()?;
             return Err(error);
         }
@@ -144,7 +146,9 @@ impl LocalCluster {
     pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
         let (mut file, binary, dir) = (ClusterFile::load(dir)?, binary.into(), dir.canonicalize()?);
         file.move_to(&dir);
-        Ok(Self { dir, binary, detached: true, file, children: BTreeMap::new() })
+        let mut ports = Ports::default();
+        ports.keep(file.servers.iter().filter_map(LocalServer::port));
+        Ok(Self { dir, binary, detached: true, file, children: BTreeMap::new(), ports })
     }
 
     /// Starts the stopped cluster in `dir`, or else makes a new one.
@@ -238,12 +242,16 @@ impl LocalCluster {
 
     /// Adds servers, and returns when every server is ready.
     pub fn add(&mut self, count: usize) -> Result<()> {
-        let port = |server: &LocalServer| server.url.rsplit(':').next()?.parse().ok();
-        let last_port =
-            self.servers().iter().filter_map(port).max().context("no server is listed")?;
+        let last_port = self
+            .servers()
+            .iter()
+            .filter_map(LocalServer::port)
+            .max()
+            .context("no server is listed")?;
         let any_running = self.indexes().any(|index| self.state(index) == ProcessState::Running);
         ensure!(any_running, "the cluster is down; run `trellis cluster start` first");
-        self.grow(ports::above(last_port, count)?)
+        let chosen = self.ports.above(last_port, count)?;
+        self.grow(chosen)
     }
 
     /// Stops every server, keeping the data.
@@ -340,6 +348,7 @@ impl LocalCluster {
         let server = &self.servers()[index];
         let log = File::options().create(true).append(true).open(server.log_path())?;
         let mut command = Command::new(&self.binary);
+        environment::isolate(&mut command);
         command.arg("serve").arg("--data").arg(&server.data_dir);
         command.args(["--listen", server.address()]);
         command.args(["--memory", &self.file.memory_bytes.to_string()]);
@@ -351,14 +360,9 @@ impl LocalCluster {
         }
         // These are not flags, which an older build would refuse.
         command.env("TRELLIS_ALONE", self.file.alone.to_string());
-        match &self.file.cluster {
-            Some(cluster) => command.env("TRELLIS_CLUSTER", cluster),
-            None => command.env_remove("TRELLIS_CLUSTER"),
-        };
-        match self.file.core_shares.and_then(|shares| own_cores(index, shares.get())) {
-            Some(cores) => command.env("TRELLIS_CORES", cores),
-            None => command.env_remove("TRELLIS_CORES"),
-        };
+        command.envs(self.file.cluster.as_ref().map(|cluster| ("TRELLIS_CLUSTER", cluster)));
+        let cores = self.file.core_shares.and_then(|shares| own_cores(index, shares.get()));
+        command.envs(cores.map(|cores| ("TRELLIS_CORES", cores)));
         if self.file.share_files {
             command.arg("--share-files");
         }

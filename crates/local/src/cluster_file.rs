@@ -55,6 +55,10 @@ impl LocalServer {
         self.url.split_once("://").map_or(&self.url, |(_, address)| address)
     }
 
+    pub(crate) fn port(&self) -> Option<u16> {
+        self.url.rsplit(':').next()?.parse().ok()
+    }
+
     pub fn log_path(&self) -> PathBuf {
         self.data_dir.with_extension("log")
     }
@@ -94,15 +98,17 @@ impl ClusterFile {
         }
     }
 
-    /// Replaces the file atomically, because other programs read it while servers start.
+    /// Replaces the file atomically, because other programs read it while servers start. It is synced,
+    /// because the cluster cannot start again without it.
     pub fn save(&self, dir: &Path) -> Result<()> {
         let path = Self::path(dir);
         let draft = path.with_extension("json.new");
         let text = serde_json::to_string_pretty(self)? + "\n";
         let mode = if self.credentials.is_some() { 0o600 } else { 0o666 };
         let file = File::options().create(true).write(true).truncate(true).mode(mode).open(&draft);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
+        file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
             .and_then(|()| fs::rename(&draft, &path))
+            .and_then(|()| File::open(dir)?.sync_all())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -7,9 +7,11 @@ mod cluster;
 mod cluster_file;
 mod cores;
 mod credentials;
+mod environment;
 mod ports;
 mod process;
 
 pub use cluster::{ClusterOptions, LocalCluster, init};
 pub use cluster_file::LocalServer;
 pub use credentials::Credentials;
+pub use ports::Ports;

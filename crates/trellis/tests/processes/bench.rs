@@ -101,8 +101,9 @@ fn senders_on_different_servers_share_a_planned_import_whose_replies_are_scored_
 
 #[test]
 fn every_echo_returns_after_as_many_hand_offs_as_were_asked_for() {
-    let free = [0, 1].map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = free.map(|listener| listener.local_addr().unwrap().to_string());
+    let mut ports = trellis_local::Ports::default();
+    let free = ports.consecutive(None, 2).unwrap();
+    let addresses = [0, 1].map(|relay| format!("127.0.0.1:{}", free[relay]));
     let all = addresses.join(",");
     let relays = addresses.map(|address| {
         let mut relay = trellis(["bench", "relay", "--listen", &address, "--relays", &all]);

@@ -1,6 +1,7 @@
 //! One cluster is never mistaken for another: by a server, a client, or the local commands.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -133,6 +134,25 @@ fn a_copy_of_a_local_cluster_runs_on_its_own_data_and_never_passes_for_the_origi
 
     original.start().unwrap();
     original.http(0).describe("c").ok();
+}
+
+#[test]
+fn a_local_cluster_joins_no_other_whatever_its_environment_names() {
+    let real = Cluster::up(3);
+    let (address, file) = (real.servers()[0].address(), real.path("server.toml"));
+    fs::write(&file, format!("join = ['{address}']")).unwrap();
+    let file = file.to_str().unwrap();
+    for variable in
+        [("TRELLIS_JOIN", address), ("TRELLIS_CONFIG", file), ("TRELLIS_ADVERTISE", address)]
+    {
+        let mut run = trellis(["cluster", "run", "--servers=2", "--threads=1", "--memory=256MiB"]);
+        run.envs([variable]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (mut local, mut ready) = (run.spawn().unwrap(), String::new());
+        BufReader::new(local.stdout.as_mut().unwrap()).read_line(&mut ready).unwrap();
+        assert!(local.wait().unwrap().success(), "{variable:?}");
+        assert_ne!(ready.split_whitespace().nth(1).unwrap(), real.id().unwrap(), "{variable:?}");
+    }
+    assert_eq!(real.http(0).get("/v1/cluster").ok()["servers"].as_array().unwrap().len(), 3);
 }
 
 #[test]

@@ -7,6 +7,8 @@ use trellis_standin::{ExactNeighbour, ExactSearch, Fbin, read_truth, write_truth
 use trellis_types::Schema;
 use trellis_vector::Space;
 
+use crate::filters::{Below, Payloads};
+
 /// The largest `k` that is scored.
 const TRUTH_K: usize = 100;
 
@@ -18,17 +20,19 @@ pub struct Case {
     /// How many of the vectors are loaded first. The rest are always upserted.
     pub first_rows: usize,
     pub deleted: Vec<u64>,
+    pub payloads: Option<Payloads>,
 }
 
 /// Queries of one kind, with each one's exact neighbours.
 pub struct Kind {
     pub name: String,
     pub queries: Vec<f32>,
+    pub filter: Option<Below>,
     pub truth: Vec<Vec<ExactNeighbour>>,
 }
 
 impl Case {
-    pub fn open(folder: &Path) -> Result<Self> {
+    pub fn open(folder: &Path, has_payloads: bool) -> Result<Self> {
         let rows = Fbin::open(folder.join("rows.fbin"))?;
         let mut schema: serde_json::Value = serde_json::json!({ "dim": rows.dim });
         let settings = std::fs::read_to_string(folder.join("settings"))?;
@@ -47,7 +51,8 @@ impl Case {
         }
         let deleted = std::fs::read(folder.join("deleted.u64"))?;
         let deleted = deleted.as_chunks().0.iter().map(|&id| u64::from_le_bytes(id)).collect();
-        Ok(Self { folder: folder.to_owned(), schema, vectors, first_rows, deleted })
+        let payloads = has_payloads.then(|| Payloads::of(&vectors, schema.dim));
+        Ok(Self { folder: folder.to_owned(), schema, vectors, first_rows, deleted, payloads })
     }
 
     pub fn rows(&self) -> usize {
@@ -59,28 +64,31 @@ impl Case {
     }
 
     /// The exact neighbours are worked out once, and kept beside the queries.
-    pub fn kinds(&self) -> Result<Vec<Kind>> {
+    pub fn kinds(&self, filter: Option<Below>) -> Result<Vec<Kind>> {
         let mut kinds = Vec::new();
+        let suffix = filter.map_or(String::new(), |filter| format!("/{}", filter.name()));
         for entry in std::fs::read_dir(self.folder.join("queries"))? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "fbin") {
                 let queries = Fbin::open(&path)?.read_all()?;
-                let kept = path.with_extension("truth");
+                let kept = path.with_extension(format!("truth{}", suffix.replace('/', "-")));
                 if !kept.exists() {
-                    write_truth(&kept, &self.exact_neighbours(&queries))?;
+                    write_truth(&kept, &self.exact_neighbours(&queries, filter))?;
                 }
                 let name = path.file_name().context("a name")?.to_string_lossy();
-                let name = name.trim_end_matches(".fbin").to_owned();
-                kinds.push(Kind { name, queries, truth: read_truth(kept)? });
+                let name = name.trim_end_matches(".fbin").to_owned() + &suffix;
+                kinds.push(Kind { name, queries, filter, truth: read_truth(kept)? });
             }
         }
         kinds.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(kinds)
     }
 
-    fn exact_neighbours(&self, queries: &[f32]) -> Vec<Vec<ExactNeighbour>> {
+    fn exact_neighbours(&self, queries: &[f32], filter: Option<Below>) -> Vec<Vec<ExactNeighbour>> {
         let Schema { dim, metric, .. } = self.schema;
-        let mut is_live = vec![true; self.rows()];
+        let wanted = self.payloads.as_ref().zip(filter);
+        let matches = |id| wanted.is_none_or(|(payloads, filter)| payloads.matches(id, filter));
+        let mut is_live = Vec::from_iter((0..self.rows()).map(matches));
         self.deleted.iter().for_each(|&id| is_live[id as usize] = false);
         let fill = |first: u64, out: &mut [f32]| {
             out.copy_from_slice(&self.vectors[first as usize * dim..][..out.len()]);

@@ -7,6 +7,7 @@
 //! narrowest fixed beam that reaches the target.
 
 mod case;
+mod filters;
 #[allow(dead_code)]
 #[path = "../../tests/searches/rig.rs"]
 mod rig;
@@ -22,6 +23,7 @@ use trellis_search::{Answer, EngineRequest};
 use trellis_standin::ExactNeighbour;
 
 use self::case::{Case, Kind};
+use self::filters::Below;
 use self::rig::{request, thread_micros};
 use self::world::{Way, World};
 
@@ -44,6 +46,9 @@ struct Args {
     one_server: bool,
     #[arg(short, value_delimiter = ',', default_value = "1,10,100")]
     k: Vec<usize>,
+    /// Also search with each of these filters, such as `random:0.1`. filters.rs describes the fields.
+    #[arg(long, value_delimiter = ',')]
+    filters: Vec<Below>,
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
@@ -74,7 +79,7 @@ fn main() -> Result<()> {
         "kind"
     );
     for folder in &args.cases {
-        let case = Case::open(folder)?;
+        let case = Case::open(folder, !args.filters.is_empty())?;
         let mut world = World::open(&case, args.servers, args.way)?;
         world.slice_time = Duration::from_micros(args.slice_us);
         world.target_recall = args.target;
@@ -84,7 +89,11 @@ fn main() -> Result<()> {
         if args.warm {
             world.warm();
         }
-        for mut kind in case.kinds()? {
+        let mut kinds = case.kinds(None)?;
+        for &filter in &args.filters {
+            kinds.extend(case.kinds(Some(filter))?);
+        }
+        for mut kind in kinds {
             kind.truth.truncate(args.queries.max(1));
             kind.queries.truncate(kind.truth.len() * case.schema.dim);
             let folder = folder.file_name().unwrap_or_default().to_string_lossy();
@@ -94,7 +103,7 @@ fn main() -> Result<()> {
                 Way::Rewritten => '~',
             };
             let name = format!("{folder}{way}{} {}", args.servers, kind.name);
-            for &k in &args.k {
+            for &k in args.k.iter().filter(|&&k| k <= kind.truth[0].len()) {
                 let rounds = (0..args.rounds.max(1)).map(|_| Score::of(&world, &kind, k, None));
                 let mut rounds = Vec::from_iter(rounds);
                 rounds.sort_by(|a, b| a.micros.total_cmp(&b.micros));
@@ -127,10 +136,12 @@ struct Score {
 
 impl Score {
     fn of(world: &World, kind: &Kind, k: usize, beam: Option<u32>) -> Self {
+        let filter = kind.filter.map(Below::filter);
         let search = |rig: &mut rig::Rig, query| {
             // Choosing the first server is the client's work.
             let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
-            let (request, began) = (EngineRequest { beam, ..request(query, k) }, thread_micros());
+            let request = EngineRequest { beam, filter: filter.clone(), ..request(query, k) };
+            let began = thread_micros();
             (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
         };
         let share = kind.truth.len() / rayon::current_num_threads();

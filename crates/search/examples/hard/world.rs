@@ -13,10 +13,12 @@ use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_store::{
     Blobs, BlockCache, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex,
 };
+use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
 use crate::case::Case;
+use crate::filters::Payloads;
 use crate::rig::{Rig, cache_of};
 
 /// How many vertices are linked at once. Their searches see each other only as fresh vertices.
@@ -273,16 +275,24 @@ impl World {
             }
             drop(slabs);
             let blobs = Blobs::new(Arc::new(MemoryDisk::default()), PartitionId(position as u32));
-            let mut writer = SegmentWriter::new(&blobs, &case.schema)?;
-            let mut listed = Vec::new();
+            let mut writer = SegmentWriter::first(&blobs, &case.schema, case.payloads.is_some())?;
+            let (mut listed, mut payloads) = (Vec::new(), Vec::new());
             for (row, address) in (0..).zip(Vec::from_iter(graph.addresses(SlotState::Linked))) {
                 let id = graph.place(address).expect("a vertex") as usize;
-                writer.push((id as u64).into(), 0, &space.store(case.vector(id))?)?;
+                let json = case.payloads.as_ref().map(|payloads| payloads.json(id));
+                let stored = json.map(|json| Payload { id_text: "", json: &json }.encode());
+                let (vector, stored) = (space.store(case.vector(id))?, stored.unwrap_or_default());
+                writer.push_imported((id as u64).into(), address, &vector, stored.len())?;
+                payloads.extend(stored);
                 graph.set_place(address, SegmentWriter::place_of_row(row));
                 listed.push((id, address));
             }
+            if writer.begin_payloads() {
+                writer.push_payload(&payloads)?;
+            }
             let manifest = Manifest::first(&blobs, &graph, writer.finish()?)?;
-            Ok((VectorIndex::load(&blobs, case.schema, &manifest)?, listed))
+            let fields = case.payloads.as_ref().map(|_| Payloads::declared()).unwrap_or_default();
+            Ok((VectorIndex::load(&blobs, case.schema, &manifest)?.with_columns(&fields), listed))
         };
         let loaded = partitions.into_par_iter().enumerate().map(load);
         let (indexes, listed): (Vec<_>, Vec<_>) = loaded.collect::<Result<_>>()?;

@@ -409,10 +409,11 @@ impl Rig {
                     stalled.push((server, id, record));
                 }
                 Output::Read { id, record } => {
-                    let record = record.read().unwrap();
+                    let mut bytes = Vec::new();
+                    let record = record.read_into(&mut bytes).unwrap();
                     self.now += self.read_time;
                     let now = stopped_at.unwrap_or(self.now);
-                    engine.handle_record(view, id, Read::Fetched(record.as_record()), now);
+                    engine.handle_record(view, id, Read::Fetched(record), now);
                 }
                 Output::Answer { ticket, result } => {
                     let earlier = self.answers.insert((server, ticket), result);

@@ -124,7 +124,7 @@ impl CellQueue {
         self.near.iter().map(|near| near.cell).chain(self.ranked.iter().copied())
     }
 
-    fn is_scanned(&self, cell: CellId) -> bool {
+    pub fn is_scanned(&self, cell: CellId) -> bool {
         self.scanned.binary_search(&cell).is_ok()
     }
 
@@ -137,11 +137,16 @@ impl CellQueue {
     fn patience(&self, best: &[Found], rules: &Rules) -> usize {
         let mut useful = Vec::from_iter(best.iter().map(|found| found.address.cell));
         useful.sort_unstable();
+        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
+        self.patience_after(last.map_or(0, |last| last + 1), rules)
+    }
+
+    /// How many cells any scan must cover, if the last that has been of use is at this rank, counting from 1.
+    pub fn patience_after(&self, rank: usize, rules: &Rules) -> usize {
         let least =
             rules.patience * if self.has_unlisted_groups { PATIENCE_FOR_UNLISTED } else { 1 };
         let least = least.max(least * SMALL_CELL * self.scanned.len() / self.slots.max(1));
-        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
-        least + last.map_or(0, |last| (rules.patience_per_cell * (last + 1) as f32) as usize)
+        least + (rules.patience_per_cell * rank as f32) as usize
     }
 
     /// The cells that the fallback has yet to scan, in order, each with its [gain](crate::gain).
@@ -291,6 +296,7 @@ impl Walk<'_, '_> {
                 None => self.graph.access.scan(id, below, beam.sigmas, hits),
             };
             for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
+                counts.spot_check.iter_mut().for_each(|check| check.missed.push(hit.score));
                 beam.admit(
                     hit,
                     matching.is_some() || may_return(self.baton, &self.graph, hit.address),

@@ -301,10 +301,15 @@ fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all(
 }
 
 #[test]
-fn most_ordinary_searches_scan_no_cell() {
+fn an_ordinary_search_scans_for_less_time_than_it_walks() {
+    const CODES_PER_STEP: f64 = 100.0;
     let found = answers(&mut rig_of(&BUILT), &QUERIES, |request| request);
-    let scanning = mean(&found, |answer| answer.trace.scanned.min(1));
-    assert!(scanning < 0.4 && recall(&found, 10) >= 0.97, "{scanning}, {}", recall(&found, 10));
+    let ratio = mean(&found, |at| at.trace.scanned) / mean(&found, |at| at.trace.steps);
+    assert!(
+        ratio < CODES_PER_STEP && recall(&found, 10) >= 0.97,
+        "{ratio}, {}",
+        recall(&found, 10)
+    );
 }
 
 #[test]

@@ -46,10 +46,10 @@ pub struct Request {
     shard_key: Unsupported,
 }
 
-/// The others only tune Qdrant's own index.
+/// The others only tune Qdrant's own index. So does `hnsw_ef`: it is raised to gain recall, which a fixed
+/// beam of that width would lose.
 #[derive(Default, Deserialize)]
 struct Params {
-    hnsw_ef: Option<u32>,
     exact: Option<bool>,
 }
 
@@ -164,9 +164,8 @@ impl<B: Backend> Points<'_, B> {
 
     /// The search that a request's query, filter and parameters call for.
     pub async fn search_for(&self, request: &mut Request) -> Result<SearchRequest> {
-        let Params { hnsw_ef, exact } = request.params.take().unwrap_or_default();
+        let Params { exact } = request.params.take().unwrap_or_default();
         let search = SearchRequest {
-            beam: hnsw_ef.filter(|&ef| ef > 0).map(|ef| ef.min(*limits::BEAM.end())),
             exact: exact.unwrap_or(false),
             filter: request.filter.take().map(|filter| filter.0),
             ..SearchRequest::new(Vec::new())

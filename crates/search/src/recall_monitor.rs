@@ -92,9 +92,6 @@ impl RecallMonitor {
             return None;
         }
         request.strictness = self.strictness();
-        if request.filter.is_some() {
-            return None;
-        }
         self.searches_since_shadow = self.searches_since_shadow.saturating_add(1);
         if self.searches_since_shadow < SEARCHES_PER_SHADOW || !pace.begin(now) {
             return None;
@@ -207,6 +204,18 @@ mod tests {
             }
             assert_eq!(spent, Duration::from_secs(3));
         }
+    }
+
+    #[test]
+    fn a_filtered_search_has_a_shadow_with_the_same_filter() {
+        let (mut monitor, mut pace) = <(RecallMonitor, ShadowPace)>::default();
+        let mut request = EngineRequest::new(CollectionId(1), vec![0.0], 1, SHADOW_DEADLINE);
+        let json = r#"{"must":{"key":"stock","match":{"value":true}}}"#;
+        request.filter =
+            Some(trellis_filter::Filter::parse(json, &|_| unreachable!()).unwrap().into());
+        let shadow = (0..SEARCHES_PER_SHADOW)
+            .find_map(|_| monitor.prepare_search(&mut request, &mut pace, Moment::ZERO));
+        assert!(shadow.is_some_and(|shadow| shadow.is_shadow && shadow.filter.is_some()));
     }
 
     #[test]

@@ -83,6 +83,14 @@ impl Metadata {
         !agrees && self.format >= FormatVersion::SAFEGUARDS && self.revivals() == later.revivals()
     }
 
+    /// Whether a partition of a collection that clients can see here is missing from a `later` version.
+    pub fn loses_partition_to(&self, later: &Self, id: PartitionId) -> bool {
+        let [own, theirs] = [self, later].map(|metadata| {
+            metadata.partitions.get(&id).and_then(|of| metadata.collections.get(&of.collection))
+        });
+        own.is_some_and(|own| own.is_visible() && theirs.is_none_or(|c| c.name != own.name))
+    }
+
     /// How often a partition has lost all of its replicas.
     pub fn losses(&self, id: PartitionId) -> u32 {
         let origin = self.partitions.get(&id).and_then(|partition| partition.origin.as_ref());

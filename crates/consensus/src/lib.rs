@@ -33,6 +33,7 @@ mod wire;
 mod witness;
 
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
+pub use group::LogTip;
 pub use groups::{FIRST_ENTRY, Groups};
 pub use log::{BadLog, Recovery};
 pub use membership::Refounded;

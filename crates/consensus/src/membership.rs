@@ -276,6 +276,11 @@ impl Membership {
         }
     }
 
+    /// The [number](Refounded::number) of the founding that this membership descends from.
+    pub fn founding_number(&self) -> u32 {
+        self.last_serial / SERIALS_PER_FOUNDING
+    }
+
     pub fn revivals(&self) -> u32 {
         self.revivals
     }

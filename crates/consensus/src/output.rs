@@ -8,6 +8,7 @@ use trellis_types::format::{Since, Unreadable};
 use trellis_types::{Grantors, Moment, ServerId};
 
 use crate::GroupId;
+use crate::group::LogTip;
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::terms::Terms;
 use crate::wire::{MAX_COUNTER, Packet};
@@ -64,6 +65,10 @@ pub enum GroupEvent {
     /// The replica cannot decode the change of membership at `index`, and has stopped as if by
     /// [`Groups::halt`](crate::Groups::halt).
     Halted { index: u64, error: Unreadable },
+    /// The replica's log is about to be dropped or replaced. Before the next [`Output::Write`], keep a
+    /// copy of the log and of the replica's files, until another replica [holds](crate::Groups::holds)
+    /// `tip`.
+    Discarding { tip: LogTip },
     /// The replica is gone: drop its state.
     Removed { why: Removal },
 }
@@ -74,7 +79,7 @@ pub enum Removal {
     /// The group removed this member, or the host retired it.
     Retired,
     /// This server's disk is older than what it told its peers. The group will rebuild the
-    /// replica if it still has a majority; if not, the files are all that is left, so keep them.
+    /// replica if it still has a majority.
     OldDisk,
 }
 

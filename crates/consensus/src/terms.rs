@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 /// How many terms are remembered.
-const MAX_TERMS: usize = 64;
+const MAX_TERMS: usize = 1024;
 
 /// Each of the latest terms, oldest first, with the first index that is known to be of that term.
 /// A replica compares them with its own log before it takes a snapshot, to notice a fork.
@@ -19,6 +19,11 @@ impl Terms {
             self.0.push_back((term, index));
             self.0.drain(..self.0.len().saturating_sub(MAX_TERMS));
         }
+    }
+
+    /// The first term after `term` in which an entry was committed.
+    pub fn after(&self, term: u64) -> Option<u64> {
+        self.0.iter().map(|&(later, _)| later).find(|&later| later > term)
     }
 
     /// The term of an entry no later than the last that was noted, unless it is too old.

@@ -2,7 +2,7 @@
 //! This module saves the enrolment, and reads it and the log at start-up. All of its functions
 //! block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use trellis_store::{Blobs, Disk, Error, Log, Manifest, read_small_file, write_sm
 use trellis_types::format::{self, Format};
 use trellis_types::{Moment, ServerId};
 
+use crate::kept::{self, KeptNote};
 use crate::member::summaries::saved::SavedHints;
 use crate::migration::{self, Incompatible, UntrustedLog};
 use crate::unread_log::UnreadLog;
@@ -21,7 +22,7 @@ use crate::{Config, wire};
 
 /// The enrolment is saved twice, because a server that cannot tell whose log it has must give up
 /// the log.
-const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
+pub const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 
 /// An empty file that is written once. The file system's identity for it distinguishes the data
 /// directory from a copy.
@@ -69,6 +70,7 @@ pub struct Recovered {
     pub waivers: BTreeSet<Waiver>,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
+    pub kept: BTreeMap<u32, Option<KeptNote>>,
     pub seed: u64,
 }
 
@@ -169,7 +171,8 @@ pub fn recover(
     let hints = SavedHints::load(disk, enrolment.metadata.cluster);
     let waivers = waivers::in_force(config, &**disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
-    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, seed }))
+    let kept = kept::load(disk)?;
+    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, kept, seed }))
 }
 
 /// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server

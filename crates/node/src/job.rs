@@ -40,6 +40,10 @@ pub(crate) enum JobResult {
         waiver: Waiver,
         is_saved: bool,
     },
+    Kept {
+        number: u32,
+        is_gone: bool,
+    },
     Partitions(trellis_replica::Done),
     Transfer(PartitionId, transfer::Done),
     Collection(CollectionId, collections::Done),

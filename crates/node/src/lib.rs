@@ -10,6 +10,7 @@ mod founding;
 mod io;
 mod job;
 mod joiner;
+mod kept;
 mod member;
 mod migration;
 mod mover;

@@ -103,6 +103,10 @@ fn marker(format: FormatVersion) -> String {
     format!("{MARKER_PREFIX}{format}")
 }
 
+pub fn is_marker(name: &str) -> bool {
+    name.starts_with(MARKER_PREFIX)
+}
+
 /// An older build that crashed while it finalized an upgrade may have left two.
 fn markers(disk: &dyn Disk) -> Result<Vec<FormatVersion>, Error> {
     let version = |name: &String| name.strip_prefix(MARKER_PREFIX)?.parse().ok();

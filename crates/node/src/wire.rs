@@ -12,7 +12,7 @@ use trellis_cluster::{
     ClusterId, CommandOutcome, Endpoint, HistoryMark, Metadata, MetadataCommand, ProposalTicket,
     ServerMetadata,
 };
-use trellis_consensus::{Incarnation, Packet};
+use trellis_consensus::{Incarnation, LogTip, Packet};
 use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, PartitionSummary, ReplicaFigures};
 use trellis_store::BlobId;
@@ -136,6 +136,7 @@ pub enum Message {
     Summary { round: u64, summary: ServerSummary },
     Summaries(SummaryMessage),
     Refounding(RefoundingMessage),
+    History(HistoryMessage),
 }
 
 impl Format for Message {
@@ -163,6 +164,21 @@ pub enum MetadataMessage {
     Placed { version: u64, groups: Vec<PartitionId> },
     /// A replica's answer to `Confirm`: it has held a lease since it was asked, and has this fence.
     Vouched { lookup: u64, partition: PartitionId, fence: u64 },
+}
+
+/// About a replica that has been discarded. It is sent from format 8 on.
+#[derive(Serialize, Deserialize)]
+pub enum HistoryMessage {
+    /// Asks whether the group has every write that a replica which ended at `tip` may have saved.
+    Ask {
+        group: PartitionId,
+        tip: LogTip,
+    },
+    Answer {
+        group: PartitionId,
+        tip: LogTip,
+        is_held: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -305,6 +305,10 @@ impl Disk for SlabWatch {
         self.0.remove(name)
     }
 
+    fn link(&self, from: &str, to: &str) -> Result<()> {
+        self.0.link(from, to)
+    }
+
     fn link_from(&self, directory: &Path, name: &str) -> Result<()> {
         self.0.link_from(directory, name)
     }

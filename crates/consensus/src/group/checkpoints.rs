@@ -203,6 +203,10 @@ impl Group {
         if self.is_halted || !self.needs(&checkpoint) {
             return false;
         }
+        let commit = self.commit();
+        if checkpoint.terms.at(commit.index) != Some(commit.term) {
+            self.announce_discarding(effects);
+        }
         self.leases.log_cut_after(checkpoint.index);
         self.leases.set_applied(checkpoint.index);
         self.membership = checkpoint.membership.clone();

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use raft::GetEntriesContext;
 use trellis_types::ServerId;
 
+use super::history::first_term_of_next_era;
 use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::membership::{GroupMember, MemberId, Membership};
@@ -141,6 +142,8 @@ impl Group {
                 let voters = Vec::from_iter(next.voters().map(|id| id.server));
                 tracing::warn!(group = %self.id, ?voters, "reviving the group from its survivors");
                 self.revival = Revival { unlogged: Some(self.log_end()), ..Revival::default() };
+                let term = first_term_of_next_era(self.node.raft.term);
+                self.node.raft.become_follower(term, raft::INVALID_ID);
                 self.adopt_membership(next, effects);
                 self.expect_leader_soon();
             }
@@ -237,7 +240,7 @@ impl Group {
 
     /// The last membership in the log, whether or not it is known to be committed. The lost voters
     /// may have committed it, and a revival will.
-    fn latest_membership(&self) -> Membership {
+    pub(super) fn latest_membership(&self) -> Membership {
         let log = &self.node.raft.raft_log;
         let unapplied = log.entries(self.applied() + 1, None, GetEntriesContext::empty(false));
         let mut changes = (unapplied.into_iter().flatten().rev())

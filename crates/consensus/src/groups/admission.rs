@@ -164,6 +164,7 @@ impl Groups {
 
     fn begin_new_incarnation(&mut self) {
         for group in std::mem::take(&mut self.groups).into_values() {
+            group.announce_discarding(&mut self.effects);
             group.dissolve(Removal::OldDisk, &mut self.effects);
         }
         self.retired.clear();

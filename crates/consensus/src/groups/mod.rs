@@ -13,7 +13,7 @@ use self::admission::Admission;
 use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
-use crate::group::Group;
+use crate::group::{Group, LogTip};
 use crate::log::{BadLog, Doubt, LogRecord, Recovery};
 use crate::membership::{GroupMember, Membership, Refounded};
 use crate::notaries::{Notaries, Receipt};
@@ -192,9 +192,23 @@ impl Groups {
             && member.id.serial > self.retired.get(&group).copied().unwrap_or(0)
     }
 
-    /// Removes the local replica for good, because it is unwanted or its group has been dropped. If
-    /// the group still exists and wants a replica here, its leader builds a new one.
+    /// Removes the local replica of a group that has gone on without it. If the group wants a replica
+    /// here, its leader builds a new one.
     pub fn retire(&mut self, group: GroupId) {
+        if let Some(replica) = self.groups.get(&group) {
+            replica.announce_discarding(&mut self.effects);
+        }
+        self.delete(group);
+    }
+
+    /// Whether the local replica has every write that one which was [discarded](GroupEvent::Discarding)
+    /// at `tip` may have saved, or `None` if it cannot tell yet.
+    pub fn holds(&self, group: GroupId, tip: LogTip) -> Option<bool> {
+        self.groups.get(&group).filter(|_| self.is_admitted())?.holds(tip)
+    }
+
+    /// Removes the local replica and keeps nothing of it, because its group has been dropped.
+    pub fn delete(&mut self, group: GroupId) {
         let Some(replica) = self.groups.remove(&group) else { return };
         let serial = replica.me().serial;
         self.retired.insert(group, serial);

@@ -164,6 +164,7 @@ impl Member {
                 let Self { refounding, replicas, metadata_voter, changes, .. } = self;
                 refounding.handle_message(cx, replicas, metadata_voter, changes, from, what)
             }
+            Message::History(what) => self.keeper.handle_message(cx, from, what),
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::StatusPoll { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
@@ -246,6 +247,9 @@ impl Member {
                 Event::Group(group, GroupEvent::Halted { index, error }) => {
                     self.replicas.halt(cx, group, format_args!("log entry {index}"), &error)
                 }
+                Event::Group(_, GroupEvent::Discarding { .. })
+                    if self.lone_disk.is_given_up_unforked(cx) => {}
+                Event::Group(group, GroupEvent::Discarding { tip }) => self.keeper.keep(group, tip),
                 Event::Group(METADATA_GROUP, event) => self.handle_registry_event(event),
                 Event::Group(partition, event) => self.replicas.handle_event(cx, partition, event),
             }
@@ -287,7 +291,7 @@ impl Member {
         match job_result {
             JobResult::Recovered(_) => unreachable!("a member starts after recovery"),
             JobResult::Appended(appended) => {
-                if let Err(error) = self.log.handle_appended(cx, appended) {
+                if let Err(error) = self.log.handle_appended(cx, &mut self.keeper, appended) {
                     tracing::error!("cannot write the log: {error}; starting again from the disk");
                     self.ending = Some(MemberEnding::LogFailed);
                 }
@@ -308,6 +312,7 @@ impl Member {
             JobResult::LapseSaved { waiver, is_saved } => {
                 self.witnesses.handle_lapse_saved(waiver, is_saved)
             }
+            JobResult::Kept { number, is_gone } => self.keeper.handle_inspected(number, is_gone),
             JobResult::Quick(began, job_result) => {
                 cx.disk_watch.end_job(began);
                 self.handle_job_result(*job_result);
@@ -329,6 +334,7 @@ impl Member {
             JobResult::FreeBytes(measured) => self.resource_monitor.handle_free_bytes(cx, measured),
             JobResult::BlobOwners(mut owners) => {
                 self.resource_monitor.handle_owners(cx, &self.replicas, &self.gossip, &mut owners);
+                owners.retain(|_| !self.keeper.is_waiting());
                 owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
             }
             JobResult::Scrubbed(position, bad) => {
@@ -354,6 +360,7 @@ impl Member {
         if self.gossip.is_news(&metadata)
             && !self.stop_if_outdated(metadata.format())
             && !self.stop_if_given_up(&metadata)
+            && !self.keeper.holds_back(&self.replicas, self.gossip.newest(), &metadata)
         {
             self.gossip.accept(&mut self.cx, metadata);
         }

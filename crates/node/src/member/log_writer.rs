@@ -11,9 +11,11 @@ use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
 use super::MemberContext;
+use super::keeper::Keeper;
 use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
+use crate::kept::{self, KeptNote};
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -56,6 +58,8 @@ pub struct Appended {
     next_position: Result<u64, Error>,
     /// The position at which the log left its files, if it did.
     left_at: Option<u64>,
+    /// The snapshot that was taken before the records were appended.
+    kept: Option<(u32, KeptNote)>,
 }
 
 impl LogWriter {
@@ -88,11 +92,12 @@ impl LogWriter {
             .max(self.held_until)
     }
 
-    pub fn poll(&mut self, cx: &mut MemberContext) {
+    pub fn poll(&mut self, cx: &mut MemberContext, keeper: &Keeper) {
         self.held_until = cx.partitions.time_for_sync();
         let is_short = cx.liveness.is_own_disk_full() && cx.now >= self.give_back_at;
         let gives_back = is_short && self.log.as_ref().is_some_and(Log::has_spare_room);
-        let is_due = gives_back || cx.now >= self.next_timeout();
+        let keeps = keeper.is_waiting() && self.retry_at.is_none_or(|at| cx.now >= at);
+        let is_due = gives_back || keeps || cx.now >= self.next_timeout();
         let Some(mut log) = self.log.take_if(|_| is_due) else { return };
         if gives_back {
             self.give_back_at = cx.now + TIDY_EVERY;
@@ -103,15 +108,28 @@ impl LogWriter {
         log.release_before(self.obsolete_before_batch);
         log.set_marks_every_batch(cx.metadata.servers.len() < REPLICAS);
         let leaves_files = self.leaves_files && !records.is_empty();
+        let (disk, kept) = (cx.disk.clone(), keeper.next(cx));
         cx.spawn(Lane::Log, move || {
             if gives_back {
                 log.give_back_room();
+            }
+            if let Some((number, note)) = &kept
+                && let Err(error) = kept::take(&disk, &mut log, *number, note)
+            {
+                let (next_position, left_at, kept) = (Err(error), None, None);
+                return JobResult::Appended(Appended {
+                    log,
+                    records,
+                    next_position,
+                    left_at,
+                    kept,
+                });
             }
             let has_left = leaves_files && log.leave_all_files().is_ok();
             let left_at = has_left.then(|| log.next_position());
             let next_position =
                 if records.is_empty() { Ok(log.next_position()) } else { log.append(&records) };
-            JobResult::Appended(Appended { log, records, next_position, left_at })
+            JobResult::Appended(Appended { log, records, next_position, left_at, kept })
         });
     }
 
@@ -172,7 +190,7 @@ impl LogWriter {
         cx.spawn(Lane::Log, move || {
             let appended = if records.is_empty() { Ok(0) } else { log.append(&records) };
             let next_position = log.mark().and(appended).map(|_| log.next_position());
-            JobResult::Appended(Appended { log, records, next_position, left_at: None })
+            JobResult::Appended(Appended { log, records, next_position, left_at: None, kept: None })
         });
     }
 
@@ -180,8 +198,14 @@ impl LogWriter {
     /// again from the disk. After a failed sync the disk's contents are unknown, and a second sync
     /// could succeed without writing the data. Only reading the log again, as after a crash, can
     /// tell what it holds.
-    pub fn handle_appended(&mut self, cx: &mut MemberContext, done: Appended) -> Result<(), Error> {
+    pub fn handle_appended(
+        &mut self,
+        cx: &mut MemberContext,
+        keeper: &mut Keeper,
+        done: Appended,
+    ) -> Result<(), Error> {
         self.log = Some(done.log);
+        done.kept.into_iter().for_each(|taken| keeper.handle_taken(taken, cx.now));
         if done.left_at.is_some() {
             (self.leaves_files, self.erasing_before) = (false, done.left_at);
         }

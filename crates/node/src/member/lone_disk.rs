@@ -106,6 +106,11 @@ impl LoneDisk {
         })
     }
 
+    /// Whether the disk is being given up after [`Self::is_forked_from`] has found nothing new on it.
+    pub fn is_given_up_unforked(&self, cx: &MemberContext) -> bool {
+        self.is_outgrown && !cx.groups.is_admitted()
+    }
+
     pub fn complain_if_waiting(&mut self, cx: &MemberContext) {
         if cx.now >= self.complain_at
             && let Some(warning) = warning(cx)

@@ -11,7 +11,7 @@
 //! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
-//! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding` |
+//! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `keeper` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
@@ -30,6 +30,7 @@ mod drops;
 mod gossip;
 pub mod growth;
 mod heat;
+mod keeper;
 mod known_voters;
 mod leadership;
 mod liveness;
@@ -120,6 +121,7 @@ pub struct Member {
     lookups: lookups::Lookups,
     replicas: replicas::Replicas,
     refounding: refounding::Refounding,
+    keeper: keeper::Keeper,
     transfers: transfer::Transfers,
     log: log_writer::LogWriter,
     resource_monitor: resource_monitor::ResourceMonitor,
@@ -147,7 +149,7 @@ impl Member {
         was_only_server: bool,
         now: Moment,
     ) -> Self {
-        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, seed } = found;
+        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, kept, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
@@ -169,6 +171,7 @@ impl Member {
             lookups: lookups::Lookups::new(seed),
             replicas: replicas::Replicas::recover(&cx.groups),
             refounding: refounding::Refounding::new(seed),
+            keeper: keeper::Keeper::new(kept, now),
             transfers: Default::default(),
             log: log_writer::LogWriter::new(log),
             resource_monitor: Default::default(),
@@ -243,10 +246,10 @@ impl Member {
         }
         self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
-        if matches!(self.ending, Some(MemberEnding::Left)) {
+        if matches!(self.ending, Some(MemberEnding::Left)) && !self.keeper.is_waiting() {
             self.log.close(&mut self.cx);
         }
-        self.log.poll(&mut self.cx);
+        self.log.poll(&mut self.cx, &self.keeper);
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);
         self.ending.clone()
@@ -344,7 +347,9 @@ impl Member {
         // A replica has one file task at a time, and under writes one of the other two is always due.
         self.replicas.repair(cx);
         self.replicas.checkpoint_next(cx);
-        self.replicas.collect_garbage(cx, &self.transfers);
+        if !self.keeper.is_waiting() {
+            self.replicas.collect_garbage(cx, &self.transfers);
+        }
         self.metadata_voter.resume_if_revived(cx, &self.gossip, &mut self.changes);
         self.changes.tick(cx);
         self.lookups.repeat(cx);
@@ -380,6 +385,7 @@ impl Member {
         known_voters::report(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.refounding.poll(cx, &self.replicas);
+        self.keeper.review(cx);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);
         // A group's voters can change without any change in the heartbeats.

@@ -104,7 +104,12 @@ impl Member {
             ready: self.published.is_ready(),
             served: served.map(|(&id, _)| id).collect(),
             replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
-            unreadable: [cx.unreadables.warnings(cx.now), self.gossip.warnings(cx)].concat(),
+            unreadable: [
+                cx.unreadables.warnings(cx.now),
+                self.gossip.warnings(cx),
+                self.keeper.warnings(cx),
+            ]
+            .concat(),
             clock: Some(clock),
         }
     }

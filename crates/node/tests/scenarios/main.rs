@@ -11,6 +11,7 @@ mod freshness;
 mod generations;
 mod golden;
 mod identity;
+mod kept_replicas;
 mod lone_disks;
 mod long_logs;
 mod memory;

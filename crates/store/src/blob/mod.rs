@@ -133,6 +133,10 @@ impl Blobs {
         self.disk.free_bytes().unwrap_or(u64::MAX) / 4 * 3
     }
 
+    pub fn is_file_name(name: &str) -> bool {
+        owner_of(name).is_some()
+    }
+
     /// The partitions that have blobs on a disk, in order.
     pub fn owners(disk: &dyn Disk) -> Result<Vec<PartitionId>> {
         let mut owners: Vec<_> = disk.list()?.iter().filter_map(|name| owner_of(name)).collect();

@@ -250,7 +250,9 @@ impl MemoryDisk {
 
     pub fn used_bytes(&self) -> u64 {
         let directory = self.directory.lock();
-        directory.names.values().map(|file| file.contents.lock().bytes.len() as u64).sum()
+        let size =
+            |file: &Arc<MemoryFile>| (Arc::as_ptr(file), file.contents.lock().bytes.len() as u64);
+        BTreeMap::from_iter(directory.names.values().map(size)).values().sum()
     }
 
     fn file(&self, contents: Contents) -> Arc<MemoryFile> {
@@ -303,6 +305,14 @@ impl Disk for MemoryDisk {
             let removed = directory.names.remove_entry(name);
             directory.freed.extend(removed.filter(|(name, _)| name.starts_with("blob-")));
             directory.freed.drain(..directory.freed.len().saturating_sub(FREED_BLOBS_KEPT));
+            Ok(())
+        })
+    }
+
+    fn link(&self, from: &str, to: &str) -> Result<()> {
+        self.change_names(|directory| {
+            let file = directory.names.get(from).ok_or(Error::Missing(from.to_owned()))?.clone();
+            directory.names.entry(to.to_owned()).or_insert(file);
             Ok(())
         })
     }

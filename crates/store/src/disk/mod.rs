@@ -41,6 +41,9 @@ pub trait Disk: Send + Sync {
     /// Succeeds if there is no such file. Handles that are open stay readable.
     fn remove(&self, name: &str) -> Result<()>;
 
+    /// Gives a file that will not change a second name. Succeeds if `to` exists.
+    fn link(&self, from: &str, to: &str) -> Result<()>;
+
     /// Hard-links the file of this name in another data directory on the same host.
     fn link_from(&self, directory: &Path, name: &str) -> Result<()>;
 

@@ -190,6 +190,19 @@ impl Disk for RealDisk {
         }
     }
 
+    fn link(&self, from: &str, to: &str) -> Result<()> {
+        let (source, target) = (self.path.join(from), self.path.join(to));
+        let linked = fs::hard_link(&source, &target).or_else(|error| match error.kind() {
+            ErrorKind::AlreadyExists => Ok(()),
+            // This is how a file system says that it has no hard links.
+            ErrorKind::PermissionDenied | ErrorKind::Unsupported => fs::copy(&source, &target)
+                .and_then(|_| fs::File::open(&target)?.sync_all())
+                .inspect_err(|_| _ = fs::remove_file(&target)),
+            _ => Err(error),
+        });
+        linked.map_err(failure_of(from))
+    }
+
     fn link_from(&self, directory: &Path, name: &str) -> Result<()> {
         match fs::hard_link(directory.join(name), self.path.join(name)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),

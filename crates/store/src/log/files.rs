@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::Log;
+use super::{Log, RESERVE_FILE};
 use crate::{Disk, Result, TemporaryFile};
 
 const FILE_PREFIX: &str = "log-";
@@ -69,6 +69,18 @@ impl Log {
     /// Whether a disk holds any part of a log.
     pub fn exists(disk: &dyn Disk) -> Result<bool> {
         Ok(!names(disk)?.is_empty())
+    }
+
+    /// Goes on in a new file, and returns the names of files that hold the whole log so far and will
+    /// never be written again. On a full disk it gives up its reserve for that.
+    pub fn freeze(&mut self) -> Result<Vec<String>> {
+        let mut left = self.leave_all_files();
+        if left == Err(crate::Error::Full) {
+            left = self.disk.remove(RESERVE_FILE).and_then(|()| self.leave_all_files());
+        }
+        left?;
+        let files = self.sealed.iter().map(|file| file_name(file.number));
+        Ok(files.chain(self.marked.map(marker_name)).collect())
     }
 
     /// Removes the log from a disk. Servers use [`Self::set_aside`] instead.

@@ -196,7 +196,9 @@ impl Cluster {
             }
             GroupEvent::Removed { .. } => drop(self.process(server).replicas.remove(&group)),
             GroupEvent::Halted { .. } => self.counts.halts += 1,
-            GroupEvent::CheckpointWanted { .. } | GroupEvent::CheckpointSaved { .. } => {}
+            GroupEvent::CheckpointWanted { .. }
+            | GroupEvent::CheckpointSaved { .. }
+            | GroupEvent::Discarding { .. } => {}
         }
     }
 

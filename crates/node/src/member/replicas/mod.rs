@@ -185,7 +185,7 @@ impl Replicas {
 
     pub fn retire_dropped(&mut self, cx: &mut MemberContext) {
         let is_kept = |id: &PartitionId| !cx.metadata.is_dropped(*id);
-        self.all.keys().filter(|id| !is_kept(id)).for_each(|&id| cx.groups.retire(id));
+        self.all.keys().filter(|id| !is_kept(id)).for_each(|&id| cx.groups.delete(id));
         self.founded.retain(|id, _| is_kept(id));
         self.retry_at.retain(|id, _| is_kept(id));
     }

@@ -1,0 +1,84 @@
+//! A discarded replica's files are kept until its group is known to have all of its writes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_node::{Config, WriteOutcome};
+use trellis_store::MemoryDisk;
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, config, upsert};
+
+const ALL: [&str; 3] = ["a", "b", "c"];
+
+fn start(cluster: &mut Cluster, at: &str, revive: bool, disk: Arc<MemoryDisk>) {
+    cluster.start(at, Config { join: ALL.map(Into::into).into(), revive, ..config(at) }, disk);
+}
+
+/// The files of a server's first snapshot, without their prefix.
+fn kept_files(cluster: &Cluster, at: &str) -> BTreeMap<String, Vec<u8>> {
+    let files = cluster.hosts[at].disk.files().into_iter();
+    files.filter_map(|(name, bytes)| Some((name.strip_prefix("kept-1-")?.into(), bytes))).collect()
+}
+
+/// Follows "Replicas that were set aside" in docs/operations.md.
+fn read_kept(cluster: &mut Cluster, keeper: &str, collection: CollectionId) -> Vec<u64> {
+    let warnings = cluster.warnings("c");
+    assert!(warnings.iter().any(|warning| warning.contains("`kept-1-*`")), "{warnings:?}");
+    let kept = Arc::new(MemoryDisk::with_files(&kept_files(cluster, keeper)));
+    cluster.hosts.clear();
+    for at in ALL {
+        start(cluster, at, true, if at == keeper { kept.clone() } else { Arc::default() });
+    }
+    ALL.iter().for_each(|at| cluster.until_ready(at));
+    cluster.stored("c", collection)
+}
+
+#[test]
+fn a_replica_with_writes_that_its_group_has_lost_is_kept_and_can_be_read() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let (behind, old) = (cluster.kill("c"), cluster.hosts["a"].disk.image());
+    assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    let intact = cluster.kill("b");
+    for (at, disk) in ALL.into_iter().zip([old.into(), Arc::default(), behind]) {
+        start(&mut cluster, at, false, disk);
+    }
+    cluster.run_for(15);
+
+    for _ in 0..2 {
+        start(&mut cluster, "b", false, intact.clone());
+        cluster.run_for(15);
+    }
+    assert_eq!(read_kept(&mut cluster, "b", collection), [1, 2]);
+}
+
+#[test]
+fn an_old_disk_that_turns_out_to_be_the_last_copy_is_kept() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let old = cluster.hosts["a"].disk.image();
+    assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    cluster.kill("c");
+    start(&mut cluster, "a", false, old.into());
+    cluster.step();
+    cluster.until("it is found old", |c| !kept_files(c, "a").is_empty());
+    ["b", "c"].iter().for_each(|at| start(&mut cluster, at, false, Arc::default()));
+    cluster.run_for(15);
+    assert_eq!(read_kept(&mut cluster, "a", collection), [1]);
+}
+
+#[test]
+fn an_old_disk_is_not_kept_once_its_groups_have_shown_that_they_have_its_writes() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    let old = cluster.hosts["a"].disk.image();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    start(&mut cluster, "a", false, old.into());
+    cluster.until("it is kept", |c| !kept_files(c, "a").is_empty());
+    cluster.until("it is removed", |c| kept_files(c, "a").is_empty());
+    cluster.run_for(15);
+    assert_eq!(cluster.warnings("b"), [""; 0]);
+}

@@ -16,6 +16,7 @@ mod overwrites;
 mod reassignments;
 mod rig;
 mod slices;
+mod unfitted;
 mod walks;
 
 use std::sync::{Arc, LazyLock};

@@ -1,0 +1,11 @@
+# Later groups were missed whole
+
+**Found.** An independent study of recall. In one run, 17 full replies to 3,000 searches had no true hit.
+
+**Cause.** In a partition of few groups the far ones set the usual distance, and went unlisted.
+
+**Fix.** Such a partition lists its nearer groups too. The same run has no such reply.
+
+**Cost.** Not measured by itself.
+
+**Test.** Only its reproduction on real servers. The repository has none yet.

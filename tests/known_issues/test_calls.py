@@ -1,0 +1,177 @@
+"""Calls through Qdrant's API, gRPC and the Python client."""
+
+import contextlib
+import os
+import signal
+import struct
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import numpy as np
+from lab import known_issue, matching, points, promised, within
+
+import trellis
+from harness import TRELLIS, is_listening, random_vectors
+
+QDRANT, PLANE = "/collections/c", {"vectors": {"size": 2, "distance": "Euclid"}}
+
+
+@known_issue(307)
+def test_only_one_of_concurrent_qdrant_creates_succeeds(lab):
+    lab.up(3)
+    for _ in range(20):
+        replies = [lab.send("PUT", QDRANT, PLANE, via=n % 3) for n in range(9)]
+        promised(sum(receive()[0] == 200 for receive in replies) <= 1)
+        lab.ok("DELETE", QDRANT)
+
+
+@known_issue(308)
+def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):
+    lab.up(3)
+    lab.ok("PUT", QDRANT, PLANE)
+    query = {"query": [0, 0], "with_payload": True, "with_vector": True}
+    with ThreadPoolExecutor(1) as pool:
+        for version in range(1000):
+            new = [{"id": id, "vector": [version, id], "payload": {"v": version}} for id in range(9)]
+            writing = pool.submit(lab.ok, "PUT", f"{QDRANT}/points", {"points": new})
+            while not writing.done():
+                hits = lab.ok("POST", f"{QDRANT}/points/query", query)["result"]["points"]
+                promised(all(hit["vector"][0] == hit["payload"]["v"] for hit in hits), hits)
+            writing.result()
+
+
+@known_issue(309)
+def test_a_qdrant_delete_takes_the_hex_id_that_a_scroll_gave(lab):
+    lab.up(1)
+    lab.create(id_type="string")
+    lab.save("upsert", [{"id": "0123456789abcdef" * 2, "vector": [1, 2]}])
+    [point] = lab.ok("POST", f"{QDRANT}/points/scroll", {})["result"]["points"]
+    status, _ = lab.call("POST", f"{QDRANT}/points/delete", {"points": [point["id"]]})
+    promised(status == 400 or lab.ask("count")["count"] == 0)
+
+
+@known_issue(310)
+def test_qdrant_recommends_by_any_filter_that_it_counts_by(lab):
+    lab.up(1)
+    lab.create()
+    lab.save("upsert", points(range(9)))
+    wide = {"filter": {"must": matching("a", value=1)["must"] * 128}}
+    lab.ok("POST", f"{QDRANT}/points/count", wide)
+    status, reply = lab.call("POST", f"{QDRANT}/points/recommend", {"positive": [1], **wide})
+    promised(status == 200, reply)
+
+
+@known_issue(311)
+def test_import_and_python_store_one_float32_as_one_number(lab):
+    lab.up(1)
+    prices = np.full(2, 19.99, np.float32)
+    lab.load(random_vectors(2), price=prices)
+    with trellis.Client(lab.url()) as client:
+        client.collection("c").set_payload([0], [{"price": prices[0]}])
+    changed, imported = lab.ask("get", ids=[0, 1])["points"]
+    promised(changed["payload"] == imported["payload"], changed)
+
+
+@known_issue(314)
+def test_a_python_search_keeps_its_deadline_beside_a_large_write(lab):
+    def abandon(*_):
+        raise InterruptedError
+
+    lab.up(1)
+    vectors = random_vectors(3_000_000, 4)
+    payloads = [{"title": "a red hat", "price": 19.5, "tags": ["hat", "red"]}] * len(vectors)
+    with trellis.Client(lab.url()) as client, ThreadPoolExecutor(1) as pool:
+        shop = client.create("c", 4)
+        writing = pool.submit(shop.upsert, range(len(vectors)), vectors, payloads, progress=abandon)
+        while not writing.done():
+            began = time.monotonic()
+            with contextlib.suppress(trellis.TrellisError):
+                shop.search(vectors[0], deadline=0.1)
+            promised(time.monotonic() - began < 0.8)
+
+
+@known_issue(315)
+def test_qdrants_timeout_bounds_a_batch_of_writes(lab):
+    lab.up(3)
+    lab.ok("PUT", QDRANT, PLANE)
+    batch = {"operations": [{"upsert": {"points": [point]}} for point in points(range(5000))]}
+    began = time.monotonic()
+    lab.call("POST", f"{QDRANT}/points/batch?timeout=1", batch)
+    promised(time.monotonic() - began < 2.5)
+
+
+@known_issue(317)
+def test_local_servers_end_with_a_program_that_has_forked_workers(lab):
+    program = """if True:
+        import os, pathlib, signal, trellis
+        client = trellis.LocalClient("data", memory="256MiB")
+        pathlib.Path("address").write_text(client.url.removeprefix("http://"))
+        os.kill(os.getpid(), signal.SIGKILL) if os.fork() else signal.pause()
+    """
+    (lab.directory / "trellis").symlink_to(TRELLIS)
+    env = os.environ | {"PATH": str(lab.directory)}
+    parent = lab.spawn(sys.executable, "-c", program, env=env, start_new_session=True)
+    assert parent.wait() == -signal.SIGKILL
+    address = (lab.directory / "address").read_text()
+    has_ended = within(15, lambda: not is_listening(address))
+    os.killpg(parent.pid, signal.SIGKILL)
+    assert within(60, lambda: not is_listening(address))
+    promised(has_ended)
+
+
+@known_issue(318)
+def test_a_server_that_was_paused_saves_no_write_that_breaks_a_declared_field(lab):
+    lab.up(3)
+    lab.create()
+    for field in map("field{}".format, range(30)):
+        with lab.paused(2):
+            lab.ok("PUT", f"{QDRANT}/index", {"field_name": field, "field_schema": "integer"})
+            body = {"points": [{"id": 1, "vector": [1, 2], "payload": {field: "text"}}]}
+            receive = lab.send("PUT", f"{QDRANT}/points", body, via=2)
+        promised(receive()[0] != 200)
+
+
+@known_issue(319)
+def test_expired_grpc_calls_fail_no_other_on_their_connection(lab):
+    def field(number, data):
+        return bytes([number << 3 | 2, len(data)]) + data
+
+    lab.up(1)
+    lab.create()
+    name, vector = field(1, b"c"), field(2, struct.pack("<2f", 1, 2))
+    upsert = name + b"".join(field(2, bytes([8, id]) + vector) for id in range(100))
+    with grpc.insecure_channel(lab.address(0), [("grpc.enable_http_proxy", 0)]) as channel:
+        search, write = (channel.unary_unary(f"/trellis.v1.Trellis/{n}") for n in ("Search", "Upsert"))
+        for _ in range(20):
+            write(upsert, timeout=30, wait_for_ready=True)
+            with lab.paused(0):
+                written = write.future(upsert, timeout=30)
+                for call in [search.future(name + vector, timeout=0.3) for _ in range(100)]:
+                    assert call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+            promised(written.code() == grpc.StatusCode.OK, written.details())
+
+
+@known_issue(320)
+def test_searches_through_an_alias_succeed_while_it_is_switched(lab):
+    lab.up(3)
+    for name, alias in zip("abc", ["live", "live", "still"], strict=True):
+        lab.create(name)
+        lab.save("upsert", points([1]), name)
+        lab.ok("PUT", f"/v1/aliases/{alias}", {"collection": name})
+
+    def switch():
+        for name in "ab" * 100:
+            lab.ok("PUT", "/v1/aliases/live", {"collection": name})
+
+    def failed_share(alias, via):
+        statuses = []
+        while not switching.done():
+            statuses.append(lab.post("search", {"vector": [0, 0]}, alias, via)[0])
+        return np.mean(np.array(statuses) != 200)
+
+    with ThreadPoolExecutor(7) as pool:
+        switching = pool.submit(switch)
+        shares = list(pool.map(failed_share, ["live"] * 3 + ["still"] * 3, [0, 1, 2] * 2))
+    promised(sum(shares[:3]) <= sum(shares[3:]), shares)

@@ -1,0 +1,92 @@
+"""Old disks, revival and power cuts."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+from lab import known_issue, points, promised, run, within
+
+from harness import TRELLIS, eventually, random_vectors
+
+
+@known_issue(109)
+def test_two_old_volumes_that_share_no_partition_lose_no_write(lab):
+    for server in range(4):
+        lab.add_volume(server)
+    lab.up(4)
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.await_whole()
+    old, intact, behind = lab.status()["partitions"][0]["replicas"]
+    [other] = set(range(4)) - {old, intact, behind}
+    time.sleep(2)
+    lab.kill(behind)
+    lab.save("upsert", points([1]), via=old)
+    lab.snapshot(old)
+    lab.snapshot(other)
+    lab.save("upsert", points([2]), via=old)
+    lab.kill(old, intact, other)
+    lab.roll_back(old)
+    lab.roll_back(other)
+    for server in (old, behind, other):
+        lab.start(server)
+    promised(not within(30, lambda: lab.post("get", {"ids": [2]}, via=old)[1].get("points") == []))
+
+
+@known_issue(110)
+def test_the_founders_first_snapshot_founds_no_second_cluster(lab):
+    lab.add_volume(0)
+    lab.up(3, after_init=lambda: lab.snapshot(0))
+    lab.create()
+    lab.kill(0, 1, 2)
+    lab.roll_back(0)
+    lab.start(0, join=[])
+    promised(not within(20, lambda: lab.post("get", {"ids": [1]})[0] == 404))
+
+
+def test_a_local_cluster_starts_again_after_a_power_cut(lab):
+    lab.add_volume(0, kind="xfs")
+    home = lab.volume(0) / "cluster"
+    run(TRELLIS, "cluster", "up", "--servers=1", "--memory=256MiB", "--tls", f"--dir={home}")
+    lab.cleanup.callback(subprocess.run, [TRELLIS, "cluster", "down", f"--dir={home}"])
+    [server] = json.loads((home / "cluster.json").read_text())["servers"]
+    with lab.powerless(0):
+        os.kill(server["pid"], signal.SIGKILL)
+    run(TRELLIS, "cluster", "start", f"--dir={home}")
+
+
+def revive_without(lab, lost):
+    lab.wipe(*lost)
+    others = set(lab.ports) - set(lost)
+    for server in lost:
+        lab.start(server)
+    lab.kill(*others, number=signal.SIGTERM)
+    for server in others:
+        lab.start(server, "--revive")
+
+
+@known_issue(111)
+def test_a_partition_whose_survivor_has_no_files_is_given_up(lab):
+    lab.up(5)
+    lab.load(random_vectors(3000))
+    holders = next(p["replicas"] for p in lab.status()["partitions"] if 2 in p["replicas"])
+    lab.kill(2)
+    for blob in lab.data(2).glob("blob-*"):
+        blob.unlink()
+    revive_without(lab, set(holders) - {2})
+    within(20, lambda: lab.is_ready(*range(5)))
+    promised(lab.succeeds("export", "--allow-partial", "--patience-s=10", "rest.parquet"))
+
+
+@known_issue(113)
+def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
+    lab.up(5)
+    lab.load(random_vectors(3000))
+    time.sleep(4)
+    home = lab.ask("get", ids=[0])["points"][0]["partition"]
+    revive_without(lab, next(p["replicas"] for p in lab.status()["partitions"] if p["id"] == home))
+    eventually(lambda: lab.post("get", {"ids": [0]})[1].get("partial"))
+    status, reply = lab.post("search", {"id": 0, "deadline_ms": 10_000})
+    promised(status != 404 or "lost" in str(reply), reply)

@@ -1,0 +1,130 @@
+"""Searches and counts."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from lab import known_issue, matching, points, promised, within
+
+from harness import random_vectors
+
+PATIENT = {"deadline_ms": 20_000}
+
+
+@known_issue(209)
+def test_each_value_of_a_list_has_its_nearest_point_in_a_group(lab):
+    lab.up(1)
+    lab.create(fields={"tags": "keyword"})
+    tags = {1: ["a"], 2: ["a", "b"], 3: ["a", "c"], 100: ["b"]}
+    lab.save("upsert", points(tags, lambda id: {"tags": tags[id]}))
+    hits = lab.ask("search", vector=[0, 0], group_by="tags", exact=True, **PATIENT)["hits"]
+    promised([hit["id"] for hit in hits] == [1, 2, 3], hits)
+
+
+@known_issue(210)
+def test_a_text_filter_keeps_marks_within_words_and_folds_case(lab):
+    lab.up(1)
+    lab.create()
+    titles = ["re\u0301sume\u0301 paper", "Große Vase"]
+    lab.save("upsert", points([0, 1], lambda id: {"title": titles[id]}))
+    counts = [lab.ask("count", filter=matching("title", text=word)) for word in ("sume", "GROSSE")]
+    promised([reply["count"] for reply in counts] == [0, 1], counts)
+
+
+@known_issue(211)
+def test_vectors_whose_components_add_up_to_zero_can_be_counted_and_listed(lab):
+    draw = np.random.default_rng(1)
+    series = draw.normal(size=(100_000, 32)).cumsum(1)
+    series = (series - series.mean(1, keepdims=True)) / series.std(1, keepdims=True)
+    lab.up(3)
+    lab.load(series, "--field=price=float", price=draw.random(len(series)))
+    for most in (0.1, 0.35, 0.4, 0.5, 0.6, 0.9):
+        for verb in ("count", "scroll"):
+            cheap = {"must": [{"key": "price", "range": {"lt": most}}]}
+            status, reply = lab.post(verb, {"filter": cheap, **PATIENT})
+            promised(status == 200, reply)
+
+
+@known_issue(212)
+def test_a_count_goes_round_a_broken_link(lab):
+    lab.up(3)
+    lab.load(random_vectors(200_000), "--field=seller=integer", seller=np.arange(200_000) % 10)
+    lab.cut((0, 1))
+    time.sleep(5)
+    for server in range(3):
+        _, reply = lab.post("count", {"filter": matching("seller", value=3), **PATIENT}, via=server)
+        promised(reply.get("count") == 20_000, reply)
+
+
+@known_issue(213)
+def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
+    lab.up(1)
+    lab.create(id_type="string")
+    pages = points(range(300), lambda _: {"text": "x" * 30_000})
+    lab.save("upsert", [page | {"id": f"https://example.com/page/{page['id']}"} for page in pages])
+    status, reply = lab.post("search", {"vector": [0, 0], "k": 300, **PATIENT})
+    promised(status != 413, reply)
+
+
+@known_issue(214)
+def test_a_search_among_listed_ids_is_full_while_they_are_overwritten(lab):
+    lab.up(3)
+    vectors = random_vectors(12_000)
+    lab.load(vectors)
+    moves = [{"id": n % 50, "vector": vectors[50 + n].tolist()} for n in range(10_000)]
+    failures = {0: [], 1000: []}
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(lab.save, "upsert", moves, batch=50)
+        while not writing.done():
+            for first, outcomes in failures.items():
+                among = {"must": [{"has_id": [*range(first, first + 5)]}]}
+                _, reply = lab.post("search", {"vector": [0] * 8, "filter": among}, via=1)
+                outcomes.append(reply.get("partial") is not False)
+        writing.result()
+    written, others = map(np.mean, failures.values())
+    promised(written <= others + 0.01, (written, others))
+
+
+@known_issue(215)
+def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):
+    lab.up(3)
+    lab.create()
+    lab.save("upsert", points(range(9)))
+    lab.ok("PUT", "/v1/aliases/live", {"collection": "c"})
+    search = {"vector": [1, 1], "filter": {"must": [{"has_id": [1, 2]}]}, **PATIENT}
+    batch = {"searches": [search | {"deadline_ms": 20}, search]}
+    with lab.paused(1), lab.paused(2):
+        receive = lab.send("POST", "/v1/collections/live/search/batch", batch)
+        time.sleep(0.3)
+    _, reply = receive()
+    promised("results" in reply and "hits" in reply["results"][1], reply)
+
+
+@known_issue(216)
+def test_the_recall_of_filtered_searches_is_measured(lab):
+    lab.up(1)
+    lab.load(random_vectors(2000), "--field=stock=bool", stock=np.arange(2000) % 5 > 0)
+
+    def is_measured():
+        for query in random_vectors(50, seed=1).tolist():
+            lab.ask("search", vector=query, filter=matching("stock", value=True), **PATIENT)
+        return lab.ok("GET", "/v1/collections/c")["measured_recall"] is not None
+
+    promised(within(25, is_measured))
+
+
+@known_issue(218)
+def test_under_dot_a_search_far_from_a_lost_partition_is_full(lab):
+    lab.up(7, memory="256MiB")
+    vectors = np.repeat(np.eye(32), 400, 0) + 0.01 * random_vectors(12_800, 32)
+    lab.load(vectors, "--metric=dot")
+    homes = [point["partition"] for point in lab.ask("get", ids=[*range(0, 12_800, 4)])["points"]]
+    replicas = {p["id"]: set(p["replicas"]) for p in lab.status()["partitions"]}
+    *dead, via = replicas[homes[0]]
+    is_lost = np.reshape([set(dead) < replicas[home] for home in homes], (32, 100))
+    far = np.eye(32)[~is_lost.any(1)].tolist()
+    assert far
+    lab.kill(*dead)
+    time.sleep(6)
+    partial = sum(lab.ask("search", via=via, vector=query, **PATIENT)["partial"] for query in far)
+    promised(partial <= len(far) / 10, f"{partial} of {len(far)}")

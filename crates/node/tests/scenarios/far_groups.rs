@@ -120,7 +120,7 @@ fn a_server_opens_with_an_older_formats_lists_and_with_damaged_hints() {
     let (_, old) = trellis_golden::released("lost-lists").pop_last().unwrap();
     trellis_store::write_small_file(&(disk.clone() as _), "lost-lists", &old).unwrap();
     let marker = disk.files().into_keys().find(|name| name.starts_with("format")).unwrap();
-    trellis_store::Disk::rename(&*disk, &marker, &marker.replace('7', "6")).unwrap();
+    trellis_store::Disk::rename(&*disk, &marker, "format-6").unwrap();
     disk.flip_bit("hints", 9);
     cluster.start("d", config("d"), disk);
     cluster.until_ready("d");

@@ -1,7 +1,6 @@
 """Each test has a network and mounts of its own, so its faults reach no other process."""
 
 import ctypes
-import os
 import shutil
 
 import pytest

@@ -34,7 +34,9 @@ def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):
     query = {"query": [0, 0], "with_payload": True, "with_vector": True}
     with ThreadPoolExecutor(1) as pool:
         for version in range(1000):
-            new = [{"id": id, "vector": [version, id], "payload": {"v": version}} for id in range(9)]
+            new = [
+                {"id": id, "vector": [version, id], "payload": {"v": version}} for id in range(9)
+            ]
             writing = pool.submit(lab.ok, "PUT", f"{QDRANT}/points", {"points": new})
             while not writing.done():
                 hits = lab.ok("POST", f"{QDRANT}/points/query", query)["result"]["points"]
@@ -143,7 +145,9 @@ def test_expired_grpc_calls_fail_no_other_on_their_connection(lab):
     name, vector = field(1, b"c"), field(2, struct.pack("<2f", 1, 2))
     upsert = name + b"".join(field(2, bytes([8, id]) + vector) for id in range(100))
     with grpc.insecure_channel(lab.address(0), [("grpc.enable_http_proxy", 0)]) as channel:
-        search, write = (channel.unary_unary(f"/trellis.v1.Trellis/{n}") for n in ("Search", "Upsert"))
+        search, write = (
+            channel.unary_unary(f"/trellis.v1.Trellis/{n}") for n in ("Search", "Upsert")
+        )
         for _ in range(20):
             write(upsert, timeout=30, wait_for_ready=True)
             with lab.paused(0):

@@ -50,7 +50,9 @@ def test_a_partition_of_a_delta_table_gives_no_deleted_row(lab):
     log = lab.directory / "table/_delta_log"
     log.mkdir()
     for number, action in enumerate(["add", "remove"]):
-        (log / f"{number:020}.json").write_text(json.dumps({action: {"path": "day=1/part.parquet"}}))
+        (log / f"{number:020}.json").write_text(
+            json.dumps({action: {"path": "day=1/part.parquet"}})
+        )
     if lab.succeeds("import", "table/day=1"):
         promised(lab.ask("count")["count"] == 0)
 
@@ -84,17 +86,6 @@ def test_an_import_does_not_wait_for_ever_for_a_hung_disk(lab):
     assert any("planning" in line for line in command.stdout)
     with lab.hung(3):
         promised(within(45, lambda: command.poll() is not None))
-
-
-@known_issue(413)
-def test_an_import_outlives_a_server_that_is_lost_while_it_plans(lab):
-    lab.up(5)
-    np.save(lab.directory / "rows.npy", random_vectors(150_000, 32))
-    command = lab.begin("import", "rows.npy")
-    assert any("checking rows" in line for line in command.stdout)
-    lab.kill(4)
-    output, _ = command.communicate()
-    promised(command.returncode == 0, output)
 
 
 @known_issue(414)

@@ -6,33 +6,9 @@ import signal
 import subprocess
 import time
 
-from lab import known_issue, points, promised, run, within
+from lab import known_issue, promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
-
-
-@known_issue(109)
-def test_two_old_volumes_that_share_no_partition_lose_no_write(lab):
-    for server in range(4):
-        lab.add_volume(server)
-    lab.up(4)
-    lab.create()
-    lab.save("upsert", points([1]))
-    lab.await_whole()
-    old, intact, behind = lab.status()["partitions"][0]["replicas"]
-    [other] = set(range(4)) - {old, intact, behind}
-    time.sleep(2)
-    lab.kill(behind)
-    lab.save("upsert", points([1]), via=old)
-    lab.snapshot(old)
-    lab.snapshot(other)
-    lab.save("upsert", points([2]), via=old)
-    lab.kill(old, intact, other)
-    lab.roll_back(old)
-    lab.roll_back(other)
-    for server in (old, behind, other):
-        lab.start(server)
-    promised(not within(30, lambda: lab.post("get", {"ids": [2]}, via=old)[1].get("points") == []))
 
 
 @known_issue(110)

@@ -100,7 +100,6 @@ def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):
     promised("results" in reply and "hits" in reply["results"][1], reply)
 
 
-@known_issue(216)
 def test_the_recall_of_filtered_searches_is_measured(lab):
     lab.up(1)
     lab.load(random_vectors(2000), "--field=stock=bool", stock=np.arange(2000) % 5 > 0)

@@ -1,6 +1,7 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
 import os
+import socket
 import subprocess
 
 import numpy as np

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import contextlib
+import enum
 import functools
 import itertools
 import pickle
@@ -12,6 +13,8 @@ import threading
 import time
 
 import numpy as np
+import pandas as pd
+import pyarrow as pa
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 from PIL import Image
@@ -329,6 +332,43 @@ def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):
 def test_arrays_that_make_no_sense_are_rejected_before_anything_is_sent(client, ids, vectors):
     with pytest.raises(ValueError):
         client.collection("absent").upsert(ids, vectors)
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        [True, False],
+        pd.Series([3, 9]) > 7,
+        pa.array([True, False]),
+        np.array([True, 5], dtype=object),
+        pd.DataFrame([8, 9]),
+        pd.DataFrame({"id": ["hat"]}),
+        pa.table({"id": [8]}),
+        {"id": [8, 9]},
+        np.ma.array([8, 9], mask=[False, True]),
+        b"12",
+        bytearray(b"12"),
+        memoryview(b"12"),
+        ["hat", "caf\udce9"],
+        ["hat", ""],
+        ["hat", "é" * 257],
+    ],
+    ids=lambda ids: type(ids).__name__,
+)
+def test_what_is_no_list_of_ids_is_rejected_before_anything_is_sent(client, ids):
+    with pytest.raises((ValueError, TypeError)) as raised:
+        client.collection("absent").delete(ids)
+    assert "UTF-8: surrogates" not in str(raised.value), "it was found only as a batch was sent"
+
+
+def test_a_member_of_a_string_enum_is_the_id_that_it_equals(client):
+    sku = enum.Enum("Sku", {"HAT": "hat"}, type=str)
+    points = client.create("enums", 1, id_type="string")
+    points.upsert([sku.HAT, "cap"], [[0], [1]])
+    assert points.get(["hat"]).ids.tolist() == ["hat"]
+    assert points.search(id=sku.HAT).ids.tolist() == ["cap"]
+    with pytest.raises(TypeError):
+        points.search(id=True)
 
 
 def test_a_bad_row_late_in_an_upload_says_which_rows_were_saved(client):

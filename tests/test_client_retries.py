@@ -50,7 +50,8 @@ def play(replies, call, received, timeout=30):
 
 @pytest.mark.parametrize(
     "reply",
-    ["hang up", error(504, "deadline_exceeded"), error(500, "internal"), web.Response(status=503)],
+    ["hang up", error(504, "deadline_exceeded"), error(500, "internal"), web.Response(status=503)]
+    + [error(504, "GatewayTimeout"), error(502, 502), error(504, "unavailable"), error(408, [])],
 )
 def test_a_write_that_may_have_been_taken_is_never_sent_again(reply):
     received = []

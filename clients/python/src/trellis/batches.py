@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sized
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sized
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -20,6 +20,7 @@ MAX_BATCH_COMPONENTS = 250_000
 # About 4 MB of vectors. A server whose memory is full may refuse a get of over 6 MiB.
 MAX_GET_COMPONENTS = 1_000_000
 MAX_DIM = 4096
+MAX_ID_BYTES = 512
 # The most hits that the searches of one call may ask for.
 MAX_BATCH_HITS = 100_000
 SEARCH_CALLS_AT_ONCE = 8
@@ -60,15 +61,34 @@ def as_list(column: Iterable[Item]) -> list[Item]:
     return list(column.to_pylist() if hasattr(column, "to_pylist") else column)
 
 
+def as_id(id: Any) -> int | str:
+    """Python would also take a boolean for an integer, and spell an enum's member by its name."""
+    if isinstance(id, UUID):
+        return str(id)
+    if isinstance(id, str):
+        if not 0 < len(id.encode()) <= MAX_ID_BYTES:
+            raise ValueError(f"an id must have 1 to {MAX_ID_BYTES} bytes of UTF-8, unlike {id!r}")
+        return str.__str__(id)
+    if isinstance(id, bool | np.bool_):
+        raise TypeError("a boolean is not an id; if this is a mask, pass the ids that it selects")
+    return operator.index(id)
+
+
 def as_ids(ids: AnyIds) -> Ids:
-    if isinstance(ids, str):
-        raise ValueError("ids must be a list of strings, not one string")
+    # Each of these can be iterated, but gives its characters, bytes, keys or columns.
+    is_table = len(getattr(ids, "shape", ())) > 1
+    if is_table or isinstance(ids, str | bytes | bytearray | memoryview | Mapping):
+        raise ValueError(f"ids must be a list or one column, unlike this {type(ids).__name__}")
+    if np.ma.is_masked(ids):
+        raise ValueError("some of the ids are masked")
     if not isinstance(ids, np.ndarray) or (ids.ndim == 1 and ids.dtype.kind in "OUT"):
-        listed: list[Any] = as_list(ids)
-        if listed and all(isinstance(id, str | UUID) for id in listed):
-            return np.array([str(id) for id in listed], dtype=object)
+        listed = [as_id(id) for id in as_list(ids)]
         # Left to itself, NumPy makes floats of a list that has both small and 64-bit integers.
-        ids = np.array([operator.index(id) for id in listed], dtype=object)
+        ids = np.array(listed, dtype=object)
+        if any(isinstance(id, str) for id in listed):
+            if not all(isinstance(id, str) for id in listed):
+                raise TypeError("ids must be all integers or all strings")
+            return ids
     elif ids.ndim != 1 or (ids.dtype.kind not in "iu" and len(ids)):
         raise ValueError(f"ids must be a row of integers, not {ids.dtype} of shape {ids.shape}")
     if len(ids) and not 0 <= int(ids.min()) <= int(ids.max()) < 2**64:

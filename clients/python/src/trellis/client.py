@@ -20,6 +20,7 @@ from .batches import (
     AnyIds,
     SearchBatches,
     as_floats,
+    as_id,
     as_ids,
     batch_points,
     each,
@@ -349,7 +350,7 @@ class AsyncCollection:
             "exact": exact,
             "trace": trace,
         }
-        request |= {"with_payload": with_payload, "id": None if id is None else str(id)}
+        request |= {"with_payload": with_payload, "id": None if id is None else str(as_id(id))}
         if exclude is not None:
             filter = {"must": filter, "must_not": {"has_id": as_ids(exclude)}}
         request |= narrowing(filter, max_distance, group_by)

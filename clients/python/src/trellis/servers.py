@@ -27,6 +27,20 @@ PROBES_PER_DISCOVERY = 120
 # How many servers that seem well are probed each time, since one that is cut off still answers.
 SPOT_CHECKS = 4
 
+# The API's errors. A reply with any other code, or with another status, is not a server's.
+STATUS_OF = {
+    "invalid_argument": 400,
+    "unauthenticated": 401,
+    "permission_denied": 403,
+    "not_found": 404,
+    "method_not_allowed": 405,
+    "already_exists": 409,
+    "too_large": 413,
+    "overloaded": 429,
+    "internal": 500,
+    "unavailable": 503,
+    "deadline_exceeded": 504,
+}
 # Any other code means that the request itself is at fault, so that no server would take it.
 NOT_TAKEN = {"unavailable", "overloaded"}
 IN_DOUBT = {"deadline_exceeded", "internal", "connection_lost"}
@@ -216,6 +230,8 @@ class Servers:
             if response.status == 200:
                 return reply
             error = TrellisError(reply["error"]["code"], reply["error"]["message"])
+            if STATUS_OF.get(error.code) != response.status:
+                raise KeyError(f"{response.status} {error.code}: {error}")
             if path == "/readyz" and error.code == "unavailable" and url not in self._suspects:
                 self._unready.add(url)
                 raise error

@@ -29,6 +29,7 @@ mod health;
 mod import;
 mod layouts;
 mod queues;
+mod resend;
 mod routes;
 mod search;
 mod server;
@@ -56,6 +57,7 @@ pub use crate::backup::{BackedUp, BackupRequest};
 pub use crate::by_filter::SearchPages;
 use crate::call::{Failure, call};
 pub use crate::import::*;
+pub use crate::resend::resend_refused;
 use crate::routes::Routes;
 pub use crate::slow_log::SlowSearch;
 

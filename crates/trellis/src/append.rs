@@ -3,14 +3,16 @@
 use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
-use trellis_client::{Client, ImportSummary, Outcome, Point, RowSource};
+use trellis_client::{
+    Client, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
+};
 
 /// Batches are small, since a server takes each in on a thread that also searches.
 const BATCH_BYTES: usize = 64 << 10;
@@ -18,7 +20,6 @@ const MAX_BATCHES_AT_ONCE: usize = 16;
 const PACE_INTERVAL: Duration = Duration::from_millis(500);
 /// A search is slow from this bucket of a server's `latency_counts` on, which is over 8 ms.
 const FIRST_SLOW_BUCKET: usize = 13;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a batch may go without any of its points being saved.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -43,24 +44,26 @@ pub async fn append(
     let window = Cell::new(1);
     let saving = async {
         let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
+        let mut unsaved = Vec::new();
+        // After a failure, the batches in flight are waited for, so that their outcomes are known.
         loop {
             tokio::select! {
-                Some(batch) = batches.next(), if in_flight.len() < window.get() => {
+                Some(batch) = batches.next(), if unsaved.is_empty() && in_flight.len() < window.get() => {
                     in_flight.push(save(client, name, batch?, progress))
                 }
-                Some(saved) = in_flight.next() => saved?,
-                else => return anyhow::Ok(()),
+                Some(results) = in_flight.next() => unsaved.extend(results?),
+                else => return all_saved(&unsaved),
             }
         }
     };
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
-        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted, and rows that were on their way may still take effect")),
     };
     saved.with_context(|| {
         format!(
-            "only {} of {rows} rows are known to be saved; run the import again, with --append",
+            "only {} of {rows} rows are known to be saved; to write every row anew, run the import again, with --append",
             progress.position()
         )
     })?;
@@ -100,27 +103,29 @@ fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {
     Some(batch).filter(|batch| !batch.is_empty())
 }
 
-/// An upsert is idempotent, so a point whose outcome is unknown is sent again like a refused one.
+/// Returns the results of the points that are not known to be saved.
 async fn save(
     client: &Client,
     name: &str,
-    mut batch: Vec<Point>,
+    batch: Vec<Point>,
     progress: &ProgressBar,
-) -> Result<()> {
-    let mut last_saved_at = Instant::now();
-    loop {
-        let results = client.upsert(name, batch.clone()).await?;
-        let mut outcomes = results.iter().map(|result| result.outcome);
-        batch.retain(|_| outcomes.next() != Some(Outcome::Saved));
-        progress.inc((results.len() - batch.len()) as u64);
-        let Some(unsaved) = results.iter().find(|result| result.outcome != Outcome::Saved) else {
-            return Ok(());
-        };
-        if batch.len() < results.len() {
-            last_saved_at = Instant::now();
-        }
-        let reason = unsaved.reason.as_deref().unwrap_or_default();
-        ensure!(last_saved_at.elapsed() < PATIENCE, "id {} was not saved: {reason}", unsaved.id());
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
+) -> Result<Vec<WriteResult>> {
+    let upsert = async |points| {
+        let results = client.upsert(name, points).await?;
+        progress.inc(results.iter().filter(|one| one.outcome == Outcome::Saved).count() as u64);
+        Ok(results)
+    };
+    resend_refused(batch, PATIENCE, upsert).await
+}
+
+/// Fails unless `unsaved` is empty, and names every id whose row may still take effect.
+fn all_saved(unsaved: &[WriteResult]) -> Result<()> {
+    let unknown = Vec::from_iter(unsaved.iter().filter(|one| one.outcome == Outcome::Unknown));
+    let Some(first) = unknown.first().copied().or(unsaved.first()) else { return Ok(()) };
+    let reason = first.reason.as_deref().unwrap_or_default();
+    ensure!(!unknown.is_empty(), "id {} was not saved: {reason}", first.id());
+    let ids = Vec::from_iter(unknown.iter().map(|one| one.id().to_string())).join(" ");
+    bail!(
+        "{reason}; the rows with these ids may still take effect, once, even after a later write: {ids}"
+    )
 }

@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use tokio::signal::unix::{SignalKind, signal};
 use trellis_client::{
-    Client, Error, ImportOptions, Metric, Outcome, Point, RowSource, Rows, SearchReply,
-    SearchRequest, SourceError, WriteResult,
+    Client, Error, ImportOptions, Metric, Point, RowSource, Rows, SearchReply, SearchRequest,
+    SourceError, WriteResult, resend_refused,
 };
 use trellis_local::{ClusterOptions, LocalCluster};
 use trellis_standin::{DIM, ExactNeighbour, RowStream, Standin, exact_neighbours};
@@ -181,11 +181,12 @@ impl Demo {
         let point = |id| Point::new(id, self.data.standin.row(RowStream::BASE, id).to_vec());
         let points: Vec<Point> = ids.clone().map(point).collect();
 
-        let took = save(|| self.client.upsert(COLLECTION, points.clone())).await?.as_millis();
+        let upsert = async |points| self.client.upsert(COLLECTION, points).await;
+        let took = save(points.clone(), upsert).await?.as_millis();
         let found = self.count_found(&points).await?;
         say!("  inserted {NEW_POINTS} vectors in {took} ms; searches find {found} of them");
-        let took =
-            save(|| self.client.delete(COLLECTION, ids.clone().collect())).await?.as_millis();
+        let delete = async |ids| self.client.delete(COLLECTION, ids).await;
+        let took = save(ids.collect(), delete).await?.as_millis();
         let left = self.count_found(&points).await?;
         say!("  deleted them in {took} ms; searches find {left} of them");
         ensure!((found, left) == (points.len(), 0), "a search missed a saved write");
@@ -203,19 +204,13 @@ impl Demo {
     }
 }
 
-/// Retries a write until every item is saved, since items can fail while leaders are being
-/// replaced. Returns the time taken.
-async fn save<F>(write: impl Fn() -> F) -> Result<Duration>
-where
-    F: Future<Output = Result<Vec<WriteResult>, Error>>,
-{
+/// Saves every item, though some may be refused while leaders are being replaced. Returns the time taken.
+async fn save<T: Clone>(
+    items: Vec<T>,
+    write: impl AsyncFn(Vec<T>) -> Result<Vec<WriteResult>, Error>,
+) -> Result<Duration> {
     let began = Instant::now();
-    loop {
-        let results = write().await?;
-        let Some(unsaved) = results.iter().find(|result| result.outcome != Outcome::Saved) else {
-            return Ok(began.elapsed());
-        };
-        ensure!(began.elapsed() < FAILOVER_PATIENCE, "a write was not saved: {unsaved:?}");
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    let unsaved = resend_refused(items, FAILOVER_PATIENCE, write).await?;
+    ensure!(unsaved.is_empty(), "a write was not saved: {:?}", unsaved[0]);
+    Ok(began.elapsed())
 }

@@ -39,5 +39,5 @@ class WriteRefused(WriteError):
 class UnknownOutcome(WriteError):
     """The `unknown` items may take effect once, even later.
 
-    Send one again only if nobody else writes its id, and no newer value of it has been sent.
+    Sending one again does not stop the first copy, which may undo a later write of its id.
     """

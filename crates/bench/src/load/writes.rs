@@ -3,11 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use trellis_client::{Client, Outcome, Point, WriteResult};
+use trellis_client::{Client, Outcome, Point, WriteResult, resend_refused};
 
 use super::pace::open_loop;
 use super::trial::RunningTrial;
@@ -99,7 +99,7 @@ impl Writer<'_> {
         outcomes
     }
 
-    /// Makes the writes that are owed, repeating each until it is saved.
+    /// Makes the writes that are owed, repeating those that are refused.
     pub async fn insist(&self) -> Result<()> {
         let owed = &self.target.population.progress(self.write).owed;
         let batches = owed.iter().flat_map(|range| {
@@ -112,19 +112,10 @@ impl Writer<'_> {
             .await
     }
 
-    pub async fn insist_on(&self, mut ids: Vec<u64>) -> Result<()> {
-        let started = Instant::now();
-        loop {
-            let mut results = self.send(ids).await?;
-            results.retain(|result| result.outcome != Outcome::Saved);
-            let Some(WriteResult { id, reason, .. }) = results.first() else {
-                return Ok(());
-            };
-            let reason = reason.as_deref().unwrap_or("no reason given");
-            ensure!(started.elapsed() < BULK_PATIENCE, "cannot write id {id}: {reason}");
-            ids = results.iter().map(|result| result.id).collect();
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+    pub async fn insist_on(&self, ids: Vec<u64>) -> Result<()> {
+        let unsaved = resend_refused(ids, BULK_PATIENCE, async |ids| self.send(ids).await).await?;
+        let Some(WriteResult { id, reason, .. }) = unsaved.first() else { return Ok(()) };
+        bail!("cannot write id {id}: {}", reason.as_deref().unwrap_or("no reason given"))
     }
 
     fn ids(&self, numbers: Range<u64>) -> Vec<u64> {

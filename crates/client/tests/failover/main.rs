@@ -10,6 +10,7 @@ use futures::future::join_all;
 use trellis_api::limits;
 use trellis_client::{
     Client, CollectionSettings, Error, ErrorCode, Outcome, SearchReply, SearchRequest,
+    resend_refused,
 };
 
 /// Long, so that a slow test machine is not taken for a slow server.
@@ -143,6 +144,22 @@ async fn a_write_whose_connection_breaks_is_unknown_and_is_not_sent_again() {
     cluster.set_all(Behaviour::Breaking);
     assert_eq!(delete(&client).await, Ok(vec![Outcome::Unknown; 2]));
     assert_eq!(cluster.requests().iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn only_refusals_are_resent() {
+    let (cluster, client) = start(1).await;
+    let busy = Behaviour::Failing(Error::new(ErrorCode::Overloaded, "busy"));
+    for (first, unsaved, requests) in [(busy, 0, 2), (Behaviour::Breaking, 2, 3)] {
+        cluster.set(0, first);
+        let delete = async |ids| {
+            let results = client.delete("c", ids).await;
+            cluster.set(0, Behaviour::Healthy);
+            results
+        };
+        let results = resend_refused(vec![1, 2], Duration::MAX, delete).await.unwrap();
+        assert_eq!((results.len(), cluster.requests()[0]), (unsaved, requests));
+    }
 }
 
 #[tokio::test]

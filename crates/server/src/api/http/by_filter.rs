@@ -40,7 +40,7 @@ pub async fn count(
 
 /// Delete the points that match a filter
 ///
-/// It succeeds once all the deletes are saved. After a 504 only some may be, so repeat it.
+/// It succeeds once all the deletes are saved. After a 504 only some may be, and others may follow.
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete-by-filter", tag = "points",
     params(Name), request_body = FilterRequest,
     responses((status = OK, description = "How many were deleted", body = PointCount), Failures))]

@@ -45,6 +45,17 @@ def test_string_ids_and_payloads_come_back_as_they_were_sent(client):
         shop.set_payload(ids[:1], [{"price": float("nan")}])
 
 
+@pytest.mark.parametrize("missing", [np.datetime64("NaT", "s"), np.ma.masked])
+def test_a_missing_value_is_not_taken_for_no_bound_or_a_removal(client, missing):
+    points = client.create("missing", dim=1)
+    points.upsert([1], [[1]], [{"at": 9}])
+    with pytest.raises(ValueError, match="NaT and masked"):
+        points.delete_by_filter({"must": {"key": "at", "range": {"gte": 5, "lte": missing}}})
+    with pytest.raises(ValueError, match="NaT and masked"):
+        points.set_payload([1], [{"at": missing}])
+    assert points.get([1]).payloads == [{"at": 9}]
+
+
 def test_concurrent_changes_of_one_payload_are_all_kept(client):
     points = client.create("hot", dim=1)
     points.upsert([1], [[1]])

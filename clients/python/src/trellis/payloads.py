@@ -50,6 +50,9 @@ def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayloa
 
 def as_plain(value: object) -> Any:
     if isinstance(value, np.generic | np.ndarray):
+        # These would become the `null` that removes a member or a bound.
+        if np.ma.is_masked(value) or (value.dtype.kind in "mM" and np.isnat(value).any()):
+            raise ValueError("NaT and masked values are not JSON compliant")
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)

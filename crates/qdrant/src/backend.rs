@@ -6,8 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use trellis_api::{
     Alias, Collection, CollectionSettings, CollectionUpdate, FilterRequest, Id, IdType, Metric,
-    PayloadChange, Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest,
-    StoredPoint, WriteReply,
+    Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply,
 };
 
 /// The collection that a request's name or alias stood for.
@@ -16,6 +15,12 @@ pub struct Target {
     pub id: u32,
     pub metric: Metric,
     pub id_type: IdType,
+}
+
+/// A JSON object that is merged into payloads, unless it `replaces` them.
+pub struct PayloadEdit {
+    pub json: String,
+    pub replaces: bool,
 }
 
 /// A call that has yet to end.
@@ -48,8 +53,14 @@ pub trait Backend: Sync {
 
     fn resolve(&self, name: &str) -> impl Pending<Target>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
-    fn set_payload(&self, target: &Target, changes: Vec<PayloadChange>)
-    -> impl Pending<WriteReply>;
+    /// Skips the points that do not exist.
+    fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;
+    fn edit_payloads_by_filter(
+        &self,
+        target: &Target,
+        request: FilterRequest,
+        edit: PayloadEdit,
+    ) -> impl Pending<()>;
     fn delete(&self, target: &Target, ids: Vec<Id>) -> impl Pending<WriteReply>;
     fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
     fn count(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;

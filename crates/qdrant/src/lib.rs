@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use trellis_api::{Error, Result};
 
-pub use self::backend::{Backend, Target};
+pub use self::backend::{Backend, PayloadEdit, Target};
 use self::reads::Shown;
 pub use self::route::Route;
 use self::route::{Call, PointCall};

@@ -3,23 +3,18 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use trellis_api::{
-    Error, ErrorCode, FilterRequest, Id, Outcome, PayloadChange, Point, Result, ScrollRequest,
-    StoredPoint, WriteResult, limits, payload,
+    Error, ErrorCode, FilterRequest, Id, Outcome, Point, Result, StoredPoint, WriteResult, payload,
 };
 
 use crate::route::WriteKind;
 use crate::values::{Filter, List, PointId, Unnamed, Unsupported};
-use crate::{Backend, Points, unsupported};
+use crate::{Backend, PayloadEdit, Points, unsupported};
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
-
-/// About the most JSON in one batch of changes of payload.
-const CHANGE_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -116,9 +111,8 @@ impl<B: Backend> Points<'_, B> {
             Operation::DeletePayload(selected) => (selected.to_remove()?, selected, false),
             Operation::ClearPayload(selected) => (Members::new(), selected, true),
         };
-        let mut has_changed = false;
-        let outcome = self.change_payloads(selected, &set, replaces, &mut has_changed).await;
-        outcome.map_err(after_changes(has_changed))
+        let json = serde_json::to_string(&set).map_err(Error::internal)?;
+        self.change_payloads(selected, PayloadEdit { json, replaces }).await
     }
 
     async fn delete(&self, selected: Selected) -> Result<()> {
@@ -136,53 +130,21 @@ impl<B: Backend> Points<'_, B> {
         }
     }
 
-    /// Merges `set` into the payloads. If it `replaces` them, it also removes the other members that they had.
-    async fn change_payloads(
-        &self,
-        selected: Selected,
-        set: &Members,
-        replaces: bool,
-        has_changed: &mut bool,
-    ) -> Result<()> {
+    async fn change_payloads(&self, selected: Selected, edit: PayloadEdit) -> Result<()> {
         let Self { backend, target, .. } = self;
-        let change = |point: &StoredPoint| {
-            let former = point.payload.as_deref().filter(|_| replaces).unwrap_or("{}");
-            let former: BTreeMap<String, IgnoredAny> =
-                serde_json::from_str(former).map_err(Error::internal)?;
-            let mut members = Members::from_iter(former.into_keys().map(|name| (name, None)));
-            members.extend(set.clone());
-            Ok(PayloadChange::new(
-                point.id(),
-                serde_json::to_string(&members).map_err(Error::internal)?,
-            ))
-        };
-        let at_once =
-            limits::MAX_K.min(CHANGE_BYTES.div_ceil(change(&StoredPoint::default())?.set.len()));
-        let (mut points, mut next) = match (selected.points, selected.filter) {
-            (Some(ids), None) => (self.all_existing(&ids.0).await?, None),
-            (None, Some(filter)) => {
-                let (filter, limit) = (Some(filter.for_write()?), Some(at_once as u32));
-                (Vec::new(), Some(ScrollRequest { filter, limit, ..Default::default() }))
-            }
-            _ => return Err(no_selection()),
-        };
-        loop {
-            for part in points.chunks(at_once) {
-                let changes = part.iter().map(change).collect::<Result<_>>()?;
-                let mut results = backend.set_payload(target, changes).await?.results;
+        match (selected.points, selected.filter) {
+            (Some(ids), None) => {
                 // A point that has been deleted since it was read is as if it had been changed first.
-                results.retain(|result| result.code.as_deref() != Some(ErrorCode::NotFound.name()));
-                all_saved(&results)?;
-                *has_changed = true;
+                let ids = self.all_existing(&ids.0).await?.iter().map(StoredPoint::id).collect();
+                backend.release_points();
+                backend.edit_payloads(target, ids, edit).await
             }
-            let Some(request) = next else { return Ok(()) };
-            backend.release_points();
-            let request = ScrollRequest { deadline_ms: Some(self.time_left_ms()?), ..request };
-            let page = backend.scroll(target, request.clone()).await?;
-            (points, next) = (
-                page.points,
-                page.next.map(|from| ScrollRequest { from: Some(from.into()), ..request }),
-            );
+            (None, Some(filter)) => {
+                let filter = Some(filter.for_write()?);
+                let request = FilterRequest { filter, deadline_ms: Some(self.time_left_ms()?) };
+                backend.edit_payloads_by_filter(target, request, edit).await
+            }
+            _ => Err(no_selection()),
         }
     }
 

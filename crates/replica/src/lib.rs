@@ -29,6 +29,7 @@ mod by_partition;
 mod check;
 mod checkpoint;
 mod context;
+mod edit;
 mod erasure;
 mod fetch;
 mod gateway;
@@ -53,6 +54,7 @@ pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
 };
 pub use context::Output;
+pub use edit::{Edit, Precondition};
 pub use erasure::EraseWithin;
 pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;

@@ -10,12 +10,12 @@ use trellis_store::WholeRecord;
 use trellis_types::format::Since;
 use trellis_types::{CellId, PartitionId, PointKey, ServerId};
 
-use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
 use crate::leader::RevivalMessage;
 use crate::linker::{LinkSearch, LinkingTicket};
 use crate::salvage::{Found, Wanted};
 use crate::state::{BackEdge, DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
+use crate::{Edit, Precondition, Refusal};
 
 /// The messages for one server. A packet may be lost or late, but the host must not deliver it
 /// twice, since a repeated request would be a second write.
@@ -67,6 +67,7 @@ impl ReplicaMessage {
         64 + match self {
             Self::Request { request, .. } => match &request.action {
                 Action::SetPayload(change) => change.len(),
+                Action::Edit(edit, only_if) => edit.bytes(only_if),
                 other => other.upsert().map_or(0, |new| new.vector.len() + new.payload.len()),
             },
             Self::Response { response: ItemResponse::Fetched(Some(record)), .. }
@@ -155,6 +156,8 @@ pub(crate) enum Action {
         from: PointKey,
         shares: usize,
     },
+    /// Since format 8: edit the point, if it meets the precondition.
+    Edit(Edit, Precondition),
 }
 
 impl Action {

@@ -9,7 +9,7 @@ use trellis_search::KeyTag;
 use trellis_types::payload::PayloadRef;
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
-use crate::{IdPage, WriteLayout};
+use crate::{Edit, IdPage, Precondition, WriteLayout};
 
 /// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,6 +62,8 @@ pub enum Write {
     Delete { id: PointKey },
     /// [Merges](trellis_types::payload::merge) a JSON object into the id's payload.
     SetPayload { id: PointKey, change: Bytes },
+    /// Edits the point if it meets the precondition. Since format 8.
+    Edit { id: PointKey, edit: Edit, only_if: Precondition },
 }
 
 impl Write {
@@ -72,7 +74,10 @@ impl Write {
 
     pub fn id(&self) -> PointKey {
         match *self {
-            Self::Upsert { id, .. } | Self::Delete { id } | Self::SetPayload { id, .. } => id,
+            Self::Upsert { id, .. }
+            | Self::Delete { id }
+            | Self::SetPayload { id, .. }
+            | Self::Edit { id, .. } => id,
         }
     }
 }
@@ -124,6 +129,8 @@ pub enum Refusal {
         "the merged payload would be larger than 64 KiB; remove members by setting them to null"
     )]
     PayloadTooLarge,
+    #[error("the point has changed since it was chosen")]
+    PreconditionFailed,
 }
 
 impl Refusal {
@@ -132,7 +139,7 @@ impl Refusal {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
-            Self::NoSuchPoint | Self::PayloadTooLarge => None,
+            Self::NoSuchPoint | Self::PayloadTooLarge | Self::PreconditionFailed => None,
         }
     }
 }

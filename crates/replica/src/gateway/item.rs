@@ -9,7 +9,7 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::DirectoryEntry;
-use crate::{Refusal, RequestId, WriteLayout};
+use crate::{Edit, Precondition, Refusal, RequestId, WriteLayout};
 
 pub(super) struct PendingItem {
     pub request: RequestId,
@@ -45,6 +45,7 @@ pub(super) enum ItemTask {
     },
     /// A change to be merged into the id's payload.
     SetPayload(Bytes),
+    Edit(Edit, Precondition),
     /// A read of a hit's payload. It needs no directory, so it queues for the partition that stores it.
     Payload(DirectoryEntry),
     /// A delete of the item's id.
@@ -52,7 +53,11 @@ pub(super) enum ItemTask {
     /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
     /// A request for one directory's page of ids.
-    List { directory: PartitionId, from: PointKey, shares: usize },
+    List {
+        directory: PartitionId,
+        from: PointKey,
+        shares: usize,
+    },
 }
 
 /// Each flow of items has its own queues, so that a flood of one does not hold up the others.
@@ -77,7 +82,10 @@ impl Flow {
 impl PendingItem {
     pub fn flow(&self) -> Flow {
         match self.task {
-            ItemTask::Upsert { .. } | ItemTask::Delete | ItemTask::SetPayload(_) => Flow::Writes,
+            ItemTask::Upsert { .. }
+            | ItemTask::Delete
+            | ItemTask::SetPayload(_)
+            | ItemTask::Edit(..) => Flow::Writes,
             ItemTask::Get | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
@@ -111,6 +119,7 @@ impl PendingItem {
                 size_of::<Self>() + vector.len() + payload.len()
             }
             ItemTask::SetPayload(change) => size_of::<Self>() + change.len(),
+            ItemTask::Edit(edit, _) => size_of::<Self>() + edit.json_bytes(),
             _ => size_of::<Self>(),
         }
     }
@@ -123,6 +132,7 @@ impl PendingItem {
             ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get => record_bytes,
             ItemTask::Upsert { vector, payload, .. } => vector.len() + payload.len(),
             ItemTask::SetPayload(change) => record_bytes + change.len(),
+            ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
             ItemTask::Payload(_) => payload_bytes,
             ItemTask::Delete | ItemTask::List { .. } => 0,
         }
@@ -143,6 +153,7 @@ impl PendingItem {
                 }
             }
             ItemTask::SetPayload(change) => Action::SetPayload(change.clone()),
+            ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,
             ItemTask::Get => Action::Locate,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },

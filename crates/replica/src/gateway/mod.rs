@@ -85,6 +85,7 @@ impl Gateway {
                             .reply(request_id, Err(Error::Invalid(format!("id {id}: {why}"))));
                     }
                 },
+                Write::Edit { edit, only_if, .. } => ItemTask::Edit(edit.clone(), only_if.clone()),
                 Write::Delete { .. } => ItemTask::Delete,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };

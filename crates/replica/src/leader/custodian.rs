@@ -170,6 +170,7 @@ impl Custodian {
             Action::Upsert(_)
             | Action::Reassign { .. }
             | Action::Delete
+            | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
             // Nothing changes any more, but the collection may have been dropped. The lease does not

@@ -22,12 +22,13 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
+use crate::edit::replaced;
 use crate::job::Product;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{
     DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
 };
-use crate::{IdPage, Refusal};
+use crate::{Edit, IdPage, Refusal};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
@@ -85,6 +86,11 @@ impl IdQueue {
     fn undo_coalescing(&mut self) {
         let last = self.waiting.iter().rposition(|waiting| waiting.is_coalesced).unwrap_or(0);
         self.waiting.make_contiguous()[..=last].rotate_left(1);
+        self.clear_marks();
+    }
+
+    /// A mark is left behind if the write that another was coalesced into has been refused.
+    fn clear_marks(&mut self) {
         self.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
     }
 
@@ -364,6 +370,14 @@ impl DirectoryOwner {
     fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
         let ItemRequest { ticket, id, action } = request;
         let state = turn.state;
+        if let Action::Edit(_, only_if) = &action {
+            let queue = self.queues.entry(id).or_default();
+            queue.clear_marks();
+            // This refusal is a read of the id, so it waits for the leadership to be confirmed.
+            if let Err(why) = queue.check(only_if, old) {
+                return self.unconfirmed.push((ticket, ItemResponse::Refused(why)));
+            }
+        }
         let is_reassignment = matches!(action, Action::Reassign { .. });
         let mut new = match (action, old) {
             (Action::Locate, _) => {
@@ -376,8 +390,16 @@ impl DirectoryOwner {
                 let saved = |ticket| (ticket, ItemResponse::Saved(state.partition));
                 return self.unconfirmed.extend(coalesced.into_iter().chain([ticket]).map(saved));
             }
-            (Action::Delete, Some(_)) => None,
-            (Action::SetPayload(change), _) => return self.amend(turn, ticket, id, old, &change),
+            (Action::Delete | Action::Edit(Edit::Delete, _), _) => None,
+            (Action::SetPayload(json) | Action::Edit(Edit::Merge(json), _), _) => {
+                return self
+                    .amend(turn, ticket, id, old, |queue, stored| queue.merge(stored, &json));
+            }
+            (Action::Edit(Edit::Replace(json), _), _) => {
+                return self.amend(turn, ticket, id, old, |_, stored| {
+                    Some((replaced(stored, &json)?, Vec::new()))
+                });
+            }
             (Action::Reassign { from, has_payload, upsert }, _)
                 if old == Some(from) && !has_payload =>
             {

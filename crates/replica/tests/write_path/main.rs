@@ -2,6 +2,7 @@
 
 mod checks_beside_writes;
 mod cluster;
+mod edits;
 mod faults;
 mod forgotten_pointers;
 mod golden;

@@ -1,11 +1,13 @@
-//! Scrolling through the points that match a filter, counting them, and deleting them.
+//! Scrolling through the points that match a filter, counting them, and editing or deleting them.
 
 use trellis_api::{
-    Error, ErrorCode, FilterRequest, Outcome, PointCount, PointPage, Result, ScrollRequest,
-    check_write_filter, limits,
+    ErrorCode, FilterRequest, PointCount, PointPage, Result, ScrollRequest, check_write_filter,
+    limits, parse_filter,
 };
+use trellis_replica::Edit;
 
 use super::call::Call;
+use super::edits::Editor;
 use super::matches::Matches;
 use super::reads::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
 use super::service::Service;
@@ -85,43 +87,31 @@ impl Service {
         name: &str,
         request: FilterRequest,
     ) -> Result<PointCount> {
+        self.edit_by_filter(call, name, request, Edit::Delete).await
+    }
+
+    /// Edits the matches, each only if it still matches when its edit commits, and counts those.
+    pub async fn edit_by_filter(
+        &self,
+        call: &Call,
+        name: &str,
+        request: FilterRequest,
+        edit: Edit,
+    ) -> Result<PointCount> {
         let FilterRequest { filter, deadline_ms } = request;
         let mut matches =
             Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
         check_write_filter(filter.as_deref())?;
-        matches.expect_deletion();
-        let mut count = 0;
+        let filter = parse_filter(filter.as_deref(), matches.id_type)?.map(Into::into);
+        if edit == Edit::Delete {
+            matches.expect_deletion();
+        }
+        let collection = matches.collection;
+        let mut editor = Editor { service: self, call, name, collection, edit, filter, count: 0 };
         while matches.cursor().is_some() {
-            match self.delete_next(call, name, &mut matches).await {
-                Ok(deleted) => count += deleted,
-                Err(error) if count == 0 => return Err(error),
-                Err(error) => return Err(unfinished(&error.message)),
-            }
+            let edited = async { editor.edit(matches.next_keys().await?).await }.await;
+            edited.map_err(|error| editor.failure(error))?;
         }
-        Ok(PointCount { count })
+        Ok(PointCount { count: editor.count })
     }
-
-    async fn delete_next(&self, call: &Call, name: &str, matches: &mut Matches<'_>) -> Result<u64> {
-        let keys = matches.next_keys().await?;
-        if keys.is_empty() {
-            return Ok(0);
-        }
-        let mut charge = call.new_charge();
-        charge.resize(keys.len() * BYTES_PER_ID)?;
-        let results = self.delete_keys(call, name, matches.collection, keys).await?.results;
-        match results.iter().find_map(|result| result.reason.as_deref()) {
-            None => Ok(results.len() as u64),
-            Some(reason) if results.iter().all(|one| one.outcome == Outcome::Refused) => {
-                Err(Error::unavailable(reason))
-            }
-            Some(reason) => Err(unfinished(reason)),
-        }
-    }
-}
-
-/// Only this code says that a call may have changed something.
-fn unfinished(reason: &str) -> Error {
-    Error::timed_out(format!(
-        "only some of the points may be deleted, so repeat the call: {reason}"
-    ))
 }

@@ -9,6 +9,7 @@ mod call;
 mod collections;
 mod column_counts;
 mod counts;
+mod edits;
 mod grpc;
 mod hits;
 mod http;

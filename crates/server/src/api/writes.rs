@@ -78,15 +78,15 @@ impl Service {
         self.write(call, name, Batch { collection, id_type, writes }).await
     }
 
-    /// Deletes points whose ids the caller does not know, so the results have none.
-    pub(super) async fn delete_keys(
+    /// Writes points whose ids the caller does not know, so the results have none.
+    pub(super) async fn write_keys(
         &self,
         call: &Call,
         name: &str,
         collection: CollectionId,
-        keys: Vec<PointKey>,
+        writes: Vec<Write>,
     ) -> Result<WriteReply> {
-        let writes = keys.into_iter().map(|id| (Write::Delete { id }, Id::from(""))).collect();
+        let writes = writes.into_iter().map(|write| (write, Id::from(""))).collect();
         self.write(call, name, Batch { collection, id_type: IdType::String, writes }).await
     }
 
@@ -210,7 +210,9 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         }
     };
     result.code = match outcome {
-        WriteOutcome::Refused(Refusal::NoSuchPoint) => Some(ErrorCode::NotFound.name().into()),
+        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::PreconditionFailed) => {
+            Some(ErrorCode::NotFound.name().into())
+        }
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
         _ => None,
     };

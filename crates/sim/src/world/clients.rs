@@ -243,7 +243,9 @@ impl World {
             Write::Upsert { id, vector, .. } => {
                 of_id(*id).chain(homes(vector).next_back()).collect()
             }
-            Write::Delete { id } | Write::SetPayload { id, .. } => of_id(*id).collect(),
+            Write::Delete { id } | Write::SetPayload { id, .. } | Write::Edit { id, .. } => {
+                of_id(*id).collect()
+            }
         };
         match call {
             // Only a gentle run has a calm period in which a partition is lost.

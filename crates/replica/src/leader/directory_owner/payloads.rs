@@ -1,4 +1,4 @@
-//! The writes that build on an id's stored payload: a change of it, and a reassignment.
+//! The writes that build on an id's stored payload: a change of it, a write by filter, and a reassignment.
 //!
 //! The directory fetches the record while it holds the id's queue, so no other write can come between
 //! the read and the write, and nothing has to be tried again. The changes that have queued up for one
@@ -9,10 +9,10 @@ use trellis_store::WholeRecord;
 use trellis_types::{PointKey, payload};
 
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
-use crate::Refusal;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
+use crate::{Edit, Precondition, Refusal};
 
 /// Further changes join a write until they have this many bytes, which bounds the time of one merge.
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
@@ -27,8 +27,11 @@ impl DirectoryOwner {
         old: DirectoryEntry,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let is_needed = match queue.waiting[0].request.action {
-            Action::SetPayload(_) => true,
+        let action = &queue.waiting[0].request.action;
+        let is_delete = matches!(action, Action::Edit(Edit::Delete, _));
+        let is_needed = match *action {
+            Action::Edit(_, Precondition::Exists) => !is_delete,
+            Action::SetPayload(_) | Action::Edit(..) => true,
             Action::Reassign { from, has_payload, .. } => {
                 from.address == old.address && (has_payload || from != old)
             }
@@ -39,7 +42,7 @@ impl DirectoryOwner {
             return false;
         }
         let partition = turn.state.owner(old.address.cell);
-        if let Err(why) = has_room(turn, partition, false) {
+        if let Err(why) = has_room(turn, partition, is_delete) {
             turn.cx.respond(self.take_first(id).ticket, ItemResponse::Refused(why));
             self.ready.push(id);
             turn.cx.resume_soon();
@@ -79,13 +82,14 @@ impl DirectoryOwner {
     }
 
     /// Refuses a change of payload, or proposes it along with the others that wait for the same id.
+    /// `change` is given the stored payload, and answers as [`IdQueue::merge`] does.
     pub(super) fn amend(
         &mut self,
         turn: &mut LeaderTurn,
         ticket: ItemTicket,
         id: PointKey,
         old: Option<DirectoryEntry>,
-        change: &[u8],
+        change: impl FnOnce(&IdQueue, &[u8]) -> Option<(Vec<u8>, Vec<ItemTicket>)>,
     ) {
         // These two refusals are reads of the id, so they wait for the leadership to be confirmed.
         let Some(old) = old else {
@@ -94,7 +98,7 @@ impl DirectoryOwner {
         let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
         let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
         let record = queue.take_record(old);
-        let Some((payload, merged)) = queue.merge(&record.payload, change) else {
+        let Some((payload, merged)) = change(queue, &record.payload) else {
             return self
                 .unconfirmed
                 .push((ticket, ItemResponse::Refused(Refusal::PayloadTooLarge)));
@@ -108,8 +112,7 @@ impl DirectoryOwner {
         // The merged changes are the first that wait, so one pass finds them.
         let mut rest = merged.iter().peekable();
         queue.waiting.retain(|waiting| rest.next_if_eq(&&waiting.request.ticket).is_none());
-        // A mark is left behind if the write that another was coalesced into has been refused.
-        queue.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
+        queue.clear_marks();
         queue.step = QueueStep::Proposed;
         self.waiting_requests -= merged.len();
         let record = WholeRecord { payload: payload.into(), ..record };
@@ -118,6 +121,25 @@ impl DirectoryOwner {
 }
 
 impl IdQueue {
+    /// Checks a precondition against the id's present entry, `old`.
+    pub(super) fn check(
+        &self,
+        only_if: &Precondition,
+        old: Option<DirectoryEntry>,
+    ) -> Result<(), Refusal> {
+        let old = old.ok_or(Refusal::NoSuchPoint)?;
+        let stored = || {
+            let record = self.record.as_ref().filter(|record| record.revision == old.version);
+            record.expect("the request has waited for its record")
+        };
+        let holds = match only_if {
+            Precondition::Exists => true,
+            Precondition::Matches(filter) => filter.matches(stored().id, &stored().payload),
+            Precondition::HasPayload(payload) => stored().payload == *payload,
+        };
+        holds.then_some(()).ok_or(Refusal::PreconditionFailed)
+    }
+
     fn take_record(&mut self, old: DirectoryEntry) -> WholeRecord {
         let record = self.record.take().filter(|record| record.revision == old.version);
         *record.expect("the request has waited for its record")
@@ -125,7 +147,7 @@ impl IdQueue {
 
     /// Merges `first` into a stored payload, and then the waiting changes unless the result would be too
     /// large. Returns the new payload, and the tickets of the waiting changes that it includes.
-    fn merge(&self, stored: &[u8], first: &[u8]) -> Option<(Vec<u8>, Vec<ItemTicket>)> {
+    pub(super) fn merge(&self, stored: &[u8], first: &[u8]) -> Option<(Vec<u8>, Vec<ItemTicket>)> {
         let (mut changes, mut tickets, mut bytes) = (vec![first], Vec::new(), 0);
         for waiting in &self.waiting {
             if let Action::SetPayload(change) = &waiting.request.action

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, Error, FilterRequest, Id,
-    PayloadChange, Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest,
-    StoredPoint, WriteReply,
+    Alias, Collection, CollectionSettings, CollectionUpdate, Error, FilterRequest, Id, Point,
+    PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply, payload,
 };
 use trellis_cluster::CollectionMetadata;
-use trellis_qdrant::{ADVICE, Backend, Route, Target};
+use trellis_qdrant::{ADVICE, Backend, PayloadEdit, Route, Target};
+use trellis_replica::Edit;
 
 use super::json::parse_body;
 use crate::api::call::Call;
@@ -64,6 +64,19 @@ pub fn refuse(error: Error) -> Response {
 }
 
 impl OwnCalls<'_> {
+    /// Checks a change of payload against the collection's fields.
+    async fn admit(
+        &self,
+        target: &Target,
+        PayloadEdit { json, replaces }: PayloadEdit,
+    ) -> Result<Edit> {
+        let check = |stored: &CollectionMetadata| {
+            ready(payload::validate(&json, &stored.point_schema.fields).map(drop))
+        };
+        self.service.resolve(&target.name, 1, check).await?;
+        Ok(if replaces { Edit::Replace(json.into()) } else { Edit::Merge(json.into()) })
+    }
+
     /// Charges for points, given the number of floats and the payload of each.
     fn hold<'p>(&self, points: impl Iterator<Item = (usize, &'p str)>) -> Result<()> {
         let bytes = |(floats, json): (usize, &str)| {
@@ -145,12 +158,18 @@ impl Backend for OwnCalls<'_> {
         self.service.upsert(self.call, &target.name, points).await
     }
 
-    async fn set_payload(
+    async fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> Result<()> {
+        self.service.edit_ids(self.call, &target.name, &ids, self.admit(target, edit).await?).await
+    }
+
+    async fn edit_payloads_by_filter(
         &self,
         target: &Target,
-        changes: Vec<PayloadChange>,
-    ) -> Result<WriteReply> {
-        self.service.set_payload(self.call, &target.name, changes).await
+        request: FilterRequest,
+        edit: PayloadEdit,
+    ) -> Result<()> {
+        let edit = self.admit(target, edit).await?;
+        self.service.edit_by_filter(self.call, &target.name, request, edit).await.map(drop)
     }
 
     async fn delete(&self, target: &Target, ids: Vec<Id>) -> Result<WriteReply> {

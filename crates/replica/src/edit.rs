@@ -1,0 +1,55 @@
+//! Writes that say what they assume of their point.
+//!
+//! The id's directory checks the precondition while it holds the id's queue, so no other write can come
+//! between the check and the commit. The log gets an ordinary delete or change of payload.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_filter::Filter;
+use trellis_types::payload::{self, Payload};
+
+/// What is to become of a point that exists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Edit {
+    Delete,
+    /// [Merges](payload::merge) a JSON object into the payload.
+    Merge(Bytes),
+    /// Makes a JSON object the whole payload.
+    Replace(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Precondition {
+    Exists,
+    /// Unlike a known payload, this cannot be starved by other writes of the id.
+    Matches(Arc<Filter>),
+    /// The payload, in its stored form, is still this one.
+    HasPayload(Bytes),
+}
+
+impl Edit {
+    /// About how large the edit is with its precondition.
+    pub(crate) fn bytes(&self, precondition: &Precondition) -> usize {
+        let precondition_bytes = match precondition {
+            Precondition::Matches(filter) => filter.memory_bytes(),
+            Precondition::HasPayload(stored) => stored.len(),
+            Precondition::Exists => 0,
+        };
+        precondition_bytes + self.json_bytes()
+    }
+
+    pub fn json_bytes(&self) -> usize {
+        match self {
+            Self::Delete => 0,
+            Self::Merge(json) | Self::Replace(json) => json.len(),
+        }
+    }
+}
+
+/// A stored payload with other JSON, unless that is too long or either is malformed.
+pub(crate) fn replaced(stored: &[u8], json: &[u8]) -> Option<Vec<u8>> {
+    let json = str::from_utf8(json).ok().filter(|json| json.len() <= payload::MAX_JSON_BYTES)?;
+    Some(Payload { json, ..Payload::decode(stored)? }.encode())
+}

@@ -256,6 +256,10 @@ impl Leases {
         LeaseReport { applied: self.applied, holders }
     }
 
+    pub fn boot_of(&self, member: MemberId) -> Option<BootId> {
+        self.boots.get(&member).copied()
+    }
+
     /// Notes the boot from which a message comes, and forgets the report of any other.
     pub fn hear(&mut self, from: MemberId, boot_id: BootId) {
         if self.boots.insert(from, boot_id) != Some(boot_id) {

@@ -330,12 +330,14 @@ impl RaftMessage {
                 self.log_term > 0 && self.entries.iter().all(|e| (1..=self.term).contains(&e.term))
             }
             MessageType::MsgAppendResponse => self.index <= last_index,
-            MessageType::MsgHeartbeat => self.commit <= last_index,
             _ => true,
         };
         if !plausible || !(1..MAX_COUNTER).contains(&self.term) || self.index >= MAX_COUNTER {
             return None;
         }
+        // Raft would adopt a heartbeat's commit index without comparing terms, trusting that this log is
+        // still the one that was acknowledged.
+        let commit = if msg_type == MessageType::MsgHeartbeat { 0 } else { self.commit };
         let entries = self.entries.into_iter().zip(self.index + 1..);
         Some(Message {
             msg_type,
@@ -343,7 +345,7 @@ impl RaftMessage {
             term: self.term,
             index: self.index,
             log_term: self.log_term,
-            commit: self.commit,
+            commit,
             commit_term: self.commit_term,
             reject: self.rejected_with_hint.is_some(),
             reject_hint: self.rejected_with_hint.unwrap_or(0),

@@ -408,7 +408,6 @@ impl Group {
             }
             SenderRole::Follower if term == raft.term => {
                 self.heard_follower(from, term);
-                self.check_log_end(from, heartbeat.log_end.1);
                 self.match_applied(from, heartbeat.report.applied);
                 self.step(message(MessageType::MsgHeartbeatResponse));
             }

@@ -36,8 +36,6 @@ pub(super) struct Leadership {
     ticks: u32,
     /// The tick at which each follower was last heard.
     heard_at: BTreeMap<MemberId, u32>,
-    /// How many heartbeats in a row have shown a follower's log to be shorter than it acknowledged.
-    short_heartbeats: BTreeMap<MemberId, u32>,
     pub commitment: Commitment,
     pub settlement: Settlement,
     pub windows: BTreeMap<MemberId, AppendWindow>,
@@ -254,17 +252,15 @@ impl Group {
         }
     }
 
-    /// Forgets what a follower has acknowledged, if its log keeps ending before that. Its disk has then
-    /// gone back, by no more than was safe to lose, and Raft would never send those entries again.
-    pub(super) fn check_log_end(&mut self, from: MemberId, last_index: u64) {
-        let progress = self.node.raft.mut_prs().get_mut(from.to_raft());
-        let (Some(leadership), Some(progress)) = (&mut self.leadership, progress) else { return };
-        let count = leadership.short_heartbeats.entry(from).or_default();
-        *count = if last_index < progress.matched { *count + 1 } else { 0 };
-        if *count > QUORUM_SILENCE_TICKS {
-            progress.matched = 0;
+    /// Forgets what a follower acknowledged in another boot. Its disk may have gone back since, by no more
+    /// than was safe to lose, and Raft would never send those entries again.
+    pub(super) fn forget_progress(&mut self, follower: MemberId) {
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(follower.to_raft())
+            && progress.matched > 0
+        {
+            // The next append asks whether it still has the last entry that it acknowledged.
             progress.become_probe();
-            progress.next_idx = last_index + 1;
+            progress.matched = 0;
         }
     }
 

@@ -346,6 +346,9 @@ impl Group {
             return;
         }
         self.needs_advance = true;
+        if self.leases.boot_of(from).is_some_and(|last| last != sent_by) {
+            self.forget_progress(from);
+        }
         self.leases.hear(from, sent_by);
         match &message {
             GroupMessage::Heartbeat(beat) => self.hear_answer(from, Answer::Running(beat.log_end)),

@@ -14,4 +14,5 @@ mod quorums;
 mod random;
 mod replication;
 mod revival;
+mod unnoticed_disks;
 mod witnesses;

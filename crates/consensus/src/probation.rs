@@ -4,6 +4,12 @@
 //! that has been removed or has lost its disk does not count. If that leaves too few, or the log names
 //! no committee, then every server of the cluster must vouch.
 //!
+//! So must they if the disk has a group's only vote. Any other old replica needs a second voter, which knows
+//! better. This one could answer alone, and what it did alone was never notarised.
+//!
+//! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
+//! and they knew this server by another disk, then this one has been replaced, and counts as old.
+//!
 //! The other peers are given a moment too, counting from the first reply, in case a second disk is bad.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,8 +36,6 @@ pub struct RequiredWitnesses {
     pub dispensable: BTreeSet<ServerId>,
     /// An operator has said to do without these, at the risk that the disk is old.
     pub waived: BTreeSet<ServerId>,
-    /// An operator has asked for a revival, and so expects notaries to have lost their disks.
-    pub expects_lost_disks: bool,
 }
 
 /// What decides whom a restarted server waits for.
@@ -40,6 +44,8 @@ pub(crate) struct Jury<'a> {
     pub required: &'a RequiredWitnesses,
     pub peers: &'a Peers,
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
+    /// The server is a majority of some group by itself.
+    pub has_only_vote: bool,
 }
 
 #[derive(Debug, Default)]
@@ -49,12 +55,36 @@ pub(crate) struct Probation {
     partners_of_copy: BTreeSet<ServerId>,
     /// The incarnation in which each server last vouched, or `None` if its own disk was old.
     vouched: BTreeMap<ServerId, Option<Incarnation>>,
+    /// The incarnations of other servers that the disk had heard of.
+    known: BTreeSet<(ServerId, Incarnation)>,
+    /// A witness knew this server in another incarnation first.
+    has_other_incarnation: bool,
     waited_ticks: u32,
 }
 
 impl Probation {
-    pub fn new(partners_of_copy: BTreeSet<ServerId>) -> Self {
-        Self { partners_of_copy, ..Self::default() }
+    pub fn new(
+        partners_of_copy: BTreeSet<ServerId>,
+        known: BTreeSet<(ServerId, Incarnation)>,
+    ) -> Self {
+        Self { partners_of_copy, known, ..Self::default() }
+    }
+
+    pub fn hear_of_other_incarnation(&mut self) {
+        self.has_other_incarnation = true;
+    }
+
+    /// Whether the server is known by another disk, and no witness so far dates from this one's time.
+    pub fn is_forgotten(&self, jury: &Jury) -> bool {
+        let is_contemporary = |(&server, &life): (&ServerId, &Option<Incarnation>)| {
+            // The committee is the surer guide, since a disk goes on hearing of others while it waits.
+            let logged = jury.committees.and_then(|both| both.current.members.get(&server));
+            match logged.filter(|&&logged| logged != Incarnation::default()) {
+                Some(&logged) => life.is_none_or(|life| life == logged),
+                None => life.is_none_or(|life| self.known.contains(&(server, life))),
+            }
+        };
+        self.has_other_incarnation && !self.vouched.iter().any(is_contemporary)
     }
 
     pub fn vouch(&mut self, witness: ServerId, incarnation: Option<Incarnation>) {
@@ -69,13 +99,11 @@ impl Probation {
 
     /// How many more of a committee's members must vouch.
     fn shortfall(&self, committee: &Committee, jury: &Jury) -> usize {
-        let RequiredWitnesses { waived, expects_lost_disks, .. } = jury.required;
         let counts = |notary| {
-            let remembers = |&life| life == Some(committee.members[&notary]) || *expects_lost_disks;
+            let remembers = |&life| life == Some(committee.members[&notary]);
             self.vouched.get(&notary).is_some_and(remembers) && !(jury.is_removed)(notary)
         };
-        let is_excused =
-            |notary| waived.contains(&notary) || *expects_lost_disks && (jury.is_removed)(notary);
+        let is_excused = |notary| jury.required.waived.contains(&notary);
         let unexcused = committee.count(|notary| !counts(notary) && !is_excused(notary));
         committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
     }
@@ -90,7 +118,9 @@ impl Probation {
         let is_out_of_reach = |committee: &Committee| {
             committee.count(|notary| self.is_silent(notary, jury)) < self.shortfall(committee, jury)
         };
-        jury.committees.is_none_or(|committees| committees.both().any(is_out_of_reach))
+        jury.has_only_vote
+            || self.is_forgotten(jury)
+            || jury.committees.is_none_or(|committees| committees.both().any(is_out_of_reach))
     }
 
     /// The servers of which some or all must still vouch for the disk, with no time-out.

@@ -101,7 +101,8 @@ pub(crate) struct ServerHeartbeat {
     pub verdict: Option<DiskVerdict>,
     pub roles: Roles,
     pub payload: Bytes,
-    /// The last claim that the sender knows of a server that is down.
+    /// The last claim that the sender knows of a server that is down. If it names the addressee, it is of
+    /// another incarnation, which the sender heard of before the present one.
     pub hearsay: Option<Box<(ServerId, Claim)>>,
 }
 

@@ -17,7 +17,7 @@ use crate::log::Doubt;
 
 /// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
 /// that were replaced long ago.
-const INCARNATIONS_REMEMBERED: usize = 8;
+const INCARNATIONS_REMEMBERED: usize = 64;
 
 /// Identifies a period in which a server has lost none of its durable state. A new incarnation
 /// begins with an empty disk, or with one that is found to be old.
@@ -112,6 +112,20 @@ impl Witness {
     /// The furthest claim of the incarnation that was last to be heard of.
     pub fn newest_claim(&self, server: ServerId) -> Option<Claim> {
         self.claims.get(&server)?.first().copied()
+    }
+
+    /// If this boot of a server has yet to take part, and the server was first known here in another
+    /// incarnation, the last claim of that one.
+    pub fn first_known_instead(&self, server: ServerId, boot_id: BootId) -> Option<Claim> {
+        let (first, later) = self.claims.get(&server)?.split_last()?;
+        let is_waiting =
+            |claim: &Claim| claim.boot_id == boot_id && claim.synced == claim.started_at;
+        later.iter().any(is_waiting).then_some(*first)
+    }
+
+    pub fn incarnations(&self) -> BTreeSet<(ServerId, Incarnation)> {
+        let servers = self.claims.iter();
+        servers.flat_map(|(&id, claims)| claims.iter().map(move |c| (id, c.incarnation))).collect()
     }
 
     pub fn restore(&mut self, server: ServerId, incarnations: Vec<Claim>) {

@@ -18,31 +18,29 @@ use crate::Config;
 pub enum Waiver {
     /// This witness is gone for good. It lapses when the witness is up.
     Witness(ServerId),
-    /// Witnesses are expected to have lost their disks. It lapses when the wait is over.
-    LostDisks,
     /// Groups may go on without what only lost disks had. It lapses when every group has a leader.
     LostWrites,
 }
-
-const OF_REVIVE: [Waiver; 2] = [Waiver::LostDisks, Waiver::LostWrites];
 
 impl Waiver {
     fn file(self) -> String {
         match self {
             Self::Witness(server) => format!("lapsed-without-witness-{server}"),
-            Self::LostDisks => "lapsed-revive-wait".into(),
             Self::LostWrites => "lapsed-revive".into(),
         }
     }
 
     fn of_file(name: &str) -> Option<Self> {
         let server = name.rsplit('-').next()?.parse().ok().map(ServerId);
-        OF_REVIVE.into_iter().chain(server.map(Self::Witness)).find(|waiver| waiver.file() == name)
+        [Self::LostWrites]
+            .into_iter()
+            .chain(server.map(Self::Witness))
+            .find(|waiver| waiver.file() == name)
     }
 
     fn effect(self) -> &'static str {
         match self {
-            Self::Witness(_) | Self::LostDisks => "shortens the wait for witnesses",
+            Self::Witness(_) => "shortens the wait for witnesses",
             Self::LostWrites => "revives anything",
         }
     }
@@ -56,7 +54,7 @@ impl fmt::Display for Waiver {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Witness(server) => write!(f, "--without-witness {server}"),
-            Self::LostDisks | Self::LostWrites => write!(f, "--revive"),
+            Self::LostWrites => write!(f, "--revive"),
         }
     }
 }
@@ -71,7 +69,7 @@ pub fn lapse_on_new_disk(config: &Config, disk: &Arc<dyn Disk>) -> Result<(), Er
 pub fn in_force(config: &Config, disk: &dyn Disk) -> Result<BTreeSet<Waiver>, Error> {
     let witnesses = config.without_witnesses.iter().copied().map(Waiver::Witness);
     let mut given =
-        BTreeSet::from_iter(witnesses.chain(OF_REVIVE.into_iter().filter(|_| config.revive)));
+        BTreeSet::from_iter(witnesses.chain(config.revive.then_some(Waiver::LostWrites)));
     for file in disk.list()? {
         let Some(waiver) = Waiver::of_file(&file) else { continue };
         if given.remove(&waiver) {

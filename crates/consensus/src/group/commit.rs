@@ -196,10 +196,12 @@ impl Group {
         }
     }
 
-    /// Whether a third voter may be about to join two. Entries must not follow that change until
+    /// Whether a voter may be about to join one or two. Entries must not follow that change until
     /// it is applied. Raft could commit them with it, as being on every disk, while the new voter
     /// lacks them.
-    pub(super) fn may_be_gaining_a_third_voter(&self) -> bool {
-        self.node.raft.pending_conf_index > self.applied() && self.membership.voters().count() == 2
+    pub(super) fn may_be_gaining_a_voter(&self) -> bool {
+        self.node.raft.pending_conf_index > self.applied()
+            && self.others().next().is_some()
+            && self.membership.voters().count() <= 2
     }
 }

@@ -104,7 +104,7 @@ impl Group {
     /// one message.
     pub(super) fn add_entry(&mut self, entry: LogEntry, urgency: Urgency) -> Result<u64, NotTaken> {
         self.leadership_mut()?;
-        if self.may_be_gaining_a_third_voter() {
+        if self.may_be_gaining_a_voter() {
             return Err(NotTaken::Busy);
         }
         let index = self.last_index() + 1;

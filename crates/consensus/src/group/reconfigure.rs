@@ -70,6 +70,12 @@ impl Group {
         }
     }
 
+    /// Whether this replica is the only voter, or will be once it has applied its log.
+    pub fn may_have_only_vote(&self) -> bool {
+        self.membership.voters().eq([self.me])
+            || self.has_unapplied_membership() && self.latest_membership().voters().eq([self.me])
+    }
+
     pub(super) fn has_unapplied_membership(&self) -> bool {
         self.node.store().after(self.applied()).any(|entry| entry.is_membership)
     }
@@ -180,6 +186,7 @@ impl Group {
             // Searches must see the new fence before this replica reports that it has applied it.
             self.publish_lease(self.published_lease, effects);
         }
+        let had_only_vote = self.membership.voters().eq([self.me]);
         self.membership = next;
         self.is_lease_steady = false;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !is_removal) {
@@ -187,7 +194,12 @@ impl Group {
         }
         // Save the commit index. After a restart, the members that could confirm again that this
         // change is committed may be gone.
-        effects.log.push(self.state_record());
+        let batch = effects.log.push(self.state_record());
+        if had_only_vote {
+            // Later entries wait for that sync. So whoever has one can tell that a disk is old if it
+            // still has the only vote.
+            self.vote_batch = Some(batch);
+        }
         self.heartbeat_soon();
     }
 

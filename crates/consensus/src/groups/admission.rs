@@ -53,7 +53,8 @@ impl Groups {
 
     fn jury(&self) -> Jury<'_> {
         let Self { notaries, required, peers, is_removed, .. } = self;
-        Jury { committees: notaries.committees(), required, peers, is_removed }
+        let has_only_vote = self.groups.values().any(Group::may_have_only_vote);
+        Jury { committees: notaries.committees(), required, peers, is_removed, has_only_vote }
     }
 
     pub(super) fn claim(&self) -> Claim {
@@ -74,6 +75,14 @@ impl Groups {
         let Packet { claim, heartbeat, notes, .. } = packet;
         let verdict = self.witness.judge(from, *claim);
         self.peers.set_verdict(from, verdict);
+        let hearsay = heartbeat.as_ref().and_then(|beat| beat.hearsay.as_deref());
+        if let (Admission::Restarted(probation), Some((of, other))) = (&mut self.admission, hearsay)
+            && *of == self.config.server
+            && other.incarnation != self.incarnation
+            && !self.groups.is_empty()
+        {
+            probation.hear_of_other_incarnation();
+        }
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
@@ -82,7 +91,7 @@ impl Groups {
         if verdict.lacks.is_some() {
             return false;
         }
-        if let Some(&(server, claim)) = heartbeat.as_ref().and_then(|beat| beat.hearsay.as_deref())
+        if let Some(&(server, claim)) = hearsay
             && server != self.config.server
         {
             self.witness.overhear(server, claim);
@@ -140,6 +149,12 @@ impl Groups {
         let Admission::Restarted(probation) = &self.admission else { return };
         if !probation.is_over(&self.jury()) {
             return;
+        }
+        if probation.is_forgotten(&self.jury()) {
+            tracing::warn!(
+                "no server remembers this disk, and another has been used since: its replicas will be rebuilt"
+            );
+            return self.begin_new_incarnation();
         }
         // A witness that is away may know of a later position, but nothing rested on that. Were it
         // believed on its return, this server would lose its replicas at a time that nobody chose.

@@ -312,6 +312,11 @@ impl Groups {
         {
             heartbeats.values_mut().for_each(|beat| beat.hearsay = Some(Box::new(hearsay)));
         }
+        for (&to, beat) in &mut heartbeats {
+            let other =
+                beat.verdict.and_then(|on| self.witness.first_known_instead(to, on.boot_id));
+            beat.hearsay = other.map(|claim| Box::new((to, claim))).or(beat.hearsay.take());
+        }
         if matches!(self.admission, Admission::Left) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
             // the echo tells them at once that this server has left.

@@ -94,7 +94,9 @@ impl Groups {
             started_at: log.synced_position(),
             doubt: recovery.doubt,
             admission: match incarnation {
-                Some(_) => Admission::Restarted(Probation::new(partners_of_copy)),
+                Some(_) => {
+                    Admission::Restarted(Probation::new(partners_of_copy, witness.incarnations()))
+                }
                 None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
             required: RequiredWitnesses::default(),

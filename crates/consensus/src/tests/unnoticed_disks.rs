@@ -31,3 +31,44 @@ fn a_follower_that_goes_back_to_uncommitted_entries_commits_none_of_them() {
     assert_eq!(cluster.state(0, GROUP), cluster.state(leader, GROUP));
     assert_eq!(cluster.groups(0).incarnation(), incarnation);
 }
+
+fn wait_for_three_voters(cluster: &mut Cluster) {
+    cluster.wait_until("three vote", |c| {
+        c.set_replicas(GROUP, &[0, 1, 2]);
+        (0..3).all(|server| c.answers(server))
+    });
+    cluster.write();
+}
+
+#[test]
+fn a_disk_from_when_it_had_the_only_vote_waits_for_every_server() {
+    let mut cluster = Cluster::with_group(6, &[0]);
+    cluster.run_for(ms(2000));
+    (3..6).for_each(|server| cluster.kill(server));
+    let old = cluster.servers[0].disk.clone();
+    wait_for_three_voters(&mut cluster);
+
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.restart_with(0, old);
+    (3..6).for_each(|server| cluster.start(server));
+    cluster.assert_waits(0, &[1, 2]);
+    (1..3).for_each(|server| cluster.start(server));
+    wait_for_three_voters(&mut cluster);
+}
+
+#[test]
+fn a_disk_that_no_witness_remembers_is_rebuilt() {
+    for replaced in [&[0, 1, 2][..], &[0; 9]] {
+        let mut cluster = Cluster::with_group(3, &[0]);
+        cluster.run_for(ms(2000));
+        let (old, incarnation) = (cluster.servers[0].disk.clone(), cluster.groups(0).incarnation());
+        wait_for_three_voters(&mut cluster);
+        for &server in replaced {
+            cluster.restart_with(server, Disk::new());
+            wait_for_three_voters(&mut cluster);
+        }
+        cluster.restart_with(0, old);
+        wait_for_three_voters(&mut cluster);
+        assert_ne!(cluster.groups(0).incarnation(), incarnation);
+    }
+}

@@ -54,7 +54,6 @@ impl Witnesses {
         }
         let has_lapsed = |waiver: &Waiver| match *waiver {
             Waiver::Witness(server) => cx.groups.peer(server).is_some_and(|peer| peer.up),
-            Waiver::LostDisks => cx.groups.is_admitted(),
             Waiver::LostWrites => is_revived,
         };
         let lapsed = Vec::from_iter(self.waivers.extract_if(.., has_lapsed));
@@ -105,7 +104,6 @@ impl Witnesses {
             draining: metadata.draining.clone(),
             dispensable: metadata.voters.iter().copied().collect(),
             waived: config.without_witnesses.iter().copied().filter(is_waived).collect(),
-            expects_lost_disks: self.waivers.contains(&Waiver::LostDisks),
         };
         groups.require_witnesses(required);
     }

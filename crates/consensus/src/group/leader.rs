@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
-use raft::{ReadState, StateRole};
+use raft::{ProgressState, ReadState, StateRole};
 use trellis_types::ServerId;
 use trellis_types::timing::QUORUM_SILENCE_TICKS;
 
@@ -237,10 +237,15 @@ impl Group {
     ///
     /// It also advances the next index to send. A late rejection can take that back to an entry
     /// that the follower has, and once the tail has dropped that entry Raft sends nothing.
+    ///
+    /// A probe of a later entry is left to finish. A restarted follower has applied far less than it
+    /// has, and going back to that could cost a snapshot.
     pub(super) fn match_applied(&mut self, from: MemberId, applied: u64) {
         let progress = self.node.raft.prs().get(from.to_raft());
         let is_set_back = progress.is_some_and(|peer| peer.next_idx <= applied);
-        let is_news = self.matched(from) < applied || is_set_back;
+        let probes_later = progress
+            .is_some_and(|peer| peer.state == ProgressState::Probe && peer.next_idx - 1 > applied);
+        let is_news = self.matched(from) < applied && !probes_later || is_set_back;
         if is_news && applied <= self.node.raft.raft_log.committed {
             self.step(Message {
                 msg_type: MessageType::MsgAppendResponse,

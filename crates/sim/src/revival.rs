@@ -294,6 +294,12 @@ mod tests {
         revived.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     }
 
+    /// Runs the first `seeds`, and then more until one has left the collection read-only, as only a few do.
+    fn run_until_read_only(seeds: u64, is_read_only: impl Fn(u64) -> bool + Sync) {
+        let ends: Vec<_> = (0..seeds).into_par_iter().map(&is_read_only).collect();
+        assert!(ends.contains(&true) || (seeds..10 * seeds).any(is_read_only));
+    }
+
     /// As an operator must, where `--revive` is left over from an earlier loss.
     fn renew_revive(world: &World) {
         world.machines.iter().for_each(|machine| _ = machine.disk.remove("lapsed-revive"));
@@ -395,6 +401,8 @@ mod tests {
         let revived = Vec::from_iter(before.iter().filter(|p| shared(p) == lost).map(|p| p.id));
         let wiped = machines_of(world, &lost);
         let down = machines_of(world, &before[0].replicas).into_iter().find(|m| !wiped.contains(m));
+        // Empty servers cannot vouch for the survivors' disks, so those would wait for this one.
+        world.without_witnesses = vec![world.api_view(down.unwrap()).unwrap().server];
         world.crash(down.unwrap());
         world.run_for(GRACE);
         restart_reviving(world, &wiped, down);
@@ -486,8 +494,7 @@ mod tests {
     #[test]
     fn a_read_only_collection_is_unchanged_by_a_second_revival() {
         let revive = |seed| revive_twice(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        let were_read_only: Vec<_> = (0..16).into_par_iter().map(revive).collect();
-        assert!(were_read_only.contains(&true));
+        run_until_read_only(16, revive);
     }
 
     /// Deletes an id while one replica of its home is down, begins to insert it again, and loses the
@@ -726,7 +733,7 @@ mod tests {
         {
             let revive = |seed| revive_from_an_old_generation(seed, partitions, phase);
             let ends: Vec<_> = (0..4).into_par_iter().map(revive).collect();
-            assert!(ends.contains(&Revived::ReadOnly));
+            assert!(ends.contains(&Revived::ReadOnly), "{ends:?}");
         }
     }
 
@@ -897,8 +904,7 @@ mod tests {
 
     #[test]
     fn a_collection_revived_from_a_replica_that_missed_writes_can_be_read_in_full() {
-        let ends: Vec<_> = (0..12).into_par_iter().map(|seed| revive(seed, true)).collect();
-        assert!(ends.contains(&Revived::ReadOnly));
+        run_until_read_only(12, |seed| revive(seed, true) == Revived::ReadOnly);
     }
 
     #[test]

@@ -56,6 +56,7 @@ impl World {
         config.server.zone = self.scenario.zones.map(|zones| (server % zones).to_string());
         config.rebuild_after = self.scenario.rebuild_after;
         config.revive = self.is_reviving;
+        config.without_witnesses = self.without_witnesses.clone();
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;
         // The runs that drop collections also erase, often enough to meet their faults.

@@ -22,8 +22,8 @@ use bytes::Bytes;
 use trellis_graph::Graph;
 use trellis_node::{ApiView, Input, Reply, Request, RequestId};
 use trellis_replica::WriteLayout;
-use trellis_types::PartitionId;
 use trellis_types::format::{FormatVersion, newest_encoded_by};
+use trellis_types::{PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::builds::UpgradeProgress;
@@ -68,6 +68,8 @@ pub struct World {
     pub layout: Option<Arc<WriteLayout>>,
     /// Whether servers start with `--revive`.
     pub is_reviving: bool,
+    /// The servers that `--without-witness` names, for those that start from now on.
+    pub without_witnesses: Vec<ServerId>,
     upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.
     format: FormatVersion,
@@ -101,6 +103,7 @@ impl World {
             spread_kept: Ok(()),
             layout: None,
             is_reviving: false,
+            without_witnesses: Vec::new(),
             upgrade: UpgradeProgress::NotBegun,
             format: FormatVersion::FLOOR,
             event_queue: EventQueue::default(),

@@ -528,10 +528,14 @@ impl Peers {
     }
 
     pub fn holds_lease(&self, server: ServerId, group: GroupId) -> bool {
+        self.leases_of(server).binary_search(&group).is_ok()
+    }
+
+    pub fn leases_of(&self, server: ServerId) -> &[GroupId] {
         let of_peer =
             || self.peers.get(&server)?.live_heartbeat().map(|heartbeat| &heartbeat.roles);
         let roles = if server == self.me { Some(&self.roles) } else { of_peer() };
-        roles.is_some_and(|roles| roles.leases.binary_search(&group).is_ok())
+        roles.map_or(&[], |roles| &roles.leases)
     }
 
     pub fn version(&self) -> u64 {

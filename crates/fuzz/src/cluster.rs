@@ -140,7 +140,7 @@ impl FuzzedServer {
                     }
                     self.api_view = api_view;
                 }
-                Output::Stopped => {}
+                Output::Reached(_) | Output::Stopped => {}
             }
         }
     }

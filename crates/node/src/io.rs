@@ -1,6 +1,6 @@
 //! What passes between a [`Node`](crate::Node) and its host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,6 +49,9 @@ pub enum Output {
     /// A message for another node. The host need not guarantee its delivery. One that
     /// `is_urgent` is small, and should overtake those that are queued.
     Send { to: Endpoint, channel: Channel, message: Bytes, is_urgent: bool },
+    /// The addresses at which this node is known to be heard, from now on. A connection to any other
+    /// may lead to the wrong process.
+    Reached(BTreeSet<Endpoint>),
     /// A job to run on any thread, and to answer with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
     /// The reply to a request. Every request gets exactly one.
@@ -75,7 +78,7 @@ pub struct ApiView {
     pub metadata: Arc<Metadata>,
     /// The collections whose routers have arrived.
     pub layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
-    /// Whether every replica placed on this server may answer searches.
+    /// Whether the server should be sent requests. See `member/readiness.rs`.
     pub ready: bool,
     /// The servers that are about to stop, and that clients should turn away from.
     pub leaving: Vec<ServerId>,

@@ -209,6 +209,7 @@ impl Node {
                         self.outputs.retain(|output| matches!(output, Output::Reply(..)));
                     }
                     self.outputs.extend([Output::ApiView(None), Output::View(Arc::default())]);
+                    self.outputs.push(Output::Reached(Default::default()));
                     self.state = match ending {
                         MemberEnding::Left => NodeState::Stopping,
                         MemberEnding::Incompatible(format) => self

@@ -35,7 +35,7 @@ const BEAT: Duration = Duration::from_millis(14);
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = ticks(9).checked_div(10).unwrap();
-const CLOSE_STRANGERS_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_LINKS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Control {
     node: Node,
@@ -46,7 +46,7 @@ pub struct Control {
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
-    close_strangers_at: Moment,
+    review_links_at: Moment,
     /// What the search threads had done when their load was last measured.
     work: WorkCounts,
     /// When the turns so far would have ended, had they all been evenly spaced.
@@ -72,7 +72,7 @@ impl Control {
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
-            close_strangers_at: Moment::ZERO,
+            review_links_at: Moment::ZERO,
             work: WorkCounts::default(),
             paced_until: Moment::ZERO,
             search_load: 0.0,
@@ -109,9 +109,10 @@ impl Control {
                 self.node.handle(Input::Message(message), turn);
             }
             events.into_iter().for_each(|event| self.handle_event(event, turn));
-            if turn >= self.close_strangers_at {
-                self.close_strangers_at = turn + CLOSE_STRANGERS_EVERY;
+            if turn >= self.review_links_at {
+                self.review_links_at = turn + REVIEW_LINKS_EVERY;
                 self.peers.close_silent_strangers(Instant::now());
+                self.peers.check_routes(Instant::now());
             }
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
@@ -242,6 +243,7 @@ impl Control {
             Output::Send { to, channel, message, is_urgent } => {
                 self.peers.send(to, channel, message, is_urgent)
             }
+            Output::Reached(addresses) => self.peers.set_reached(addresses),
             Output::Job(job) => self.jobs.run(job),
             Output::Reply(id, reply) => {
                 let caller = self.callers.remove(&id).expect("a request is answered once");

@@ -611,6 +611,11 @@ impl Groups {
         self.peers.holds_lease(server, group)
     }
 
+    /// The groups for which [`Self::holds_lease`] holds, in order.
+    pub fn leases_of(&self, server: ServerId) -> &[GroupId] {
+        self.peers.leases_of(server)
+    }
+
     /// A counter that changes whenever a peer goes up or down or changes its incarnation, or a
     /// group's leader or lease holders change.
     pub fn view_version(&self) -> u64 {

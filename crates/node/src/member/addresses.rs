@@ -14,10 +14,10 @@ use trellis_types::Moment;
 
 use super::MemberContext;
 use super::refounding::groups_in_service;
-use crate::Config;
 use crate::enrolment::Enrolment;
 use crate::mover::former_address;
 use crate::wire::{Envelope, Header, IdClaim};
+use crate::{Config, Output};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -123,6 +123,13 @@ impl Addresses {
             }
         }
     }
+}
+
+/// Tells the host which of its connections are known to lead to the right server.
+pub fn report_reached(cx: &mut MemberContext) {
+    let reached = cx.messenger.relay_routes.reached(cx.now);
+    let addresses = reached.filter_map(|server| cx.messenger.endpoint_of(server).cloned());
+    cx.outputs.push(Output::Reached(addresses.collect()));
 }
 
 /// Whether a group waits for a replica that this server's id had on an earlier disk: it has none here,

@@ -6,8 +6,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::Metadata;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{Metadata, REPLICAS};
 use trellis_consensus::Groups;
 use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
@@ -161,9 +161,16 @@ impl MemberContext {
         self.partitions.index(partition).is_some_and(|index| self.now < index.lease_until())
     }
 
+    /// The servers whose replicas of a group can answer. A placement says only where replicas should
+    /// be, so one that it has given up counts until its successor serves.
     pub fn servers_serving(&self, group: PartitionId) -> impl Iterator<Item = ServerId> {
-        let placement = self.metadata.placement(group).iter().copied();
-        placement.filter(move |&server| self.serves(server, group))
+        let serves = move |&server: &ServerId| self.serves(server, group);
+        let placement = self.metadata.placement(group);
+        let placed = placement.iter().copied().filter(serves);
+        let vacancies = REPLICAS.saturating_sub(placed.clone().count());
+        let outgoing = self.liveness.outgoing(group).iter().copied();
+        let outgoing = outgoing.filter(|server| !placement.contains(server));
+        placed.chain(outgoing.filter(serves).take(vacancies))
     }
 }
 

@@ -18,6 +18,8 @@ pub struct LivenessTable {
     /// The replicas that the host last called cold.
     pub cold: Vec<PartitionId>,
     up: BTreeMap<ServerId, Present>,
+    /// The servers that hold a lease in each group though the metadata no longer has them there.
+    outgoing: BTreeMap<PartitionId, Vec<ServerId>>,
     /// Rises when a server comes or goes, or its condition changes.
     version: u64,
 }
@@ -30,7 +32,8 @@ struct Present {
 impl LivenessTable {
     pub fn new(me: ServerId, newest_format: FormatVersion, now: Moment) -> Self {
         let own = HeartbeatPayload { newest_format, ..HeartbeatPayload::default() };
-        Self { me, started: now, own, cold: Vec::new(), up: BTreeMap::new(), version: 0 }
+        let (up, outgoing) = Default::default();
+        Self { me, started: now, own, cold: Vec::new(), up, outgoing, version: 0 }
     }
 
     pub fn set_load(&mut self, load: f32) {
@@ -79,7 +82,21 @@ impl LivenessTable {
             let since = before.map_or(now, |before| before.since);
             self.up.extend(heartbeat.map(|heartbeat| (server, Present { since, heartbeat })));
         }
+        self.outgoing.clear();
+        for &server in self.up.keys() {
+            for &group in groups.leases_of(server) {
+                if !metadata.placement(group).contains(&server)
+                    && !metadata.read_replicas(group).contains(&server)
+                {
+                    self.outgoing.entry(group).or_default().push(server);
+                }
+            }
+        }
         unreadable
+    }
+
+    pub fn outgoing(&self, group: PartitionId) -> &[ServerId] {
+        self.outgoing.get(&group).map_or(&[], Vec::as_slice)
     }
 
     pub fn version(&self) -> u64 {

@@ -15,7 +15,7 @@
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
-//! | what others see | `publish`, `summaries`, `status_poll`, `status` |
+//! | what others see | `publish`, `readiness`, `summaries`, `status_poll`, `status` |
 
 mod addresses;
 mod admission;
@@ -40,6 +40,7 @@ mod lookups;
 mod messenger;
 mod metadata_voter;
 mod publish;
+mod readiness;
 mod refounding;
 mod relay_routes;
 pub mod replicas;
@@ -130,6 +131,7 @@ pub struct Member {
     usage: heat::UsageReports,
     grower: growth::Grower,
     published: publish::Published,
+    readiness: readiness::Readiness,
     summaries: summaries::Summaries,
     status_polls: status_poll::StatusPolls,
 
@@ -180,6 +182,7 @@ impl Member {
             usage: Default::default(),
             grower: Default::default(),
             published: Default::default(),
+            readiness: Default::default(),
             summaries: summaries::Summaries::new(hints),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
@@ -304,7 +307,7 @@ impl Member {
         }
         self.routers.follow_metadata(cx);
         self.replicas.start_missing(cx);
-        self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
+        self.replicas.ask_for_leases(cx, self.readiness.was_ever_ready());
 
         let versions = (cx.groups.view_version(), cx.liveness.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
@@ -318,7 +321,7 @@ impl Member {
     }
 
     fn update_api_view(&mut self) {
-        let ready = self.is_ready();
+        let ready = self.revise_readiness();
         self.published.update_api_view(&mut self.cx, ready);
     }
 
@@ -378,6 +381,7 @@ impl Member {
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
+        addresses::report_reached(cx);
         lone_disk::seek_own_names(cx);
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);

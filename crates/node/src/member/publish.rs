@@ -23,16 +23,11 @@ use crate::{ApiView, Output};
 pub struct Published {
     view: Arc<View>,
     api_view: Option<Arc<ApiView>>,
-    was_ever_ready: bool,
 }
 
 impl Published {
     pub fn is_ready(&self) -> bool {
         self.api_view.as_ref().is_some_and(|api_view| api_view.ready)
-    }
-
-    pub fn was_ever_ready(&self) -> bool {
-        self.was_ever_ready
     }
 
     pub fn update_view(&mut self, cx: &mut MemberContext, summaries: &Summaries) {
@@ -66,7 +61,6 @@ impl Published {
     }
 
     pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
-        self.was_ever_ready |= ready;
         let versions = || cx.collections.iter().map(|(&id, open)| (id, open.layout.version));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
         let is_current = |last: &Arc<ApiView>| {
@@ -95,8 +89,17 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
         let status = cx.groups.status(id).filter(|_| cx.groups.holds_lease(cx.me, id))?;
         Some(status.replicas.iter().filter(|r| r.voter).map(|r| r.server).collect())
     };
+    // A voter that the placement has given up keeps its vote until its successor has caught up.
+    let likely_voters = |id| {
+        let mut voters = cx.metadata.voters(id).to_vec();
+        let mut outgoing = cx.liveness.outgoing(id).iter().filter(|&&old| cx.votes(old, id));
+        for voter in voters.iter_mut().rev().filter(|voter| !cx.votes(**voter, id)) {
+            *voter = *outgoing.next().unwrap_or(voter);
+        }
+        voters
+    };
     let placement = |id| trellis_replica::KnownPlacement {
-        replicas: voters(id).unwrap_or_else(|| cx.metadata.voters(id).to_vec()),
+        replicas: voters(id).unwrap_or_else(|| likely_voters(id)),
         leader: cx.groups.leader(id),
     };
     let [disk_hung, disk_long_hung] = hung_disks(cx);

@@ -90,6 +90,13 @@ impl RelayRoutes {
         &self.relays
     }
 
+    /// The peers that have lately said that they hear this server directly.
+    pub fn reached(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        let hears =
+            move |peer: &PeerRoute| now < peer.known_until && !peer.unheard.contains(&self.me);
+        self.peers.iter().filter(move |(_, peer)| hears(peer)).map(|(&server, _)| server)
+    }
+
     pub fn hear(&mut self, from: ServerId, unheard: &[ServerId], is_direct: bool, now: Moment) {
         let until = now + silence(self.peers.len());
         // If nobody has been heard for a heartbeat period, this server was paused or cut off.

@@ -2,18 +2,15 @@
 //! heartbeats, its readiness for a load balancer, and its summary for a status poll.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
-use trellis_types::timing::{LEASE, LONGEST_ELECTION};
+use trellis_types::timing::LEASE;
 use trellis_types::{ClockReading, Grantors, Metric, PartitionId};
 
 use super::Member;
 use super::collections::Open;
 use crate::wire::{Condition, ReplicaSummary, ServerSummary};
-
-const READY_WITHOUT_LEASE: Duration = LONGEST_ELECTION.saturating_add(LEASE);
 
 impl Member {
     pub(super) fn condition(&self) -> Condition {
@@ -33,37 +30,19 @@ impl Member {
         }
     }
 
-    pub(super) fn is_ready(&self) -> bool {
-        let (cx, was_ever_ready) = (&self.cx, self.published.was_ever_ready());
-        let visible = || cx.metadata.visible_collections().map(|(id, _)| cx.collections.get(&id));
-        // A short lapse of a lease does not make a server unready. On a starved host every server
-        // keeps losing some lease, and a load balancer must not be left with no server.
-        let had_lease_recently = |id| {
-            let replica = self.replicas.all().get(&id).filter(|_| was_ever_ready);
-            replica.is_some_and(|replica| replica.had_lease_within(READY_WITHOUT_LEASE, cx.now))
-        };
-        // Only voters count, since a replica that is moving here is still served by its old server.
-        let is_served = |&id: &PartitionId| {
-            !cx.metadata.voters(id).contains(&cx.me)
-                || cx.serves(cx.me, id)
-                || had_lease_recently(id)
-                || self.resource_monitor.has_kept_up_within(id, READY_WITHOUT_LEASE, cx.now)
-        };
-        let serves_its_share = |open: &Open| open.layout.partitions_in_use().iter().all(is_served);
-        // These conditions apply only until the server is first ready, so that later trouble with
-        // the metadata's group does not take every server out of a load balancer.
-        let has_settled_in = || {
-            let votes = cx.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
-                && !cx.unreadables.is_halted(METADATA_GROUP);
-            self.gossip.is_current(cx)
-                && visible().flatten().all(|open| self.has_long_vectors(open))
-                && (votes || !cx.metadata.voters.contains(&cx.me))
-        };
-        cx.groups.is_admitted()
+    pub(super) fn revise_readiness(&mut self) -> bool {
+        let cx = &self.cx;
+        let takes_part = cx.groups.is_admitted()
             && !self.departure.has_begun()
-            && cx.liveness.heartbeats().count() >= cx.metadata.servers.len().min(2)
-            && (was_ever_ready || has_settled_in())
-            && visible().all(|open| open.is_some_and(serves_its_share))
+            && cx.liveness.heartbeats().count() >= cx.metadata.servers.len().min(2);
+        let votes = cx.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
+            && !cx.unreadables.is_halted(METADATA_GROUP);
+        let visible = cx.metadata.visible_collections().map(|(id, _)| cx.collections.get(&id));
+        let has_settled_in = self.gossip.is_current(cx)
+            && visible.flatten().all(|open| self.has_long_vectors(open))
+            && (votes || !cx.metadata.voters.contains(&cx.me));
+        let keeps_up = |id| self.resource_monitor.has_kept_up_within(id, LEASE, cx.now);
+        self.readiness.revise(cx, takes_part, has_settled_in, keeps_up)
     }
 
     pub(super) fn summary(&self) -> ServerSummary {

@@ -203,7 +203,7 @@ impl Cluster {
                         self.hosts.get_mut(&address).unwrap().api_view = api_view
                     }
                     Output::View(view) => self.hosts.get_mut(&address).unwrap().view = view,
-                    Output::Stopped => {}
+                    Output::Reached(_) | Output::Stopped => {}
                 }
             }
         }

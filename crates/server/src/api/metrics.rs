@@ -104,7 +104,7 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
         registry.register(name, help, ConstCounter::new(value));
     }
     for (name, help, value) in [
-        ("ready", "1 if every replica here may answer searches", server.ready.into()),
+        ("ready", "1 if /readyz gives 200", server.ready.into()),
         ("memory_budget_bytes", "The most that the process may use", server.memory_budget_bytes),
         ("index_bytes", "The size on disk of the replicas here", server.index_bytes),
         ("stored_vectors", "Live vectors in the replicas here", server.stored_vectors),

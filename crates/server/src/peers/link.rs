@@ -35,6 +35,9 @@ pub struct PeerLink {
     /// `None` while the connection is being dialled.
     socket: Option<Socket>,
     pub queue: SendQueue,
+    pub began: Instant,
+    /// Whether its address has been written to since the link was last due for a check.
+    pub is_used: bool,
     decoder: Decoder,
     /// `None` until the other end's first frame has arrived, and then the nonce in that frame, if
     /// it had one.
@@ -50,9 +53,15 @@ impl PeerLink {
         Self {
             socket: None,
             queue: SendQueue::new(queue),
+            began: Instant::now(),
+            is_used: false,
             decoder: Decoder::default(),
             introduction: None,
         }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.socket.is_some()
     }
 
     /// The nonce that the other end has sent.

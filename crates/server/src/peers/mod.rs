@@ -6,6 +6,7 @@
 //! messages. Blobs have connections of their own, so that a heartbeat never queues behind a blob.
 //! All that a turn sends to a peer goes out in one write.
 
+mod checks;
 pub mod frame;
 mod link;
 mod queue;
@@ -67,6 +68,7 @@ pub struct PeerConnections {
     /// For each peer with a lower nonce, the latest connection that it dialled. This server writes
     /// to that connection instead of its own.
     shared: FxHashMap<Nonce, Token>,
+    checks: checks::Checks,
     unflushed: BTreeSet<Token>,
     buffer: Vec<u8>,
 }
@@ -90,6 +92,7 @@ impl PeerConnections {
             accepted: BTreeMap::new(),
             max_accepted: (crate::descriptors() / 4).min(MAX_CONNECTIONS as u64) as usize,
             shared: FxHashMap::default(),
+            checks: checks::Checks::default(),
             unflushed: BTreeSet::new(),
             buffer: vec![0; READ_BYTES],
         }
@@ -98,7 +101,9 @@ impl PeerConnections {
     /// Queues a message for the next [`Self::flush`]. Delivery is not guaranteed.
     pub fn send(&mut self, to: Endpoint, channel: Channel, message: Bytes, is_urgent: bool) {
         let Some(own) = self.route(to, channel) else { return };
-        let peer = self.links[&own].peer().filter(|_| channel == Channel::Control);
+        let link = self.links.get_mut(&own).expect("a closed link is forgotten");
+        link.is_used = true;
+        let peer = link.peer().filter(|_| channel == Channel::Control);
         let token = *peer.and_then(|peer| self.shared.get(&peer)).unwrap_or(&own);
         self.links
             .get_mut(&token)
@@ -125,13 +130,18 @@ impl PeerConnections {
             None if self.routes.len() >= MAX_CONNECTIONS => return None,
             Some(DialState::Closed { .. }) | None => {}
         }
+        let token = self.dial(&to, (channel == Channel::Control).then_some(self.nonce))?;
+        self.routes.insert((to, channel), DialState::Linked(token));
+        Some(token)
+    }
+
+    /// Begins a link. The peer may write to it only if it is given this server's `nonce`.
+    fn dial(&mut self, to: &Endpoint, nonce: Option<Nonce>) -> Option<Token> {
         let token = self.new_token();
         let (inbox, transport, address) = (self.inbox.clone(), self.transport.clone(), to.clone());
         let dial = move || inbox.push(InboxEvent::Dialed(token, link::dial(&address, &transport)));
         std::thread::Builder::new().name("dial".into()).spawn(dial).ok()?;
-        let nonce = (channel == Channel::Control).then_some(self.nonce);
         self.links.insert(token, PeerLink::new(nonce));
-        self.routes.insert((to, channel), DialState::Linked(token));
         Some(token)
     }
 

@@ -91,3 +91,43 @@ fn silent_strangers_are_bounded_in_number_and_time_and_displace_no_peer() {
     low.peers.close_silent_strangers(Instant::now() + 2 * STRANGER_TIMEOUT);
     assert!(low.peers.accepted.keys().eq(&peers));
 }
+
+#[test]
+fn a_connection_is_dialled_again_once_another_process_answers_at_its_address() {
+    for channel in [Channel::Control, Channel::Bulk] {
+        let (mut sender, mut wrong, mut right) = (End::new(1), End::new(2), End::new(3));
+        let address = wrong.address();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        let mut turn = |channels: &[Channel], wrong: &mut End, right: &mut End| {
+            assert!(Instant::now() < deadline, "messages still go to the wrong process");
+            for &on in channels {
+                let text = if on == channel { "wanted" } else { "other" };
+                sender.peers.send(address.clone(), on, text.into(), false);
+            }
+            if channel == Channel::Bulk {
+                sender.peers.set_reached([address.clone()].into());
+            }
+            sender.peers.check_routes(Instant::now());
+            [&mut sender, wrong, right].into_iter().for_each(End::turn);
+        };
+        while wrong.heard.is_empty() {
+            turn(&[channel], &mut wrong, &mut right);
+        }
+        std::mem::swap(&mut wrong.listener, &mut right.listener);
+        while !right.heard.iter().any(|(_, message)| message == "wanted") {
+            turn(&[Channel::Control, Channel::Bulk], &mut wrong, &mut right);
+        }
+    }
+}
+
+#[test]
+fn checks_leave_a_connection_that_is_right_alone() {
+    let (mut sender, mut receiver) = (End::new(1), End::new(2));
+    while sender.peers.last_token < WAKE_TOKEN.0 + 5 || receiver.heard.is_empty() {
+        sender.peers.send(receiver.address(), Channel::Control, "up".into(), false);
+        sender.peers.check_routes(Instant::now());
+        sender.turn();
+        receiver.turn();
+    }
+    assert!(sender.peers.links.contains_key(&Token(WAKE_TOKEN.0 + 1)));
+}

@@ -110,6 +110,7 @@ impl World {
                 }
                 self.process(server).api_view = api_view;
             }
+            Output::Reached(_) => {}
             Output::Stopped if self.process(server).is_removed => self.replace(server),
             Output::Stopped if self.process(server).node.failure().is_some() => {
                 self.check_left_behind(server);

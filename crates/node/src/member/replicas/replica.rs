@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_consensus::{Checkpoint, GroupEvent};
@@ -31,8 +30,6 @@ pub struct LocalReplica {
     settled: u64,
     lease_until: Moment,
     grantors: Arc<Grantors>,
-    /// The latest expiry of any lease that the replica has held.
-    last_leased: Moment,
 }
 
 /// How far a replica's state has got into memory.
@@ -66,10 +63,6 @@ impl LocalReplica {
         self.presence == Presence::Current
     }
 
-    pub fn had_lease_within(&self, period: Duration, now: Moment) -> bool {
-        self.is_current() && now < self.last_leased + period
-    }
-
     pub(super) fn handle_event(&mut self, cx: &mut MemberContext, event: GroupEvent) {
         let (id, is_current) = (self.id, self.is_current());
         cx.partitions.handle_event(id, &event);
@@ -90,7 +83,6 @@ impl LocalReplica {
             GroupEvent::Settled { index } => self.settled = index,
             GroupEvent::Lease { until, grantors } => {
                 (self.lease_until, self.grantors) = (until, grantors);
-                self.last_leased = self.last_leased.max(until);
                 if is_current {
                     self.pass_on_lease(cx);
                 }

@@ -1,0 +1,96 @@
+//! Whether a server is ready. That tells a rolling restart when to go on, and a load balancer where
+//! to send requests.
+//!
+//! A server first becomes ready when all of its replicas serve, so that the next may be stopped. From
+//! then on it is unready only if another server would do better. What all servers go through together,
+//! such as a rebuild, a new collection or a lost partition, must not leave a load balancer with none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trellis_cluster::planner::ClusterHealth;
+use trellis_types::timing::{LEASE, LONGEST_ELECTION};
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::MemberContext;
+
+/// How long trouble lasts before it makes a server unready. On a starved host every server keeps
+/// losing some lease.
+const GRACE: Duration = LONGEST_ELECTION.saturating_add(LEASE);
+/// How long a server that starts waits for the peers without which one of its replicas cannot serve.
+const AWAIT_PEERS_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Readiness {
+    was_ever_ready: bool,
+    /// The partitions that this server should serve, and has served.
+    served: BTreeSet<PartitionId>,
+    /// Since when each trouble has lasted.
+    troubles: BTreeMap<Trouble, Moment>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    /// Others serve the partition, but this server has stopped, or lacks its collection's router.
+    Behind(PartitionId),
+    /// The server reaches neither most servers nor half of the partitions.
+    CutOff,
+}
+
+impl Readiness {
+    pub fn was_ever_ready(&self) -> bool {
+        self.was_ever_ready
+    }
+
+    /// Returns whether the server is ready. `takes_part` is always needed, and `has_settled_in` only
+    /// the first time. `keeps_up` names replicas that are up to date though they have no lease.
+    pub fn revise(
+        &mut self,
+        cx: &MemberContext,
+        takes_part: bool,
+        has_settled_in: bool,
+        keeps_up: impl Fn(PartitionId) -> bool,
+    ) -> bool {
+        let (mut partitions, mut unopened) = (Vec::new(), Vec::new());
+        for (id, _) in cx.metadata.visible_collections() {
+            match cx.collections.get(&id) {
+                Some(open) => partitions.extend(open.layout.partitions_in_use()),
+                None => unopened.extend(cx.metadata.partitions_of(id)),
+            }
+        }
+        // A replica that is only moving here does not count, but one that still votes here does.
+        let is_own = |&id: &PartitionId| {
+            cx.metadata.voters(id).contains(&cx.me) || cx.groups.status(id).is_some_and(|s| s.votes)
+        };
+        let (serving, idle): (BTreeSet<_>, _) = (partitions.iter().copied().filter(is_own))
+            .partition(|&id| cx.serves(cx.me, id) || keeps_up(id));
+        self.served.retain(|id| idle.contains(id));
+        self.served.extend(serving);
+
+        let is_served = |&&id: &&PartitionId| cx.servers_serving(id).next().is_some();
+        let behind = idle.intersection(&self.served).chain(&unopened).filter(is_served);
+        let is_cut_off = 2 * cx.liveness.heartbeats().count() <= cx.metadata.servers.len()
+            && 2 * partitions.iter().filter(is_served).count() < partitions.len();
+        let troubles = behind.map(|&id| Trouble::Behind(id));
+        let troubles = troubles.chain(is_cut_off.then_some(Trouble::CutOff)).map(|trouble| {
+            let since = self.troubles.get(&trouble).copied().unwrap_or(cx.now);
+            (trouble, since)
+        });
+        self.troubles = troubles.collect();
+
+        self.was_ever_ready |= takes_part
+            && has_settled_in
+            && self.troubles.is_empty()
+            && unopened.is_empty()
+            && idle.iter().all(|&id| has_lost_majority(cx, id));
+        self.was_ever_ready
+            && takes_part
+            && self.troubles.values().all(|&since| cx.now < since + GRACE)
+    }
+}
+
+fn has_lost_majority(cx: &MemberContext, partition: PartitionId) -> bool {
+    let is_away = |&&voter: &&ServerId| cx.down_for(voter).is_some_and(|s| s >= AWAIT_PEERS_FOR);
+    let voters = cx.metadata.voters(partition);
+    2 * voters.iter().filter(is_away).count() > voters.len()
+}

@@ -1,0 +1,106 @@
+//! Which servers are ready, and which replicas are searched, while the placement is ahead of the copies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::MetadataCommand;
+use trellis_node::{Config, Operation, Request, WriteOutcome};
+use trellis_types::{CollectionId, ServerId};
+
+use crate::cluster::{Cluster, config, settings, upsert};
+
+fn is_ready(cluster: &Cluster, address: &str) -> bool {
+    cluster.hosts[address].api_view.as_ref().is_some_and(|view| view.ready)
+}
+
+#[track_caller]
+fn stay_ready(cluster: &mut Cluster, addresses: &[&str], seconds: u64) {
+    let end = cluster.now + Duration::from_secs(seconds);
+    while cluster.now < end {
+        assert!(addresses.iter().all(|address| is_ready(cluster, address)));
+        cluster.step();
+    }
+}
+
+/// A collection on a, b and c, whose copies to other servers never end.
+fn with_endless_copies(others: &[&str], rebuild_after_s: u64) -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::default();
+    let rebuild_after = Duration::from_secs(rebuild_after_s);
+    let start = |cluster: &mut Cluster, address: &str| {
+        let config = Config { rebuild_after, log_bytes: 16 << 10, ..config(address) };
+        cluster.start(address, config, Arc::default());
+        cluster.until_ready(address);
+    };
+    ["a", "b", "c"].iter().for_each(|address| start(&mut cluster, address));
+    let collection = cluster.create();
+    let writes = Operation::Write((0..500).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+    cluster.run_for(5);
+    others.iter().for_each(|address| start(&mut cluster, address));
+    (cluster.link_bytes_per_s, cluster.only_bulk_is_slow) = (Some(0), true);
+    (cluster, collection)
+}
+
+#[test]
+fn replicas_are_searched_and_written_through_a_rolling_restart_during_a_drain() {
+    let (mut cluster, collection) = with_endless_copies(&["d", "e", "f"], 300);
+    for server in (0..3).map(ServerId) {
+        cluster.ask("d", Request::Change(MetadataCommand::Drain(server)));
+    }
+    for address in ["a", "b", "c"] {
+        let disk = cluster.kill(address);
+        cluster.run_for(6);
+        cluster.start(address, config(address), disk);
+        cluster.until_ready(address);
+        let own = cluster.hosts[address].view.collections[&collection].local.len();
+        assert_eq!(own, 1, "{address} is ready before its replica is");
+        cluster.run_for(3);
+    }
+    assert_eq!(cluster.metadata("d").replicas_on(ServerId(0)), 0);
+    let searched = &cluster.hosts["d"].view.collections[&collection].layout.partitions[0].servers;
+    assert_eq!(searched.len(), 3);
+
+    ["e", "f"].iter().for_each(|address| drop(cluster.kill(address)));
+    cluster.run_for(5);
+    assert_eq!(cluster.write("d", collection, upsert(1)), WriteOutcome::Saved);
+}
+
+#[test]
+fn a_server_stays_ready_while_a_replica_is_rebuilt_on_it() {
+    let (mut cluster, _) = with_endless_copies(&["d"], 3);
+    cluster.kill("c");
+    stay_ready(&mut cluster, &["a", "b", "d"], 20);
+    assert_eq!(cluster.metadata("a").replicas_on(ServerId(3)), 1);
+}
+
+#[test]
+fn servers_stay_ready_while_a_collection_is_created() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let request = trellis_node::RequestId(1000);
+    cluster.give("a", trellis_node::Input::Request(request, Request::Create(settings())));
+    stay_ready(&mut cluster, &["a", "b", "c"], 5);
+    assert_eq!(cluster.metadata("a").collections.len(), 1);
+}
+
+#[test]
+fn most_servers_are_ready_beside_a_lost_partition_even_after_a_restart() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]);
+    cluster.create();
+    cluster.run_for(5);
+    ["b", "c"].iter().for_each(|address| drop(cluster.kill(address)));
+    stay_ready(&mut cluster, &["a", "d", "e"], 20);
+    let disk = cluster.kill("a");
+    let without_witnesses = vec![ServerId(1), ServerId(2)];
+    cluster.start("a", Config { without_witnesses, ..config("a") }, disk);
+    cluster.until_ready("a");
+}
+
+#[test]
+fn servers_that_are_cut_off_from_the_rest_are_not_ready() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]);
+    cluster.create();
+    let apart = |one| ["a", "b", "d"].into_iter().flat_map(move |rest| [(one, rest), (rest, one)]);
+    cluster.cuts.extend(apart("c").chain(apart("e")));
+    stay_ready(&mut cluster, &["a", "b", "d"], 6);
+    assert!(!is_ready(&cluster, "c") && !is_ready(&cluster, "e"));
+}

@@ -70,6 +70,15 @@ impl Routers {
         self.busy.contains(&id) && !self.suspect.contains(&id)
     }
 
+    /// The routers in memory whose files a restart would read.
+    pub fn in_use(&self, metadata: &Metadata) -> BTreeMap<BlobId, Arc<Router>> {
+        let named = self.loaded.iter().flat_map(|(&id, loaded)| {
+            let named = named_routers(metadata, id);
+            loaded.iter().filter(move |(blob, _)| named.contains(blob))
+        });
+        named.cloned().collect()
+    }
+
     pub fn retry_failures(&mut self) {
         self.failed.clear();
     }
@@ -177,9 +186,7 @@ impl Routers {
     /// Drops from memory the routers that the metadata does not name, and returns those that it
     /// does.
     fn forget_unused_routers(&mut self, cx: &MemberContext, id: CollectionId) -> Vec<BlobId> {
-        let layout = cx.metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
-        let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
-        let in_use: Vec<_> = named.into_iter().flatten().flatten().collect();
+        let in_use = named_routers(&cx.metadata, id);
         self.loaded.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
         in_use
     }
@@ -238,7 +245,18 @@ impl Routers {
 /// hash, which shows whether the result is the `wanted` router.
 fn make(blobs: &Blobs, wanted: BlobId, present: &Router, difference: BlobId) -> Option<Router> {
     let router = present.with_difference(format::decode(&blobs.read(&difference).ok()?).ok()?)?;
-    let mut copy = blobs.receiver(&wanted).ok()?;
-    copy.write(&format::encode(&router)).ok()?;
-    copy.finish().is_ok().then_some(router)
+    store_router(blobs, &wanted, &router).is_ok().then_some(router)
+}
+
+/// Stores a router as the blob `id`, in place of any damaged file. It fails if the hashes differ.
+pub fn store_router(blobs: &Blobs, id: &BlobId, router: &Router) -> Result<(), Error> {
+    let mut copy = blobs.receiver(id)?;
+    copy.write(&format::encode(router))?;
+    copy.finish().map(drop)
+}
+
+fn named_routers(metadata: &Metadata, id: CollectionId) -> Vec<BlobId> {
+    let layout = metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
+    let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
+    named.into_iter().flatten().flatten().collect()
 }

@@ -378,7 +378,7 @@ impl Member {
         self.resource_monitor.inspect_memory(cx, &usage, self.summaries.memory_bytes());
         self.log.read_back_if_wanted(cx, &self.replicas);
         self.log.erase_if_due(cx);
-        self.scrub.read_on(cx, &self.replicas);
+        self.scrub.read_on(cx, &self.replicas, &self.routers);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
         addresses::report_reached(cx);

@@ -9,6 +9,7 @@ use trellis_replica::Chore;
 use trellis_store::{BlobId, Blobs, Disk, Error, Verification};
 
 use super::MemberContext;
+use super::collections::{Routers, store_router};
 use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
@@ -34,15 +35,27 @@ pub struct ScrubPosition {
 }
 
 impl Scrub {
-    pub fn read_on(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
+    pub fn read_on(&mut self, cx: &mut MemberContext, replicas: &Replicas, routers: &Routers) {
         if std::mem::replace(&mut self.is_reading, true) {
             return;
         }
-        let all = replicas.all().values().flat_map(|replica| replica.checkpoints.blobs()).collect();
+        let routers = routers.in_use(&cx.metadata);
+        let of_replicas = replicas.all().values().flat_map(|replica| replica.checkpoints.blobs());
+        let all = of_replicas.chain(routers.keys().copied()).collect();
         let (disk, mut position) = (cx.disk.clone(), std::mem::take(&mut self.position));
         let bytes = (BYTES_PER_CORE * cx.partitions.upkeep().cores(Chore::Scrub, cx.now)) as u64;
         cx.spawn(Lane::Transfer, move || {
             let bad = position.read_round(&disk, &all, bytes);
+            for (id, router) in routers.iter().filter(|(id, _)| bad.contains(id)) {
+                match store_router(&Blobs::new(disk.clone(), id.owner), id, router) {
+                    Ok(()) => {
+                        tracing::error!("the router {id} was damaged, and has been rewritten")
+                    }
+                    Err(error) => {
+                        tracing::error!("cannot rewrite the damaged router {id}: {error}")
+                    }
+                }
+            }
             JobResult::Scrubbed(position, bad)
         });
     }

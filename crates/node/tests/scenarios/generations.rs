@@ -90,3 +90,15 @@ fn centroids_that_a_generation_leaves_alone_are_not_sent_again() {
         assert!(blobs.read(&layout.router.unwrap()).is_ok());
     }
 }
+
+#[test]
+fn a_router_that_is_damaged_on_every_server_is_rewritten() {
+    let (mut cluster, collection) = growing_collection(400);
+    cluster.run_for(20);
+    let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
+    let name = layout.router.unwrap().file_name();
+    let intact = cluster.hosts["a"].disk.files()[&name].clone();
+    cluster.hosts.values().for_each(|host| host.disk.flip_bit(&name, 800));
+    cluster.run_for(60);
+    assert!(cluster.hosts.values().all(|host| host.disk.files()[&name] == intact));
+}

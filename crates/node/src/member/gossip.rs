@@ -161,7 +161,7 @@ impl Gossip {
         }
     }
 
-    fn save(&mut self, cx: &mut MemberContext) {
+    pub fn save(&mut self, cx: &mut MemberContext) {
         if std::mem::replace(&mut self.is_saving, true) {
             return;
         }

@@ -379,6 +379,7 @@ impl Member {
         self.log.read_back_if_wanted(cx, &self.replicas);
         self.log.erase_if_due(cx);
         self.scrub.read_on(cx, &self.replicas, &self.routers);
+        self.scrub.renew_enrolment_if_due(cx, &mut self.gossip);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
         addresses::report_reached(cx);

@@ -1,15 +1,20 @@
 //! Reads through every blob, slowly and continually, and checks its blocks and its hash. A bad
 //! block that no search happens to touch would otherwise be found only by a rebuild, when this copy
 //! is one of the last two.
+//!
+//! The other files that a restart needs have their contents in memory, so they are not read but written
+//! anew: the enrolment here, and the log as often by its writer, which replaces it to erase it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trellis_replica::Chore;
 use trellis_store::{BlobId, Blobs, Disk, Error, Verification};
+use trellis_types::Moment;
 
 use super::MemberContext;
 use super::collections::{Routers, store_router};
+use super::gossip::Gossip;
 use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
@@ -23,6 +28,7 @@ const MAX_BLOBS_PER_ROUND: usize = 16;
 pub struct Scrub {
     position: ScrubPosition,
     is_reading: bool,
+    renew_at: Option<Moment>,
 }
 
 /// Where the last round ended.
@@ -60,6 +66,14 @@ impl Scrub {
         });
     }
 
+    pub fn renew_enrolment_if_due(&mut self, cx: &mut MemberContext, gossip: &mut Gossip) {
+        let next = cx.now + cx.config.erase_within.rewrite_period();
+        if cx.now >= *self.renew_at.get_or_insert(next) {
+            self.renew_at = Some(next);
+            gossip.save(cx);
+        }
+    }
+
     pub fn handle_read(
         &mut self,
         cx: &mut MemberContext,
@@ -67,7 +81,7 @@ impl Scrub {
         position: ScrubPosition,
         bad: &[BlobId],
     ) {
-        *self = Self { position, is_reading: false };
+        (self.position, self.is_reading) = (position, false);
         bad.iter().for_each(|blob| replicas.handle_bad_blob(cx, blob));
     }
 }

@@ -19,6 +19,7 @@ mod migration;
 mod replacements;
 mod revival;
 mod salvage;
+mod scrub;
 mod serving;
 mod slow_links;
 mod stalled_disks;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use pem::Pem;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -17,7 +17,12 @@ impl PemFile {
     pub fn read(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path)?;
         ensure!(!text.contains('\0'), "part of it is UTF-16 or binary; save it as PEM, in UTF-8");
-        let sections = pem::parse_many(&text).context("one of its sections is damaged")?;
+        // The parser would take what precedes a blank line for headers. Its errors quote the text,
+        // which may be a private key.
+        let lines = text.lines().filter(|line| !line.trim().is_empty());
+        let text = lines.collect::<Vec<_>>().join("\n");
+        let sections =
+            pem::parse_many(&text).map_err(|_| anyhow!("one of its sections is damaged"))?;
         // The parser takes a section for a comment if its first or last line is damaged.
         let whole = sections.iter().filter(|section| section.tag() == CERTIFICATE).count();
         let count = |line: &str| text.matches(&format!("{line} {CERTIFICATE}")).count();
@@ -49,5 +54,23 @@ impl PemFile {
     /// The sections in the strict form that every library reads.
     pub fn tidy(&self) -> String {
         pem::encode_many(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blank_lines_change_nothing_and_no_error_quotes_a_key() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |text: &str| {
+            fs::write(&file, text).unwrap();
+            PemFile::read(file.path()).map(|file| file.tidy()).map_err(|error| format!("{error:#}"))
+        };
+        let key = pem::encode(&Pem::new("PRIVATE KEY", [7; 100]));
+        assert_eq!(read(&key.replace('\n', "\n\n")), Ok(key.clone()));
+        let damaged = read(&key.replacen("BwcH", "Bw*H", 1));
+        assert_eq!(damaged, Err("one of its sections is damaged".into()));
     }
 }

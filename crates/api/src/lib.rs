@@ -27,7 +27,9 @@ pub mod proto {
 pub use collection::{AliasTarget, Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use id::Id;
-pub use matches::{FilterRequest, ScrollRequest, check_write_filter, matching_time, parse_filter};
+pub use matches::{
+    FilterRequest, ScrollRequest, check_write_filter, matching_time, parse_filter, parse_filter_in,
+};
 pub use point::{
     IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
 };

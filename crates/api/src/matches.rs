@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use trellis_filter::Filter;
+use trellis_types::format::FormatVersion;
 use utoipa::ToSchema;
 
 use crate::{Error, Id, IdType, Result, limits, proto};
@@ -56,8 +57,19 @@ pub fn matching_time(deadline_ms: Option<u32>) -> Result<Duration> {
 
 /// Reads a filter, for a collection with ids of this type. One with no condition counts as none.
 pub fn parse_filter(json: Option<&str>, id_type: IdType) -> Result<Option<Filter>> {
+    parse_filter_in(FormatVersion::PRECONDITIONS, json, id_type)
+}
+
+/// The same, for a filter that other servers will be sent, in a cluster that has reached `format`.
+pub fn parse_filter_in(
+    format: FormatVersion,
+    json: Option<&str>,
+    id_type: IdType,
+) -> Result<Option<Filter>> {
     let Some(json) = json else { return Ok(None) };
-    let filter = Filter::parse(json, &|id| {
+    let is_exact = format >= FormatVersion::PRECONDITIONS;
+    let parse = if is_exact { Filter::parse } else { Filter::parse_for_format_7 };
+    let filter = parse(json, &|id| {
         let id = Id::deserialize(id).map_err(|error| error.to_string())?;
         id.key(id_type).map_err(|error| error.message)
     });

@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
-use trellis_filter::Filter;
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
-use crate::{Error, Id, IdType, Result, SearchReply};
+use crate::{Error, Id, Result, SearchReply};
 
 /// A search for the `k` points nearest to `vector`. A field that is `null` has its default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -76,11 +75,6 @@ impl SearchRequest {
         let (own, ids) = (self.filter.as_deref().unwrap_or(""), serde_json::json!(ids));
         let filter = format!(r#"{{"must":[{own}],"must_not":[{{"has_id":{ids}}}]}}"#);
         Self { filter: Some(filter), ..self.clone() }
-    }
-
-    /// Reads the filter, for a collection with ids of this type. One with no condition counts as none.
-    pub fn parse_filter(&self, id_type: IdType) -> Result<Option<Filter>> {
-        crate::parse_filter(self.filter.as_deref(), id_type)
     }
 }
 

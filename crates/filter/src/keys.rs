@@ -10,15 +10,19 @@
 use std::cmp::Ordering;
 use std::ops::Bound;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Number, Value};
 use sha2::{Digest, Sha256};
 use trellis_types::FieldType;
+
+use crate::rounding::found_in;
 
 const SIGN: u64 = 1 << 63;
 /// A set has the first of these keys of booleans without the second, or the reverse, if it lists large
 /// integers. In any other, such as an older server makes, each goes with its nearest float.
 const LISTS_LARGE: [u64; 2] = [2, 3];
+/// Likewise, if its doubles are exact. [Older servers'](crate::rounding) are not.
+const IS_EXACT: [u64; 2] = [4, 5];
 const TYPES: [FieldType; 4] =
     [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
 
@@ -31,8 +35,32 @@ pub struct Span {
 
 /// A set of values: for each type, spans that are in order and do not overlap. A number that is both an
 /// integer and a float is in the set as both, or as neither.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct KeySet([Vec<Span>; 4]);
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(from = "Sent")]
+pub struct KeySet(
+    [Vec<Span>; 4],
+    /// The doubles that it stands for, if it does not list them exactly.
+    Option<Box<[Span]>>,
+);
+
+#[derive(Deserialize)]
+#[serde(rename = "KeySet")]
+struct Sent([Vec<Span>; 4]);
+
+impl From<Sent> for KeySet {
+    fn from(Sent(spans): Sent) -> Self {
+        let set = Self(spans, None);
+        let floats = set.spans(FieldType::Float);
+        let found = (!floats.is_empty() && !set.is_marked(IS_EXACT)).then(|| found_in(floats));
+        Self(set.0, found)
+    }
+}
+
+impl Serialize for KeySet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_struct("KeySet", &self.0)
+    }
+}
 
 /// The type and the key of a value that is not a list, an object or null.
 pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
@@ -53,10 +81,14 @@ fn integer_key(integer: i64) -> u64 {
     integer as u64 ^ SIGN
 }
 
-fn float_key(float: f64) -> u64 {
+pub(crate) fn float_key(float: f64) -> u64 {
     // Adding zero turns -0 into 0.
     let bits = (float + 0.0).to_bits();
     if bits & SIGN == 0 { bits | SIGN } else { !bits }
+}
+
+pub(crate) fn float_of_key(key: u64) -> f64 {
+    f64::from_bits(if key & SIGN == 0 { !key } else { key ^ SIGN })
 }
 
 /// A value's key in a column of this type, if that can hold it exactly.
@@ -95,7 +127,7 @@ impl KeySet {
     pub(crate) fn add(&mut self, values: &[Value]) -> Option<()> {
         for value in values {
             if let Value::Number(number) = value {
-                let Self(both) =
+                let Self(both, _) =
                     Self::between(&[Bound::Included(number)], &[Bound::Included(number)]);
                 self.0.iter_mut().zip(both).for_each(|(spans, more)| spans.extend(more));
             }
@@ -125,37 +157,56 @@ impl KeySet {
         if least.0 <= most_signed {
             add(FieldType::Integer, integer_key(least.0 as i64), integer_key(most_signed as i64));
         }
+        let lists_large = lower.iter().chain(upper).any(is_among_large);
+        if lists_large {
+            add(FieldType::Bool, LISTS_LARGE[0], LISTS_LARGE[0]);
+        }
         if least.1 <= most.1 {
             add(FieldType::Float, least.1, most.1);
+            add(FieldType::Bool, IS_EXACT[0], IS_EXACT[0]);
         }
-        if lower.iter().chain(upper).any(is_among_large) {
-            add(FieldType::Bool, LISTS_LARGE[0], LISTS_LARGE[0]);
-            if least_large <= most.0 {
-                add(FieldType::Bool, least_large as u64, most.0 as u64);
-            }
+        if lists_large && least_large <= most.0 {
+            add(FieldType::Bool, least_large as u64, most.0 as u64);
         }
         set
     }
 
     pub(crate) fn lists_large_integers(&self) -> bool {
-        let [first, second] = LISTS_LARGE.map(|key| covers(self.spans(FieldType::Bool), key));
+        self.is_marked(LISTS_LARGE)
+    }
+
+    fn is_marked(&self, mark: [u64; 2]) -> bool {
+        let [first, second] = mark.map(|key| covers(self.spans(FieldType::Bool), key));
         first != second
+    }
+
+    /// The set that an older server makes of the same numbers.
+    pub(crate) fn unmarked(&self) -> Self {
+        let mut spans = self.0.clone();
+        let booleans = (0..2).filter(|&key| covers(self.spans(FieldType::Bool), key));
+        spans[FieldType::Bool as usize] =
+            booleans.map(|key| Span { first: key, last: key }).collect();
+        Sent(spans).into()
     }
 
     /// Every value that has a key, and is not in this set.
     pub fn complement(&self) -> Self {
-        Self(TYPES.map(|kind| {
-            let spans = self.spans(kind);
+        let rest = TYPES.map(|kind| {
+            let spans = &self.0[kind as usize];
             let firsts = [Some(0)].into_iter().chain(spans.iter().map(|at| at.last.checked_add(1)));
             let lasts = spans.iter().map(|at| at.first.checked_sub(1)).chain([Some(u64::MAX)]);
             let gaps = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
             gaps.filter(|gap| gap.0 <= gap.1).map(|(first, last)| Span { first, last }).collect()
-        }))
+        });
+        Sent(rest).into()
     }
 
     #[inline]
     pub fn spans(&self, kind: FieldType) -> &[Span] {
-        &self.0[kind as usize]
+        match (kind, &self.1) {
+            (FieldType::Float, Some(found)) => found,
+            _ => &self.0[kind as usize],
+        }
     }
 
     pub fn contains(&self, value: &Value) -> bool {
@@ -165,14 +216,14 @@ impl KeySet {
     pub(crate) fn has_key(&self, key: (FieldType, u64)) -> bool {
         match key {
             (FieldType::Bool, large @ SIGN..) if !self.lists_large_integers() => {
-                covers(self.spans(FieldType::Float), float_key(large as f64))
+                covers(&self.0[FieldType::Float as usize], float_key(large as f64))
             }
             (kind, key) => covers(self.spans(kind), key),
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(|spans| size_of_val(&spans[..])).sum()
+        self.0.iter().map(Vec::as_slice).chain(self.1.as_deref()).map(size_of_val).sum()
     }
 }
 

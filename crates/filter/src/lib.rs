@@ -9,6 +9,7 @@ mod json;
 mod keys;
 mod parse;
 mod payload;
+mod rounding;
 mod text;
 mod tree;
 

@@ -37,7 +37,7 @@ pub struct BadFilter {
 }
 
 type Result<T = ()> = std::result::Result<T, BadFilter>;
-type KeyOfId<'a> = &'a dyn Fn(&Value) -> std::result::Result<PointKey, String>;
+pub(crate) type KeyOfId<'a> = &'a dyn Fn(&Value) -> std::result::Result<PointKey, String>;
 
 fn bad(advice: impl Into<String>) -> BadFilter {
     BadFilter { place: String::new(), advice: advice.into() }
@@ -91,7 +91,7 @@ impl Filter {
         }
     }
 
-    fn build(json: &Value, key_of_id: KeyOfId, is_for_write: bool) -> Result<Self> {
+    pub(crate) fn build(json: &Value, key_of_id: KeyOfId, is_for_write: bool) -> Result<Self> {
         let mut parser =
             Parser { nodes: Vec::new(), conditions: 0, values: 0, key_of_id, is_for_write };
         parser.filter(json, 1)?;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::time::timeout_at;
-use trellis_api::{Error, Id, Result, limits, matching_time, parse_filter};
+use trellis_api::{Error, Id, Result, limits, matching_time, parse_filter, parse_filter_in};
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
@@ -67,6 +67,7 @@ impl<'a> Matches<'a> {
         deadline_ms: Option<u32>,
     ) -> Result<Self> {
         let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
+        let json = filter;
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
@@ -85,6 +86,7 @@ impl<'a> Matches<'a> {
                 "older servers round numbers from 2^63 to 2^64, so finalize the upgrade first",
             ));
         }
+        let filter = parse_filter_in(metadata.format(), json, id_type)?;
         let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
             None => (Method::Listing, Vec::new(), Some(first)),
             Some(None) => (Method::Search, Vec::new(), Some(first)),

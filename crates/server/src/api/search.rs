@@ -8,9 +8,10 @@ use futures::{StreamExt, stream};
 use tokio::sync::{OnceCell, oneshot};
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
-    SearchRequest, Trace, limits,
+    SearchRequest, Trace, limits, parse_filter_in,
 };
 use trellis_search::{Answer, EngineHit, EngineRequest, SearchError};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType};
 use trellis_vector::Space;
 
@@ -33,6 +34,7 @@ pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
     id_type: IdType,
+    format: FormatVersion,
     /// Present if it is only [presumed](super::presumption) to be what an alias stands for.
     presumed: Option<Arc<AliasCopy>>,
 }
@@ -53,7 +55,8 @@ impl SearchTarget {
                 .check_query(&search.vector)
                 .map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
-        let filter = search.parse_filter(self.id_type)?.map(Arc::new);
+        let filter =
+            parse_filter_in(self.format, search.filter.as_deref(), self.id_type)?.map(Arc::new);
         let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
         if self.presumed.is_some() && filter.as_ref().is_some_and(|it| it.listed_ids().is_some()) {
             // Its caller now makes a lookup.
@@ -187,8 +190,9 @@ impl Service {
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
         let (id_type, is_alias) = (collection.point_schema.id_type, collection.name != name);
+        let format = metadata.format();
         let presumed = is_alias.then(|| Arc::new(AliasCopy { alias: name.to_owned(), metadata }));
-        Some(SearchTarget { id, space, id_type, presumed })
+        Some(SearchTarget { id, space, id_type, format, presumed })
     }
 
     /// Finds the collection `name` by a linearizable lookup.
@@ -207,6 +211,7 @@ impl Service {
             id,
             space: open.unwrap_or_else(|| Arc::new(Space::new(collection.schema))),
             id_type: collection.point_schema.id_type,
+            format: self.handle.metadata()?.format(),
             presumed: None,
         })
     }

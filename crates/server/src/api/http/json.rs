@@ -161,7 +161,9 @@ fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error, advice:
     let problem: String = format!("{place}: {error}").chars().take(MAX_MESSAGE_CHARS).collect();
     let advice = match error.is_data() {
         true => advice,
-        false => "send valid JSON, which has no NaN or Infinity",
+        false => {
+            "send valid JSON: a vector's numbers must be finite in 32 bits, and never NaN or Infinity"
+        }
     };
     Error::invalid(format!("{problem}; {advice}"))
 }

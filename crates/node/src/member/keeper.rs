@@ -106,9 +106,7 @@ impl Keeper {
             snapshot.unanswered.retain(|&(id, _)| !is_dropped(id));
             snapshot.unique.retain(|&id| !is_dropped(id));
             for &(group, tip) in &snapshot.unanswered {
-                // In an older format, only a replica that has been rebuilt here can answer.
-                let may_ask = cx.format >= FormatVersion::PRECONDITIONS;
-                let to = cx.groups.leader(group).filter(|_| may_ask).unwrap_or(cx.me);
+                let to = whom_to_ask(cx, group);
                 cx.send(to, Message::History(HistoryMessage::Ask { group, tip }));
             }
             if std::mem::replace(&mut snapshot.is_being_inspected, true) {
@@ -166,6 +164,17 @@ impl Keeper {
         };
         self.snapshots.iter().filter_map(warn).collect()
     }
+}
+
+/// The group's leader. During an upgrade that may be too old to know the question, and any other
+/// replica can show that the writes are held, including one that has been rebuilt here.
+fn whom_to_ask(cx: &MemberContext, group: PartitionId) -> ServerId {
+    let understands = |&server: &ServerId| {
+        let mut heartbeats = cx.liveness.heartbeats();
+        heartbeats.any(|(id, it)| id == server && it.newest_format >= FormatVersion::PRECONDITIONS)
+    };
+    let others = cx.metadata.voters(group).iter().copied().filter(|&server| server != cx.me);
+    cx.groups.leader(group).into_iter().chain(others).find(understands).unwrap_or(cx.me)
 }
 
 fn warning(server: ServerId, number: u32, groups: &[PartitionId]) -> String {

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_node::{Config, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 
 use crate::cluster::{Cluster, config, upsert};
 
@@ -81,4 +83,37 @@ fn an_old_disk_is_not_kept_once_its_groups_have_shown_that_they_have_its_writes(
     cluster.until("it is removed", |c| kept_files(c, "a").is_empty());
     cluster.run_for(15);
     assert_eq!(cluster.warnings("b"), [""; 0]);
+}
+
+#[test]
+fn a_replica_that_was_rebuilt_elsewhere_is_not_kept_though_an_upgrade_is_not_finalized() {
+    let servers = ["a", "b", "c", "d"];
+    let reading = |at, newest| {
+        let mut config = config(at);
+        config.rebuild_after = Duration::from_secs(3);
+        config.finalize_after = Duration::from_secs(3600);
+        config.server.build.formats = FormatVersion(7)..=FormatVersion(newest);
+        config
+    };
+    let mut cluster = Cluster::default();
+    for newest in [7, 8] {
+        for at in servers {
+            let disk = if newest == 7 { Arc::default() } else { cluster.kill(at) };
+            cluster.start(at, reading(at, newest), disk);
+            cluster.until_ready(at);
+        }
+    }
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let metadata = cluster.metadata("a");
+    let holders = metadata.voters(metadata.partitions_of(collection).next().unwrap());
+    let holds = |at: &&str| holders.contains(&metadata.server_at(at).unwrap());
+    let away = servers.into_iter().rfind(holds).unwrap();
+    let disk = cluster.kill(away);
+    cluster.run_for(30);
+
+    cluster.start(away, reading(away, 8), disk);
+    cluster.until("it is kept", |c| !kept_files(c, away).is_empty());
+    cluster.until("it is removed", |c| kept_files(c, away).is_empty());
+    assert_eq!(cluster.metadata("a").format(), FormatVersion(7));
 }

@@ -1,6 +1,7 @@
 """`import --append`, through a proxy that interferes once the first rows are on their way."""
 
 import contextlib
+import functools
 import socket
 import socketserver
 import subprocess
@@ -52,3 +53,12 @@ def test_rows_whose_outcome_is_unknown_are_named_and_not_sent_again(cluster, tmp
         ended = append(cluster, "unknown", tmp_path / "rows.npy", lambda: True)
         assert ended.returncode == 1 and "may still take effect" in ended.stderr
         assert ": 0 1 2 " in ended.stderr and len(points.get([0]).ids) == 0
+
+
+def test_all_rows_go_to_the_collection_that_an_alias_first_stood_for(cluster, tmp_path):
+    with cluster.client() as client:
+        old, new = client.create("old", DIM), client.create("new", DIM)
+        client.set_alias("live", "old")
+        switch = functools.partial(client.set_alias, "live", "new")
+        assert append(cluster, "live", tmp_path / "rows.npy", switch).returncode == 0
+        assert (old.count(), new.count()) == (ROWS, 0)

@@ -1,6 +1,7 @@
 """Writes by filter, and Qdrant's changes of payload, beside other writers."""
 
 import json
+import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -52,3 +53,14 @@ def test_a_write_by_filter_spares_upserts_that_do_not_match(cluster, filter):
             qdrant(cluster, method, path, body | {"filter": filter})
             writing.result()
             assert points.get(IDS).payloads == [{"state": "fresh"}] * len(IDS)
+
+
+def test_qdrant_takes_no_empty_condition_for_every_point(cluster):
+    with cluster.client() as client:
+        points = client.create("c", 2)
+        mark(points, "stale", len(IDS))
+        for method, path, body, _ in EDITS:
+            with pytest.raises(urllib.error.HTTPError, match="400") as refusal:
+                qdrant(cluster, method, path, body | {"filter": {"must": [{}]}})
+            refusal.value.close()
+        check_edits(cluster, points, {})

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import numpy as np
-from lab import known_issue, matching, points, promised, within
+import pytest
+from lab import BrokenPromise, known_issue, matching, points, promised, within
 
 import trellis
 from harness import TRELLIS, is_listening, random_vectors
@@ -18,7 +19,6 @@ from harness import TRELLIS, is_listening, random_vectors
 QDRANT, PLANE = "/collections/c", {"vectors": {"size": 2, "distance": "Euclid"}}
 
 
-@known_issue(307)
 def test_only_one_of_concurrent_qdrant_creates_succeeds(lab):
     lab.up(3)
     for _ in range(20):
@@ -27,7 +27,6 @@ def test_only_one_of_concurrent_qdrant_creates_succeeds(lab):
         lab.ok("DELETE", QDRANT)
 
 
-@known_issue(308)
 def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):
     lab.up(3)
     lab.ok("PUT", QDRANT, PLANE)
@@ -94,7 +93,21 @@ def test_a_python_search_keeps_its_deadline_beside_a_large_write(lab):
             promised(time.monotonic() - began < 0.8)
 
 
-@known_issue(315)
+def test_a_write_through_an_alias_keeps_its_time_limit(lab):
+    def seconds(id):
+        time.sleep(0.5 * id)
+        began = time.monotonic()
+        lab.post("upsert", {"points": points([id])}, "live")
+        return time.monotonic() - began
+
+    lab.up(3)
+    lab.create()
+    lab.ok("PUT", "/v1/aliases/live", {"collection": "c"})
+    lab.kill(1, 2)
+    with ThreadPoolExecutor(6) as pool:
+        promised(max(pool.map(seconds, range(6))) < 6.5)
+
+
 def test_qdrants_timeout_bounds_a_batch_of_writes(lab):
     lab.up(3)
     lab.ok("PUT", QDRANT, PLANE)
@@ -123,7 +136,6 @@ def test_local_servers_end_with_a_program_that_has_forked_workers(lab):
     promised(has_ended)
 
 
-@known_issue(318)
 def test_a_server_that_was_paused_saves_no_write_that_breaks_a_declared_field(lab):
     lab.up(3)
     lab.create()
@@ -157,7 +169,8 @@ def test_expired_grpc_calls_fail_no_other_on_their_connection(lab):
             promised(written.code() == grpc.StatusCode.OK, written.details())
 
 
-@known_issue(320)
+# It is not strict, since it fails only on a busy host.
+@pytest.mark.xfail(reason="bug 320", raises=BrokenPromise)
 def test_searches_through_an_alias_succeed_while_it_is_switched(lab):
     lab.up(3)
     for name, alias in zip("abc", ["live", "live", "still"], strict=True):

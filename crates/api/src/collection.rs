@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
-use trellis_types::{Datatype, FieldType, Fields, IdType, Metric, PointSchema, Schema};
+use trellis_types::{
+    CollectionId, Datatype, FieldType, Fields, IdType, Metric, PointSchema, Schema,
+};
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
@@ -20,6 +22,15 @@ pub fn validate_name(name: &str) -> Result<()> {
         "give the collection a name of 1 to {MAX_NAME_BYTES} ASCII letters, digits, `_`, `-` \
          or `.` that does not start with `.`"
     )))
+}
+
+/// Checks how a call names a collection that exists: by a name, or as `@ID` or `NAME@ID`.
+pub fn validate_reference(reference: &str) -> Result<()> {
+    match CollectionId::pinned_by(reference) {
+        Some(("", _)) => Ok(()),
+        Some((name, _)) => validate_name(name),
+        None => validate_name(reference),
+    }
 }
 
 /// What the owner of a collection chooses.

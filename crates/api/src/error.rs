@@ -129,6 +129,10 @@ impl Error {
     }
 
     pub fn no_such_collection(name: &str) -> Self {
+        if trellis_types::CollectionId::pinned_by(name).is_some() {
+            let message = format!("there is no collection `{name}`; it may have been deleted");
+            return Self::new(ErrorCode::NotFound, message);
+        }
         let advice = format!("create it with PUT /v1/collections/{name} or `trellis import`");
         Self::new(ErrorCode::NotFound, format!("there is no collection `{name}`; {advice}"))
     }

@@ -24,7 +24,9 @@ pub mod proto {
     tonic::include_proto!("trellis.v1");
 }
 
-pub use collection::{AliasTarget, Collection, CollectionList, CollectionSettings, validate_name};
+pub use collection::{
+    AliasTarget, Collection, CollectionList, CollectionSettings, validate_name, validate_reference,
+};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use id::Id;
 pub use matches::{

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::Value;
-use trellis_filter::Json;
+use trellis_filter::{Json, first_misfit};
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, Fields, PointKey, PointSchema};
 
@@ -69,13 +69,11 @@ fn checked(json: &str, fields: &Fields) -> Result<Json> {
     if depth(payload) > MAX_PAYLOAD_DEPTH {
         return Err(Error::invalid(format!("nest its payload at most {MAX_PAYLOAD_DEPTH} deep")));
     }
-    for (path, &kind) in fields {
-        if let Some(misfit) = misfit(payload, Some(path), kind) {
-            let (found, wanted) = (misfit.to_string(), describe(kind));
-            return Err(Error::invalid(format!(
-                "its field `{path}` has {found:.40}; give {wanted}, a list of them, or null"
-            )));
-        }
+    if let Some((path, misfit)) = first_misfit(payload, fields) {
+        let (found, wanted) = (misfit.to_string(), describe(fields[path]));
+        return Err(Error::invalid(format!(
+            "its field `{path}` has {found:.40}; give {wanted}, a list of them, or null"
+        )));
     }
     Ok(json)
 }
@@ -96,30 +94,6 @@ fn depth(value: &Value) -> usize {
         Value::Object(members) => 1 + members.values().map(depth).max().unwrap_or(0),
         _ => 0,
     }
-}
-
-/// A value at `path` that is not of this kind. A path leads through every item of a list.
-fn misfit<'a>(value: &'a Value, path: Option<&str>, kind: FieldType) -> Option<&'a Value> {
-    match (value, path) {
-        (Value::Array(items), None) => items.iter().find(|item| !fits(item, kind)),
-        (_, None) => Some(value).filter(|value| !fits(value, kind)),
-        (Value::Array(items), _) => items.iter().find_map(|item| misfit(item, path, kind)),
-        (_, Some(path)) => {
-            let (name, rest) =
-                path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));
-            misfit(value.get(name)?, rest, kind)
-        }
-    }
-}
-
-fn fits(value: &Value, kind: FieldType) -> bool {
-    value.is_null()
-        || match kind {
-            FieldType::Keyword => value.is_string(),
-            FieldType::Integer => value.is_i64(),
-            FieldType::Float => value.is_number(),
-            FieldType::Bool => value.is_boolean(),
-        }
 }
 
 fn describe(kind: FieldType) -> &'static str {

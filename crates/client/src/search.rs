@@ -16,7 +16,7 @@ use tokio::task::coop;
 use tokio::time::{Instant, sleep_until};
 use trellis_api::proto::TaggedSearch;
 use trellis_api::{
-    Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_name,
+    Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_reference,
 };
 use trellis_routing::{Diagnosis, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
@@ -67,7 +67,7 @@ impl Client {
     ) -> Result<SearchReply> {
         let deadline = Duration::from_millis(request.deadline_ms.into());
         request.validate()?;
-        validate_name(collection)?;
+        validate_reference(collection)?;
         limits::within("the length of `vector`", request.vector.len().max(1), 1..=limits::MAX_DIM)?;
         self.hedger.lock().record_request();
         // Servers must answer a little before the deadline, so that a search that runs out of time

@@ -42,6 +42,14 @@ impl Aliases {
         self.switches.values().any(|switch| switch.changes.contains_key(alias))
     }
 
+    /// Fails if any of these aliases has another meaning, or is about to.
+    pub fn check(&self, assumed: &AliasChanges) -> Result<()> {
+        let holds = |(alias, id): (&String, &Option<CollectionId>)| {
+            self.targets.get(alias) == id.as_ref() && !self.is_switching(alias)
+        };
+        assumed.iter().all(holds).then_some(()).ok_or(Rejection::BeingSwitched)
+    }
+
     pub(crate) fn takes(&self, name: &str) -> bool {
         self.targets.contains_key(name) || self.is_switching(name)
     }

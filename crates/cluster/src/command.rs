@@ -12,9 +12,9 @@ use crate::aliases::MAX_ALIASES;
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
 use crate::{
-    AliasChanges, ClusterSettings, CollectionMetadata, Generation, HistoryMark, METADATA_GROUP,
-    Metadata, PartitionMetadata, PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings,
-    StoredLayout,
+    AliasChanges, AliasSwitch, ClusterSettings, CollectionMetadata, Generation, HistoryMark,
+    METADATA_GROUP, Metadata, PartitionMetadata, PartitionOrigin, REPLICAS, Resumption,
+    ServerMetadata, Settings, StoredLayout,
 };
 
 /// Identifies one request for a change. A retry carries the same ticket, so it is applied only
@@ -97,6 +97,12 @@ pub enum MetadataCommand {
     SwitchAliases(AliasChanges),
     /// Records that these partitions have raised their fences to this version. Since format 7.
     Fenced(u64, Vec<PartitionId>),
+    /// As `Create`, but fails if the name is taken, whatever the settings. Since format 8.
+    CreateNew { settings: Settings, placement: Vec<ServerId>, origin: PartitionOrigin },
+    /// As `SwitchAliases`, if each `assumed` alias stands for that collection. Since format 8.
+    SwitchAliasesIf { assumed: AliasChanges, changes: AliasChanges },
+    /// As `Alter`, and has every partition raise its fence if a field is declared. Since format 8.
+    Declare(CollectionId, Option<f32>, FieldChanges),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -145,7 +151,9 @@ impl Metadata {
             Drop(id) | Forget(id) | Publish(id) | Abort(id) | Prepare(id, ..) | Advance(id, _) => {
                 Some(id)
             }
-            LayOut { collection, .. } | Alter(collection, ..) => Some(collection),
+            LayOut { collection, .. } | Alter(collection, ..) | Declare(collection, ..) => {
+                Some(collection)
+            }
             _ => None,
         };
         match command {
@@ -159,7 +167,10 @@ impl Metadata {
                 *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server;
                 self.format = format;
             }
-            Create { settings, placement, origin } => {
+            CreateNew { settings, .. } if self.collection_named(&settings.name).is_some() => {
+                return Err(Rejection::NameTaken);
+            }
+            Create { settings, placement, origin } | CreateNew { settings, placement, origin } => {
                 collection = Some(self.create(settings, placement, origin)?)
             }
             Drop(id) => self.visible_collection_mut(id)?.is_dropping = true,
@@ -208,7 +219,14 @@ impl Metadata {
             Resume(resumption) => self.resume(resumption)?,
             Refound(id, origin) => self.refound(id, origin)?,
             Alter(id, target_recall, changes) => self.alter(id, target_recall, changes)?,
+            Declare(id, target_recall, changes) => {
+                self.declare(ticket, id, target_recall, changes)?
+            }
             SwitchAliases(changes) => self.begin_switch(ticket, changes)?,
+            SwitchAliasesIf { assumed, changes } => {
+                self.aliases.check(&assumed)?;
+                self.begin_switch(ticket, changes)?
+            }
             Fenced(version, partitions) => self.note_fenced(version, &partitions),
         }
         self.end_switches();
@@ -283,6 +301,36 @@ impl Metadata {
         }
         collection.point_schema.fields = fields;
         collection.target_recall = target_recall.unwrap_or(collection.target_recall);
+        Ok(())
+    }
+
+    /// The partitions are fenced as by a switch of no alias.
+    fn declare(
+        &mut self,
+        ticket: ProposalTicket,
+        id: CollectionId,
+        target_recall: Option<f32>,
+        changes: FieldChanges,
+    ) -> Result<()> {
+        let fields = &self.visible_collection_mut(id)?.point_schema.fields;
+        let is_new =
+            changes.iter().any(|(path, kind)| kind.is_some() && fields.get(path) != kind.as_ref());
+        let unfenced = BTreeSet::from_iter(self.partitions_of(id));
+        let switches = &self.aliases.switches;
+        // A call that repeats an unfinished one must wait too.
+        let is_unfinished = switches
+            .values()
+            .any(|one| one.changes.is_empty() && !one.unfenced.is_disjoint(&unfenced));
+        let must_fence = is_new || is_unfinished && changes.values().any(Option::is_some);
+        if must_fence && switches.len() >= MAX_ALIASES {
+            return Err(Rejection::BeingSwitched);
+        }
+        self.alter(id, target_recall, changes)?;
+        if must_fence {
+            self.collection_mut(id)?.has_later_fields = true;
+            let switch = AliasSwitch { ticket, changes: AliasChanges::new(), unfenced };
+            self.aliases.switches.insert(self.version + 1, switch);
+        }
         Ok(())
     }
 

@@ -126,6 +126,9 @@ pub struct CollectionMetadata {
     pub layout: Option<Arc<StoredLayout>>,
     #[serde(with = "Since::<7>")]
     pub point_schema: PointSchema,
+    /// Whether a field has been declared since the collection was created, so that a server may not know of it.
+    #[serde(with = "Since::<8>")]
+    pub has_later_fields: bool,
 }
 
 impl CollectionMetadata {
@@ -139,6 +142,7 @@ impl CollectionMetadata {
             importer: None,
             is_dropping: false,
             layout: None,
+            has_later_fields: false,
         }
     }
 
@@ -242,7 +246,7 @@ impl Metadata {
 
     /// The collection that is in service under this name.
     pub fn collection_named(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
-        self.visible_collections().find(|(_, collection)| collection.name == name)
+        self.published_as(name).filter(|(_, collection)| collection.is_visible())
     }
 
     pub fn visible_collections(&self) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
@@ -251,7 +255,11 @@ impl Metadata {
 
     /// The collection that this name stands for, even if it is being dropped.
     pub fn published_as(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
-        self.published_collections().find(|(_, collection)| collection.name == name)
+        let pinned = CollectionId::pinned_by(name);
+        self.published_collections().find(|&(id, collection)| match pinned {
+            Some((name, wanted)) => id == wanted && (name.is_empty() || name == collection.name),
+            None => collection.name == name,
+        })
     }
 
     /// The collections that exist as far as clients are concerned, even those being dropped.

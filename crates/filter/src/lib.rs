@@ -4,6 +4,7 @@
 //! can be put to a `payload`, which is the definition of what matches. For declared fields, the
 //! columns of `trellis_store` give the same answers from RAM.
 
+mod field_types;
 mod groups;
 mod json;
 mod keys;
@@ -13,6 +14,7 @@ mod rounding;
 mod text;
 mod tree;
 
+pub use field_types::first_misfit;
 pub use groups::Groups;
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};

@@ -129,6 +129,8 @@ pub(crate) fn foregone((test, children): Condition) -> Option<bool> {
         Test::NoneOf => at_least(1).map(|any| !any),
         Test::Nested(_) => at_least(outcomes.len()).filter(|all| !all),
         Test::HasId(ids) => ids.is_empty().then_some(false),
+        // Strictly, it says that the field has a value. But its list is as likely unfilled as any other.
+        Test::In(_, set) if *set == KeySet::default().complement() => Some(true),
         Test::In(_, set) => (*set == KeySet::default()).then_some(false),
         _ => None,
     }

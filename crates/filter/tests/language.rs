@@ -153,6 +153,7 @@ fn a_write_takes_no_part_that_says_nothing() {
         assert!(check(&filter).is_err() && parse(filter).is_ok(), "{part}");
     }
     assert!(check(&json!({"must_not": {"has_id": []}})).is_err());
+    assert!(check(&json!({"must": {"key": "a", "match": {"except": []}}})).is_err());
     let spelled_out = json!({"key": "a", "range": {"lt": 1, "gt": null}, "geo_radius": null});
     for filter in [
         json!({"must": [{}]}),

@@ -25,6 +25,8 @@ pub enum Request {
     Book(Chore, Duration),
     /// Creates an empty collection. Repeating this with the same settings succeeds.
     Create(Settings),
+    /// Creates an empty collection, unless the name is taken. Since format 8.
+    CreateNew(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
     Reserve { settings: Settings, importer: Weak<()> },
     /// Gives a partition its first checkpoint, whose blobs are on this server.

@@ -37,14 +37,15 @@ pub async fn list(backend: &impl Backend, of: Option<&str>) -> Result<Value> {
 pub async fn change(backend: &impl Backend) -> Result<Value> {
     let Actions { actions } = backend.body().await?;
     let present = backend.aliases().await?;
-    let mut changes = BTreeMap::new();
+    let (mut changes, mut assumed) = (BTreeMap::new(), Vec::new());
     for action in actions.0 {
         let (alias, target) = match action {
             Action::Create { collection_name, alias_name } => (alias_name, Some(collection_name)),
             Action::Delete { alias_name } => (alias_name, None),
             Action::Rename { old_alias_name: old, new_alias_name } => {
-                let before =
-                    present.iter().find(|one| one.alias == old).map(|one| one.collection.clone());
+                let before = present.iter().find(|one| one.alias == old);
+                assumed.extend(before.filter(|_| !changes.contains_key(&old)).cloned());
+                let before = before.map(|one| one.collection.clone());
                 let absent =
                     Error::new(ErrorCode::NotFound, format!("there is no alias `{old:.128}`"));
                 (new_alias_name, Some(changes.insert(old, None).unwrap_or(before).ok_or(absent)?))
@@ -52,5 +53,5 @@ pub async fn change(backend: &impl Backend) -> Result<Value> {
         };
         changes.insert(alias, target);
     }
-    backend.switch_aliases(changes).await.map(|()| json!(true))
+    backend.switch_aliases(changes, assumed).await.map(|()| json!(true))
 }

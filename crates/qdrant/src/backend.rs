@@ -11,6 +11,7 @@ use trellis_api::{
 
 /// The collection that a request's name or alias stood for.
 pub struct Target {
+    /// As `NAME@ID`, which stands for no later collection.
     pub name: String,
     pub id: u32,
     pub metric: Metric,
@@ -33,6 +34,7 @@ pub trait Backend: Sync {
     /// Parses the request's body, which can be done once.
     fn body<T: DeserializeOwned + Send + 'static>(&self) -> impl Pending<T>;
     fn elapsed(&self) -> Duration;
+    fn sleep(&self, time: Duration) -> impl Future<Output = ()> + Send;
     /// Runs a long computation where it holds up no other request.
     fn compute<T: Send + 'static>(
         &self,
@@ -41,6 +43,7 @@ pub trait Backend: Sync {
 
     fn collections(&self) -> impl Pending<Vec<Collection>>;
     fn collection(&self, name: &str) -> impl Pending<Collection>;
+    /// Fails if the name is taken, whatever the settings.
     fn create_collection(
         &self,
         name: &str,
@@ -49,9 +52,19 @@ pub trait Backend: Sync {
     fn update_collection(&self, name: &str, update: CollectionUpdate) -> impl Pending<Collection>;
     fn delete_collection(&self, name: &str) -> impl Pending<Collection>;
     fn aliases(&self) -> impl Pending<Vec<Alias>>;
-    fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> impl Pending<()>;
+    /// Fails if the `assumed` aliases have changed.
+    fn switch_aliases(
+        &self,
+        changes: BTreeMap<String, Option<String>>,
+        assumed: Vec<Alias>,
+    ) -> impl Pending<()>;
 
+    /// The target may have been deleted long since. Calls on it then fail.
     fn resolve(&self, name: &str) -> impl Pending<Target>;
+    /// The id of the collection that `name` stands for now.
+    fn id_of(&self, name: &str) -> impl Pending<u32>;
+    /// The distances that a search for `query` would give these points.
+    fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
     /// Skips the points that do not exist.
     fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;

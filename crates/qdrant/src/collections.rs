@@ -77,12 +77,13 @@ pub async fn answer(backend: &impl Backend, name: &str, call: CollectionCall<'_>
         }
         CollectionCall::Create => {
             let settings = settings(backend.body().await?)?;
-            if was_found(backend.collection(name).await)? {
-                // Programs look for these words.
-                let message = format!("Collection `{name}` already exists!");
-                return Err(Error::new(ErrorCode::AlreadyExists, message));
-            }
-            return backend.create_collection(name, settings).await.map(|_| json!(true));
+            return match backend.create_collection(name, settings).await {
+                Err(error) if error.code == ErrorCode::AlreadyExists => {
+                    // Programs look for these words.
+                    Err(Error { message: format!("Collection `{name}` already exists!"), ..error })
+                }
+                outcome => outcome.map(|_| json!(true)),
+            };
         }
         CollectionCall::CreateIndex => {
             let NewIndex { field_name, field_schema } = backend.body().await?;

@@ -16,6 +16,10 @@ mod selection;
 mod values;
 mod writes;
 
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
 use serde::Serialize;
 use serde_json::{Value, json};
 use trellis_api::{Error, Result};
@@ -28,6 +32,8 @@ use self::values::PointId;
 
 /// The oldest and the newest release 1.x of Qdrant's clients that the tests use.
 const MINOR_VERSIONS: (u32, u32) = (18, 21);
+/// How long a call may overrun its `timeout`, so that a step that keeps the deadline can give its own error.
+const GRACE: Duration = Duration::from_millis(100);
 /// What to tell the sender of a body that does not fit its call.
 pub const ADVICE: &str = "docs/qdrant.md lists what Trellis supports of Qdrant's API";
 
@@ -73,6 +79,15 @@ pub fn failure(error: &Error) -> Value {
 /// Carries out a request. `query` is what follows the `?` of its URL.
 pub async fn answer(backend: &impl Backend, route: Route<'_>, query: &str) -> Result<Answer> {
     let deadline_ms = route::deadline_ms(query)?;
+    let allowed = Duration::from_millis(deadline_ms.into()) + GRACE;
+    let overdue = backend.sleep(allowed.saturating_sub(backend.elapsed()));
+    match select(pin!(dispatch(backend, route, deadline_ms)), pin!(overdue)).await {
+        Either::Left((answer, _)) => answer,
+        Either::Right(_) => Err(late()),
+    }
+}
+
+async fn dispatch(backend: &impl Backend, route: Route<'_>, deadline_ms: u32) -> Result<Answer> {
     Ok(Answer::Plain(match route.0 {
         Call::Unsupported => return Err(unsupported("this call")),
         Call::ListCollections => collections::list(backend).await?,
@@ -81,7 +96,10 @@ pub async fn answer(backend: &impl Backend, route: Route<'_>, query: &str) -> Re
         Call::Collection(name, call) => collections::answer(backend, name, call).await?,
         Call::Points(name, call) => {
             let points = Points { backend, target: backend.resolve(name).await?, deadline_ms };
-            return points.answer(call).await;
+            return match points.answer(call).await {
+                Err(error) if error.code.blames_request() => Err(points.confirm(name, error).await),
+                outcome => outcome,
+            };
         }
     }))
 }
@@ -108,12 +126,24 @@ impl<B: Backend> Points<'_, B> {
         }
     }
 
+    /// A request is at fault only if the target is still what `name` stands for.
+    async fn confirm(&self, name: &str, refusal: Error) -> Error {
+        match self.backend.id_of(name).await {
+            Ok(id) if id == self.target.id => refusal,
+            Ok(_) => Error::unavailable("the collection was replaced during the call; try again"),
+            Err(error) => error,
+        }
+    }
+
     /// What is left of the request's time.
     fn time_left_ms(&self) -> Result<u32> {
         let left = u128::from(self.deadline_ms).saturating_sub(self.backend.elapsed().as_millis());
-        let late = || Error::timed_out("the call did not end in time; raise `timeout`");
         (left > 0).then_some(left as u32).ok_or_else(late)
     }
+}
+
+fn late() -> Error {
+    Error::timed_out("the call did not end in time, and may take effect in part; raise `timeout`")
 }
 
 fn unsupported(what: &str) -> Error {

@@ -12,8 +12,10 @@ use crate::selection::{Selection, WithPayload, WithVector};
 use crate::values::{Filter, PointId, Unsupported};
 use crate::{Answer, Backend, Points, scores, unsupported};
 
-/// A search is made again if it was partial, or if a hit changed before its vector was read.
+/// A search is made again this often if it was partial.
 const TRIES: usize = 3;
+/// And this often if a hit was overwritten, and ceased to be one, before its vector was read.
+const TRIES_FOR_VECTORS: usize = 16;
 /// How many searches of one request run at once.
 pub const AT_ONCE: usize = 16;
 const MAX_EXAMPLES: usize = 256;
@@ -222,33 +224,44 @@ impl<B: Backend> Points<'_, B> {
         Ok(SearchRequest { vector, ..search.without(&ids) })
     }
 
-    /// The hits of a full reply. A client could not tell a partial one from that, so it is an error.
     pub async fn find(
         &self,
-        search: SearchRequest,
+        mut search: SearchRequest,
         threshold: Option<f32>,
         with_vectors: bool,
     ) -> Result<Vec<Found>> {
-        let (metric, mut missing) = (self.target.metric, Vec::new());
+        let metric = self.target.metric;
+        let passes = |&(distance, _): &Found| {
+            threshold.is_none_or(|at| scores::passes(metric, scores::score(metric, distance), at))
+        };
+        if with_vectors {
+            search.with_payload = search.filter.is_some();
+        }
+        for _ in 0..TRIES_FOR_VECTORS {
+            let mut found = self.all_hits(&search).await?;
+            found.retain(passes);
+            if !with_vectors || Box::pin(self.read_whole(&search, &mut found)).await? {
+                found.retain(passes);
+                return Ok(found);
+            }
+        }
+        Err(Error::unavailable("the hits kept changing before their vectors were read; try again"))
+    }
+
+    /// The hits of a full reply. A client could not tell a partial one from that, so it is an error.
+    async fn all_hits(&self, search: &SearchRequest) -> Result<Vec<Found>> {
+        let mut missing = Vec::new();
         for _ in 0..TRIES {
             let attempt = SearchRequest { deadline_ms: self.time_left_ms()?, ..search.clone() };
-            let mut reply = self.backend.search(&self.target, attempt).await?;
+            let reply = self.backend.search(&self.target, attempt).await?;
             if reply.partial {
                 missing = reply.missing_partitions;
                 continue;
             }
-            if let Some(threshold) = threshold {
-                reply.hits.retain(|hit| {
-                    scores::passes(metric, scores::score(metric, hit.distance), threshold)
-                });
-            }
             let found = |Hit { id, string_id, distance, payload }| {
                 (distance, StoredPoint { id, string_id, payload, ..StoredPoint::default() })
             };
-            let mut found = Vec::from_iter(reply.hits.into_iter().map(found));
-            if !with_vectors || Box::pin(self.add_vectors(&mut found)).await? {
-                return Ok(found);
-            }
+            return Ok(reply.hits.into_iter().map(found).collect());
         }
         Err(Error::unavailable(match missing.is_empty() {
             true => "the search could not be finished; try again, or raise `timeout`".into(),
@@ -256,13 +269,32 @@ impl<B: Backend> Points<'_, B> {
         }))
     }
 
-    /// Returns false if a hit has been deleted meanwhile.
-    async fn add_vectors(&self, found: &mut [Found]) -> Result<bool> {
-        let ids = found.iter().map(|(_, hit)| hit.id()).collect();
-        let stored = self.backend.get(&self.target, ids).await?;
-        let has_all = stored.len() == found.len();
-        found.iter_mut().zip(stored).for_each(|((_, hit), stored)| hit.vector = stored.vector);
-        Ok(has_all)
+    /// Replaces each hit by its point as that is now, so that its score, vector and payload are of one
+    /// version. Returns false if that version might not have been a hit.
+    async fn read_whole(&self, search: &SearchRequest, found: &mut Vec<Found>) -> Result<bool> {
+        let Some(&(farthest, _)) = found.last() else { return Ok(true) };
+        let ids = found.iter().map(|(_, hit)| hit.id()).chain(search.id.clone());
+        let mut stored = self.backend.get(&self.target, ids.collect()).await?;
+        if stored.len() < found.len() + usize::from(search.id.is_some()) {
+            return Ok(false);
+        }
+        let example = stored.drain(found.len()..).next();
+        let query = example.as_ref().map_or(&search.vector, |example| &example.vector);
+        let distances = self.backend.distances(&self.target, query, &stored)?;
+        // A search with fewer than `k` hits has left out nothing that could take a hit's place.
+        let reach = if found.len() < search.k as usize { f32::INFINITY } else { farthest };
+        let is_still_hit = |(((before, hit), now), point): ((&Found, &f32), &StoredPoint)| {
+            // Another processor may round the last digit differently.
+            let is_unmoved = (before.next_down()..=before.next_up()).contains(now);
+            (is_unmoved || example.is_none() && *now <= reach)
+                && (search.filter.is_none() || hit.payload() == point.payload())
+        };
+        if !found.iter().zip(&distances).zip(&stored).all(is_still_hit) {
+            return Ok(false);
+        }
+        *found = distances.into_iter().zip(stored).collect();
+        found.sort_by(|a, b| a.0.total_cmp(&b.0));
+        Ok(true)
     }
 
     async fn diversify(

@@ -116,12 +116,17 @@ impl<'de> Deserialize<'de> for Unsupported {
 pub struct Filter(pub String);
 
 impl Filter {
-    /// The filter of a delete or a change, for which `{}` means every point.
+    /// The filter of a delete or a change, for which only `{}` means every point. Trellis's own
+    /// spelling is what JavaScript makes of a condition whose value is `undefined`.
     pub fn for_write(self) -> Result<String> {
-        match self.0.chars().filter(|c| !c.is_whitespace()).eq("{}".chars()) {
-            true => Ok(trellis_filter::Filter::EVERY_POINT.to_owned()),
-            false => check_write_filter(Some(&self.0)).map(|()| self.0),
+        const EVERY_POINT: &str = trellis_filter::Filter::EVERY_POINT;
+        let is = |json: &str| self.0.chars().filter(|c| !c.is_whitespace()).eq(json.chars());
+        if is("{}") {
+            return Ok(EVERY_POINT.to_owned());
         }
+        let checked = check_write_filter(Some(&*self.0).filter(|_| !is(EVERY_POINT)));
+        checked.map_err(|error| Error::invalid(error.message.replace(EVERY_POINT, "{}")))?;
+        Ok(self.0)
     }
 }
 

@@ -100,6 +100,7 @@ impl<B: Backend> Points<'_, B> {
     }
 
     async fn carry_out(&self, operation: Operation) -> Result<()> {
+        self.time_left_ms()?;
         let Self { backend, target, .. } = self;
         let (set, selected, replaces) = match operation {
             Operation::Upsert(upsert) => {

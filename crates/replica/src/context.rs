@@ -18,7 +18,7 @@ use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
 use crate::upkeep::{Booking, Chore, UpkeepBudget};
 use crate::window::ServerWindows;
-use crate::{Error, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
+use crate::{DeclaredFields, Error, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 64 << 10;
@@ -48,6 +48,7 @@ pub(crate) struct WriteContext {
     /// The cluster's format version. No command or message may use anything newer. Applying a
     /// command must never depend on it, since replicas learn of a new version at different times.
     pub format: FormatVersion,
+    pub declared_fields: DeclaredFields,
     pub topology: TopologyCache,
     pub gate: Arc<dyn Gate>,
     /// Messages from this server to itself, which are handled within the turn.
@@ -89,6 +90,7 @@ impl WriteContext {
             me,
             now: Moment::ZERO,
             format: FormatVersion::FLOOR,
+            declared_fields: DeclaredFields::default(),
             topology: TopologyCache::default(),
             gate,
             loopback: VecDeque::new(),

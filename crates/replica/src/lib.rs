@@ -29,6 +29,7 @@ mod by_partition;
 mod check;
 mod checkpoint;
 mod context;
+mod declared_fields;
 mod edit;
 mod erasure;
 mod fetch;
@@ -54,6 +55,7 @@ pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
 };
 pub use context::Output;
+pub use declared_fields::DeclaredFields;
 pub use edit::{Edit, Precondition};
 pub use erasure::EraseWithin;
 pub use job::{Done, Lane, ReplicaJob};

@@ -131,6 +131,8 @@ pub enum Refusal {
     PayloadTooLarge,
     #[error("the point has changed since it was chosen")]
     PreconditionFailed,
+    #[error("its payload gives a newly declared field a value of another type")]
+    WrongFieldType,
 }
 
 impl Refusal {
@@ -139,7 +141,8 @@ impl Refusal {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
-            Self::NoSuchPoint | Self::PayloadTooLarge | Self::PreconditionFailed => None,
+            Self::NoSuchPoint | Self::PayloadTooLarge => None,
+            Self::PreconditionFailed | Self::WrongFieldType => None,
         }
     }
 }

@@ -15,6 +15,7 @@ use trellis_node::{
 use trellis_replica::Chore;
 use trellis_search::View;
 use trellis_store::Disk;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, ServerId};
 
@@ -147,12 +148,25 @@ impl Handle {
     }
 
     /// Creates a collection, and waits a while for every live server to serve it. Repeating the
-    /// call with the same settings succeeds.
-    pub async fn create_collection(&self, settings: Settings) -> Result<CollectionId> {
+    /// call with the same settings succeeds, unless the collection `must_be_new`.
+    pub async fn create_collection(
+        &self,
+        settings: Settings,
+        must_be_new: bool,
+    ) -> Result<CollectionId> {
         // Bring the local metadata up to date first. Replicas are placed from it, so it should list
         // every server.
-        self.look_up(None, LOOKUP_TIMEOUT).await?;
-        let id = self.change(Request::Create(settings)).await?;
+        let metadata = self.look_up(None, LOOKUP_TIMEOUT).await?;
+        let request = match must_be_new {
+            true if metadata.meaning_of(&settings.name).is_some() => {
+                return Err(from_node(NodeError::NameTaken));
+            }
+            true if metadata.format() >= FormatVersion::PRECONDITIONS => {
+                Request::CreateNew(settings)
+            }
+            _ => Request::Create(settings),
+        };
+        let id = self.change(request).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
         Ok(id)
     }
@@ -228,12 +242,23 @@ impl Handle {
         collection: CollectionId,
         operation: Operation,
     ) -> Result<WritePathReply> {
+        self.operate_after(Duration::ZERO, collection, operation).await
+    }
+
+    /// The same for a caller that has already `spent` some of the operation's time.
+    pub async fn operate_after(
+        &self,
+        spent: Duration,
+        collection: CollectionId,
+        operation: Operation,
+    ) -> Result<WritePathReply> {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
             Operation::Get(_) | Operation::Payloads(_) | Operation::List(_) => REQUEST_TIMEOUT,
             Operation::GetWithin(..) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
+        let timeout = timeout.saturating_sub(spent);
         ask!(self, Request::Operate(collection, operation, timeout), Reply::Operated(reply) => reply)
     }
 

@@ -158,6 +158,18 @@ fn a_machine_whose_disk_has_stalled_does_not_use_an_alias_that_has_been_removed(
 }
 
 #[test]
+fn a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk() {
+    let mut world = busy_world(1, 4);
+    let collection = world.workload.collection;
+    world.set_stall(0, Some(Stall::Disk));
+    world.run_for(PAUSE);
+    switch(&mut world, Some(collection));
+    let timeout = Duration::from_millis(50);
+    let reply = world.ask(0, Request::Lookup { name: Some("live".into()), timeout });
+    assert!(matches!(reply, Ok(Reply::Metadata(copy)) if copy.meaning_of("live").is_some()));
+}
+
+#[test]
 fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_removed() {
     let mut world = busy_world(1, 4);
     let collection = world.workload.collection;

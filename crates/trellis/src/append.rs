@@ -11,8 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
-    Client, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
+    Client, Collection, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
 };
+use trellis_types::format::FormatVersion;
 
 /// Batches are small, since a server takes each in on a thread that also searches.
 const BATCH_BYTES: usize = 64 << 10;
@@ -25,10 +26,14 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 pub async fn append(
     client: &Client,
-    name: &str,
+    collection: &Collection,
     source: Arc<GoodRows>,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
+    let Collection { name, id, .. } = collection;
+    // Before format 8 a server may know no `NAME@ID`, so the id is also checked at the end.
+    let can_pin = client.cluster().await?.format >= u32::from(FormatVersion::PRECONDITIONS.0);
+    let name = &if can_pin { format!("{name}@{id}") } else { name.clone() };
     let (rows, step) = (source.len(), source.batch_rows());
     progress.set_length(rows);
     let read = async |start: u64| {
@@ -67,7 +72,9 @@ pub async fn append(
             progress.position()
         )
     })?;
-    Ok(ImportSummary { rows, partitions: client.collection(name).await?.partitions })
+    let filled = client.collection(name).await?;
+    ensure!(filled.id == *id, "the collection was replaced by another during the import");
+    Ok(ImportSummary { rows, partitions: filled.partitions })
 }
 
 /// Halves the number of batches in flight while over 1% of searches are slow, and otherwise raises it.

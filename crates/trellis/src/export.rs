@@ -51,12 +51,14 @@ pub struct Args {
     allow_partial: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let client = Client::connect(&args.access).await?;
     let began = Instant::now();
     let collection = insist(&args, || client.collection(&args.collection))
         .await
         .context("nothing was exported")?;
+    // An alias might be switched away and back, which the check at the end would miss.
+    args.collection.clone_from(&collection.name);
     let unwritable = || format!("cannot write {}", args.file.display());
     let file = destination(&args.file).with_context(unwritable)?;
     let dir = file.parent().map(Path::to_owned).unwrap_or_default();

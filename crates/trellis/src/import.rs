@@ -199,8 +199,9 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         );
         eprintln!("Bad rows that are left out: {count}{which}");
     }
-    let summary = if existing.is_some() {
-        append(&Client::connect(access).await?, &name, rows, &stages.enter("saving rows")).await?
+    let summary = if let Some(existing) = &existing {
+        append(&Client::connect(access).await?, existing, rows, &stages.enter("saving rows"))
+            .await?
     } else if is_restore && rows.is_empty() && sender.count == 1 {
         ImportSummary {
             rows: 0,

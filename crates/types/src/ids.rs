@@ -30,6 +30,14 @@ identifier! {
     CollectionId
 }
 
+impl CollectionId {
+    /// Splits `NAME@ID` or `@ID`, which stand for one collection and never for a later one.
+    pub fn pinned_by(reference: &str) -> Option<(&str, Self)> {
+        let (name, id) = reference.split_once('@')?;
+        Some((name, Self(id.parse().ok()?)))
+    }
+}
+
 identifier! {
     /// A set of adjacent cells, and the Raft group that replicates them. Unique in the cluster.
     PartitionId

@@ -28,6 +28,7 @@ from .batches import (
 )
 from .errors import PartialResult, TrellisError
 from .payloads import AnyPayload, as_json, batch_payloads, combined, narrowing
+from .pinning import ID_TYPE, Pin
 from .results import (
     NO_ID,
     BatchHits,
@@ -158,7 +159,6 @@ class AsyncCollection:
         self.name = name
         self._client = client
         self._path = f"/v1/collections/{quote(name, safe='')}"
-        self._known: CollectionInfo | None = None
 
     async def info(self) -> CollectionInfo:
         reply = await self._client._servers.read(self._path, self._client.timeout, None)
@@ -211,7 +211,7 @@ class AsyncCollection:
             return {"points": points}
 
         client = self._client
-        write = Write(client._servers, f"{self._path}/upsert", row_ids, body, client.timeout)
+        write = Write(client._servers, self._path, "upsert", row_ids, body, client.timeout)
         await write.run(min(batch_points(matrix.shape[1]), batch_payloads(texts)), progress)
 
     async def set_payload(
@@ -228,7 +228,7 @@ class AsyncCollection:
             return {"points": [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]}
 
         client = self._client
-        write = Write(client._servers, f"{self._path}/payload", row_ids, body, client.timeout)
+        write = Write(client._servers, self._path, "payload", row_ids, body, client.timeout)
         await write.run(min(MAX_BATCH_POINTS, batch_payloads(texts)), progress)
 
     async def delete(self, ids: AnyIds, *, progress: Progress = True) -> None:
@@ -239,20 +239,21 @@ class AsyncCollection:
             return {"ids": row_ids[rows].tolist()}
 
         client = self._client
-        write = Write(client._servers, f"{self._path}/delete", row_ids, body, client.timeout)
+        write = Write(client._servers, self._path, "delete", row_ids, body, client.timeout)
         await write.run(MAX_BATCH_POINTS, progress)
 
     async def get(self, ids: AnyIds) -> Points:
         """The stored vectors. Absent ids are left out."""
-        wanted, client = as_ids(ids), self._client
+        wanted, client, pin = as_ids(ids), self._client, Pin(self._path)
 
         async def fetch(batch: Ids) -> Points:
-            path = f"{self._path}/get"
+            path = f"{pin.path}/get"
             reply = await client._servers.read(
                 path, client.timeout, lambda _: {"ids": batch.tolist()}
             )
+            pin.learn(reply)
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-            found = await self._ids_of(reply["points"])
+            found = await self._ids_of(reply["points"], reply)
             payloads = [point.get("payload") for point in reply["points"]]
             return Points(found, vectors, reply.get("partial", False), payloads)
 
@@ -288,7 +289,9 @@ class AsyncCollection:
         if not len(vectors):
             vectors = np.empty((0, (await self.info()).dim), np.float32)
         payloads = [point.get("payload") for point in reply["points"]]
-        return Points(await self._ids_of(reply["points"]), vectors, False, payloads, reply["next"])
+        return Points(
+            await self._ids_of(reply["points"], reply), vectors, False, payloads, reply["next"]
+        )
 
     async def count(self, filter: AnyPayload | None = None) -> int:
         """How many points match."""
@@ -305,16 +308,14 @@ class AsyncCollection:
         body = body | {"deadline_ms": min(math.ceil(1000 * timeout), MAX_DEADLINE_MS)}
         return await servers.change("POST", f"{self._path}/{call}", timeout + 1, body)
 
-    async def _ids_of(self, points: list[dict[str, Any]]) -> Ids:
-        """A large integer comes as a string of digits, so a reply may not show its ids' type."""
+    async def _ids_of(self, points: list[dict[str, Any]], reply: dict[str, Any]) -> Ids:
+        """A large integer comes as a string of digits, so the ids alone may not show their type."""
         ids = [point["id"] for point in points]
         texts = [id for id in ids if isinstance(id, str)]
         are_strings = any(not text.isdecimal() or not 2**53 <= int(text) < 2**64 for text in texts)
         if texts and len(texts) == len(ids) and not are_strings:
-            # An alias may since have been switched to a collection with the other type.
-            if self._known is None or self._known.name != self.name:
-                self._known = await self.info()
-            are_strings = self._known.id_type == "string"
+            # A server that has yet to be upgraded does not say.
+            are_strings = (reply.get(ID_TYPE) or (await self.info()).id_type) == "string"
         return np.array(ids, object) if are_strings else np.array(list(map(int, ids)), np.uint64)
 
     async def search(
@@ -360,7 +361,7 @@ class AsyncCollection:
             lambda left_s: request | {"deadline_ms": math.ceil(1000 * left_s)},
         )
         hits = Hits(
-            ids=await self._ids_of(reply["hits"]),
+            ids=await self._ids_of(reply["hits"], reply),
             distances=np.array([hit["distance"] for hit in reply["hits"]], np.float32),
             partial=reply["partial"],
             missing_partitions=reply["missing_partitions"],
@@ -401,6 +402,10 @@ class AsyncCollection:
             payloads=[[] for _ in queries] if with_payload else None,
         )
         ids: dict[int, Ids] = {}
+        pin = Pin(self._path)
+        if len(queries) > 1:
+            # Even within one batch, each search finds the collection for itself.
+            pin.learn(await self._client._servers.read(pin.path, self._client.timeout, None))
 
         calls = min(SEARCH_CALLS_AT_ONCE, at_once)
         limits = (
@@ -422,8 +427,9 @@ class AsyncCollection:
                 }
                 return {"searches": [{"vector": query, **rest} for query in queries[rows]]}
 
-            began, path = monotonic(), f"{self._path}/search/batch"
-            results = (await self._client._servers.read(path, deadline, body))["results"]
+            began, path = monotonic(), f"{pin.path}/search/batch"
+            reply = await self._client._servers.read(path, deadline, body)
+            results = reply["results"]
             batches.record(len(results), monotonic() - began)
             if error := next((result["error"] for result in results if "error" in result), None):
                 raise TrellisError(error["code"], error["message"])
@@ -431,7 +437,7 @@ class AsyncCollection:
             found.counts[rows] = [len(result["hits"]) for result in results]
             hits = [hit for result in results for hit in result["hits"]]
             is_hit = np.arange(k) < found.counts[rows, None]
-            ids[rows.start] = await self._ids_of(hits)
+            ids[rows.start] = await self._ids_of(hits, reply)
             if found.payloads is not None:
                 found.payloads[rows] = [[hit.get("payload") for hit in r["hits"]] for r in results]
             found.distances[rows][is_hit] = [hit["distance"] for hit in hits]

@@ -14,6 +14,7 @@ import aiohttp
 import orjson
 
 from .errors import TrellisError
+from .pinning import COLLECTION_ID, ID_TYPE
 
 # A partition has three replicas, so a fourth try would rarely find what three did not.
 MAX_TRIES = 3
@@ -228,7 +229,10 @@ class Servers:
             ) as response:
                 reply = orjson.loads(await response.read())
             if response.status == 200:
-                return reply
+                said = response.headers
+                return reply | {
+                    name: said[name] for name in (COLLECTION_ID, ID_TYPE) if name in said
+                }
             error = TrellisError(reply["error"]["code"], reply["error"]["message"])
             if STATUS_OF.get(error.code) != response.status:
                 raise KeyError(f"{response.status} {error.code}: {error}")

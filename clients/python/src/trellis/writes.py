@@ -12,6 +12,7 @@ from tqdm import tqdm
 
 from .batches import each
 from .errors import TrellisError, UnknownOutcome, WriteRefused
+from .pinning import Pin
 from .results import Ids
 from .servers import IN_DOUBT, NOT_TAKEN, Servers
 
@@ -29,9 +30,16 @@ class Write:
     """Sends refused items again, until nothing at all has been saved for `patience_s`."""
 
     def __init__(
-        self, servers: Servers, path: str, ids: Ids, body: Callable[[Rows], Any], patience_s: float
+        self,
+        servers: Servers,
+        path: str,
+        verb: str,
+        ids: Ids,
+        body: Callable[[Rows], Any],
+        patience_s: float,
     ) -> None:
-        self._servers, self._path, self._ids, self._body = servers, path, ids, body
+        self._servers, self._ids, self._body = servers, ids, body
+        self._pin, self._verb = Pin(path), verb
         self._patience_s = patience_s
         self._give_up_at = monotonic() + patience_s
         # What is never sent will never take effect, which is what a refusal says.
@@ -61,8 +69,11 @@ class Write:
 
     async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
         pause_s = FIRST_PAUSE_S
-        while not self._rejection and monotonic() < self._give_up_at:
-            is_final = await self._send(rows)
+        while True:
+            async with self._pin.turn():
+                if self._rejection or monotonic() >= self._give_up_at:
+                    return
+                is_final = await self._send(rows)
             outcomes = self._outcomes[rows]
             if saved := int(np.sum(outcomes == SAVED)):
                 self._give_up_at = monotonic() + self._patience_s
@@ -76,15 +87,16 @@ class Write:
     async def _send(self, rows: Rows) -> NDArray[np.bool_]:
         """Returns which of the rows got a refusal that would only be repeated."""
         # A second more than the server takes at most, so that its word on each item comes first.
-        timeout_s = 6 + 0.002 * len(rows)
+        timeout_s, path = 6 + 0.002 * len(rows), f"{self._pin.path}/{self._verb}"
         try:
-            reply = await self._servers.change("POST", self._path, timeout_s, self._body(rows))
+            reply = await self._servers.change("POST", path, timeout_s, self._body(rows))
         except TrellisError as error:
             outcome = UNKNOWN if error.code in IN_DOUBT else REFUSED
             self._outcomes[rows], self._reasons[outcome] = outcome, str(error)
             if error.code not in IN_DOUBT | NOT_TAKEN:
                 self._rejection = error
             return np.zeros(len(rows), np.bool_)
+        self._pin.learn(reply)
         results = reply["results"]
         self._outcomes[rows] = [OUTCOMES[result["outcome"]] for result in results]
         self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in results if "reason" in r}

@@ -231,6 +231,20 @@ fn creating_again_succeeds_only_with_the_same_settings() {
 }
 
 #[test]
+fn a_switch_that_assumed_an_aliass_former_meaning_changes_nothing() {
+    let mut cluster = Cluster::in_zones("a");
+    let [old, new] = ["old", "new"].map(|name| cluster.apply(cluster.creation(name)).unwrap());
+    let next = |target| [("next".to_owned(), target)];
+    let rename = |from| MetadataCommand::SwitchAliasesIf {
+        assumed: next(from).into(),
+        changes: [("next".into(), None), ("live".into(), from)].into(),
+    };
+    cluster.apply(MetadataCommand::SwitchAliases(next(new).into())).unwrap();
+    assert_eq!(cluster.apply(rename(old)), Err(Rejection::BeingSwitched));
+    assert_eq!(cluster.apply(rename(new)), Ok(None));
+}
+
+#[test]
 fn an_import_holds_its_name_unseen_until_every_partition_is_attached_and_it_is_published() {
     let mut cluster = Cluster::in_zones("aaa");
     let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();

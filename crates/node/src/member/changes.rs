@@ -22,6 +22,8 @@ const REPEAT_AFTER: Duration = Duration::from_millis(300);
 const MAX_PROPOSALS: usize = 256;
 const SWITCH_GOES_ON: &str = "the switch will finish by itself, once every partition of the former \
                               collection has a majority; see `trellis status`";
+const DECLARATION_GOES_ON: &str = "the fields are declared, but writes are surely held to them only \
+                                   once every partition has a majority; see `trellis status`";
 
 pub struct MetadataChanges {
     next_ticket: ProposalTicket,
@@ -55,13 +57,23 @@ impl MetadataChanges {
         }
     }
 
-    pub fn create(&mut self, cx: &mut MemberContext, id: RequestId, settings: Settings) {
+    pub fn create(
+        &mut self,
+        cx: &mut MemberContext,
+        id: RequestId,
+        settings: Settings,
+        must_be_new: bool,
+    ) {
         let placement = planner::place_new(&cx.metadata, cx);
         let pending = self.proposals.values().filter_map(Proposal::creation);
         let admitted = sizes::admit_collection(cx, (&settings, &placement), pending);
         match admitted.and_then(|()| origin(cx, &placement, Bytes::new())) {
             Ok(origin) => {
-                self.propose(cx, Some(id), MetadataCommand::Create { settings, placement, origin })
+                let command = match must_be_new {
+                    true => MetadataCommand::CreateNew { settings, placement, origin },
+                    false => MetadataCommand::Create { settings, placement, origin },
+                };
+                self.propose(cx, Some(id), command)
             }
             Err(error) => cx.fail(id, error),
         }
@@ -105,6 +117,7 @@ impl MetadataChanges {
         let deadline = cx.now + CHANGE_TIMEOUT;
         let (sent_at, stranded_after) = (None, None);
         let is_held = matches!(&command, MetadataCommand::Create { settings, .. }
+            | MetadataCommand::CreateNew { settings, .. }
             if cx.metadata.collection_named(&settings.name).is_none());
         let proposal = Proposal {
             command,
@@ -232,8 +245,12 @@ impl MetadataChanges {
                 (&MetadataCommand::Drop(id), _) if proposal.is_shown(&cx.metadata) => {
                     Error::TimedOut(format!("the collection {}", drops::progress(cx, id)))
                 }
-                (MetadataCommand::SwitchAliases(_), _) if proposal.is_shown(&cx.metadata) => {
-                    Error::TimedOut(SWITCH_GOES_ON.into())
+                (
+                    MetadataCommand::SwitchAliases(_) | MetadataCommand::SwitchAliasesIf { .. },
+                    _,
+                ) if proposal.is_shown(&cx.metadata) => Error::TimedOut(SWITCH_GOES_ON.into()),
+                (MetadataCommand::Declare(..), _) if proposal.is_shown(&cx.metadata) => {
+                    Error::TimedOut(DECLARATION_GOES_ON.into())
                 }
                 (_, Some(_)) => {
                     Error::TimedOut(format!("the change may yet take effect; {advice}"))
@@ -308,7 +325,8 @@ impl Proposal {
     /// The settings and the placement, if this creates a collection.
     fn creation(&self) -> Option<(&Settings, &[ServerId])> {
         match &self.command {
-            MetadataCommand::Create { settings, placement, .. } => Some((settings, placement)),
+            MetadataCommand::Create { settings, placement, .. }
+            | MetadataCommand::CreateNew { settings, placement, .. } => Some((settings, placement)),
             _ => None,
         }
     }
@@ -321,6 +339,7 @@ impl Proposal {
 
     fn has_lost_a_target(&self, metadata: &Metadata) -> bool {
         matches!(&self.command, MetadataCommand::SwitchAliases(changes)
+            | MetadataCommand::SwitchAliasesIf { changes, .. }
             if changes.values().flatten().any(|id| !metadata.collections.contains_key(id)))
     }
 

@@ -53,7 +53,8 @@ impl Member {
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.status_polls.request(id),
-            Request::Create(settings) => self.changes.create(cx, id, settings),
+            Request::Create(settings) => self.changes.create(cx, id, settings, false),
+            Request::CreateNew(settings) => self.changes.create(cx, id, settings, true),
             Request::Reserve { settings, importer } => {
                 self.changes.reserve(cx, id, settings, importer)
             }
@@ -192,7 +193,11 @@ impl Member {
                 self.lookups.handle_confirm(cx, from, lookup, collection)
             }
             MetadataMessage::Confirmed { lookup, version } => {
-                self.lookups.handle_confirmed(cx, lookup, version)
+                self.lookups.handle_confirmed(cx, lookup, version);
+                if version > cx.metadata.version {
+                    self.gossip.hear_of_version(cx, from, version);
+                    self.lookups.answer_unsaved(cx, self.gossip.newest());
+                }
             }
             MetadataMessage::Vouched { lookup, partition, fence } => {
                 self.lookups.handle_vouched(cx, lookup, partition, fence)
@@ -363,6 +368,7 @@ impl Member {
             && !self.keeper.holds_back(&self.replicas, self.gossip.newest(), &metadata)
         {
             self.gossip.accept(&mut self.cx, metadata);
+            self.lookups.answer_unsaved(&mut self.cx, self.gossip.newest());
         }
     }
 

@@ -62,7 +62,7 @@ impl Gossip {
         cx.metadata.version >= self.newest_heard
     }
 
-    pub fn newest(&self) -> &Metadata {
+    pub fn newest(&self) -> &Arc<Metadata> {
         &self.newest
     }
 

@@ -12,9 +12,10 @@
 //!   (see `trellis_cluster::aliases`).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::ReadId;
 use trellis_types::timing::LEASE;
 use trellis_types::{CollectionId, Fence, Moment, PartitionId, ServerId};
@@ -141,6 +142,20 @@ impl Lookups {
             cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
         }
         self.repeat(cx);
+    }
+
+    /// Answers confirmed lookups of aliases from a copy that has yet to be saved, so that no search waits
+    /// for a disk during a switch. All else about the collection must be as in the copy that is in use.
+    pub fn answer_unsaved(&mut self, cx: &mut MemberContext, newest: &Arc<Metadata>) {
+        let in_use = cx.metadata.clone();
+        let is_answered = |_: &u64, lookup: &mut MetadataLookup| {
+            let target = lookup.name.as_ref().and_then(|name| newest.aliases.targets.get(name));
+            lookup.version.is_some_and(|version| version <= newest.version)
+                && target.is_some_and(|id| newest.collections.get(id) == in_use.collections.get(id))
+        };
+        for (_, lookup) in self.waiting.extract_if(.., is_answered) {
+            cx.reply(lookup.request, Reply::Metadata(newest.clone()));
+        }
     }
 
     /// Fails the lookups whose time is up by `now`.

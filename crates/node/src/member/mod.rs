@@ -414,6 +414,13 @@ impl Member {
         }
         let former = std::mem::replace(&mut cx.metadata, metadata.clone());
         cx.is_stale = true;
+        let redeclared = metadata.collections.iter().filter(|(_, one)| one.has_later_fields);
+        cx.partitions.set_declared_fields(trellis_replica::DeclaredFields {
+            metadata_version: metadata.version,
+            by_collection: redeclared
+                .map(|(&id, one)| (id, one.point_schema.fields.clone()))
+                .collect(),
+        });
         metadata.groups().for_each(|group| cx.follow_placement(group));
         known_voters::forget_changed(cx, former.version, self.metadata_voter.passed());
         self.witnesses.require(cx);

@@ -65,6 +65,8 @@ pub(crate) struct Leader {
     /// Distinguishes this leader's jobs from those of an earlier leader on the same server.
     pub epoch: u64,
     settled: u64,
+    /// The partition's fence, or the highest there is until the first turn has shown it.
+    fence: u64,
     proposals: Proposals,
     reassign_throttle: ReassignThrottle,
     directory_owner: DirectoryOwner,
@@ -124,6 +126,7 @@ impl Leader {
         let mut leader = Self {
             epoch: cx.number(),
             settled: 0,
+            fence: u64::MAX,
             proposals: Proposals::default(),
             reassign_throttle: ReassignThrottle::default(),
             directory_owner: DirectoryOwner::default(),
@@ -204,6 +207,14 @@ impl Leader {
         match event {
             LeaderEvent::Request(request, patience) => match request.action {
                 Action::List { from, shares } => list(turn, request.ticket, from, shares),
+                _ if let Some(objection) = turn.cx.declared_fields.objection(
+                    state.layout.collection,
+                    self.fence,
+                    &request.action,
+                ) =>
+                {
+                    turn.cx.respond(request.ticket, objection)
+                }
                 // Only a reassignment can be refused here. A client's upsert always passes, and
                 // earns credit for reassignments.
                 _ if !self.reassign_throttle.admits(turn.cx, state, &request.action) => {
@@ -246,6 +257,7 @@ impl Leader {
         state: &PartitionState,
         released_to: u64,
     ) -> Option<(u64, Vec<ItemTicket>)> {
+        self.fence = groups.fence(state.partition).unwrap_or(self.fence);
         let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);

@@ -72,6 +72,10 @@ impl Partitions {
         self.cx.format = format;
     }
 
+    pub fn set_declared_fields(&mut self, fields: crate::DeclaredFields) {
+        self.cx.declared_fields = fields;
+    }
+
     /// Limits linking and reassigning to what a server with this much memory can hold.
     pub fn with_memory(mut self, memory_bytes: u64) -> Self {
         self.cx.work_bytes = (memory_bytes / 32).max(4 << 20) as usize;

@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use trellis_api::{Alias, AliasList, Error, ErrorCode, Result, limits, validate_name};
-use trellis_cluster::{Metadata, MetadataCommand};
+use trellis_cluster::{AliasChanges, Metadata, MetadataCommand};
+use trellis_node::rejected;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::service::Service;
 use crate::Handle;
+use crate::handle::from_node;
 
 /// After a lookup that this many requests shared, the next gathers them for a while.
 const CROWD: usize = 4;
@@ -29,14 +32,28 @@ type Waiter = oneshot::Sender<Result<Arc<Metadata>>>;
 pub struct AliasLookups(Arc<Mutex<BTreeMap<String, Vec<Waiter>>>>);
 
 impl AliasLookups {
-    pub async fn join(&self, handle: &Arc<Handle>, alias: &str) -> Result<Arc<Metadata>> {
+    pub async fn join(
+        &self,
+        handle: &Arc<Handle>,
+        alias: &str,
+        patience: Duration,
+    ) -> Result<Arc<Metadata>> {
         let (waiter, answer) = oneshot::channel();
         let start = || {
             tokio::spawn(self.clone().serve(handle.clone(), alias.to_owned()));
             Vec::new()
         };
         self.0.lock().entry(alias.to_owned()).or_insert_with(start).push(waiter);
-        answer.await.map_err(|_| Error::unavailable("this server is stopping; try another"))?
+        // The lookup that this request waits for begins only when the one under way has ended.
+        let late = |_| {
+            Error::unavailable(
+                "the alias could not be looked up in time; try again, or try another server",
+            )
+        };
+        timeout(patience, answer)
+            .await
+            .map_err(late)?
+            .map_err(|_| Error::unavailable("this server is stopping; try another"))?
     }
 
     async fn serve(self, handle: Arc<Handle>, alias: String) {
@@ -73,6 +90,15 @@ impl Service {
 
     /// Gives each alias its collection, or with `None` removes it, all at once.
     pub async fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> Result<()> {
+        self.switch_aliases_if(changes, Vec::new()).await
+    }
+
+    /// The same for changes that follow from reading the `assumed` aliases. It fails if one has changed.
+    pub async fn switch_aliases_if(
+        &self,
+        changes: BTreeMap<String, Option<String>>,
+        assumed: Vec<Alias>,
+    ) -> Result<()> {
         limits::batch("aliases", changes.len())?;
         changes
             .keys()
@@ -85,7 +111,14 @@ impl Service {
         };
         let change = |(alias, name): (_, Option<_>)| Ok((alias, name.map(id_of).transpose()?));
         let changes = changes.into_iter().map(change).collect::<Result<_>>()?;
-        self.handle.change_everywhere(MetadataCommand::SwitchAliases(changes)).await
+        let assumption = |Alias { alias, collection }| Ok((alias, Some(id_of(collection)?)));
+        let assumed: AliasChanges = assumed.into_iter().map(assumption).collect::<Result<_>>()?;
+        metadata.aliases.check(&assumed).map_err(|why| from_node(rejected(why)))?;
+        let command = match assumed.is_empty() || metadata.format() < FormatVersion::PRECONDITIONS {
+            true => MetadataCommand::SwitchAliases(changes),
+            false => MetadataCommand::SwitchAliasesIf { assumed, changes },
+        };
+        self.handle.change_everywhere(command).await
     }
 }
 

@@ -10,6 +10,7 @@ use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BY
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::Metadata;
 use trellis_qdrant::Route;
+use trellis_types::{CollectionId, IdType};
 
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
@@ -116,6 +117,7 @@ struct CallState {
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
     claim: Mutex<Option<Claim>>,
+    target: Mutex<Option<(CollectionId, IdType)>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
 }
@@ -128,8 +130,8 @@ impl Call {
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
         let _call = connection.begin_call();
-        let (data, claim) = Default::default();
-        Ok(Self(Arc::new(CallState { searcher, base, data, claim, _work, _call })))
+        let (data, claim, target) = Default::default();
+        Ok(Self(Arc::new(CallState { searcher, base, data, claim, target, _work, _call })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
@@ -168,6 +170,11 @@ impl Call {
 
     pub fn connection(&self) -> &Arc<Connection> {
         &self.0.base.connection
+    }
+
+    /// The collection that the call has found, for [its reply's headers](super::target).
+    pub fn target(&self) -> &Mutex<Option<(CollectionId, IdType)>> {
+        &self.0.target
     }
 
     /// The search thread that serves this call's connection.

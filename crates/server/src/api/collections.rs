@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use trellis_api::{
     Collection, CollectionList, CollectionSettings, CollectionUpdate, Error, Result, validate_name,
+    validate_reference,
 };
 use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::service::{Service, about};
+use super::target::note_target;
 use crate::handle::from_node;
 
 impl Service {
@@ -24,6 +27,24 @@ impl Service {
         &self,
         name: &str,
         settings: CollectionSettings,
+    ) -> Result<Collection> {
+        self.create(name, settings, false).await
+    }
+
+    /// Of several calls with one name, only one succeeds.
+    pub async fn create_new_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection> {
+        self.create(name, settings, true).await
+    }
+
+    async fn create(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+        must_be_new: bool,
     ) -> Result<Collection> {
         validate_name(name)?;
         settings.validate()?;
@@ -34,7 +55,11 @@ impl Service {
             target_recall,
             point_schema: settings.point_schema(),
         };
-        let id = self.handle.create_collection(settings.clone()).await.map_err(about(name))?;
+        let id = self
+            .handle
+            .create_collection(settings.clone(), must_be_new)
+            .await
+            .map_err(about(name))?;
         Ok(self.describe_changed(id, Stored::new(settings)).await)
     }
 
@@ -51,7 +76,10 @@ impl Service {
     ) -> Result<Collection> {
         update.validate()?;
         let (id, former) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let command = MetadataCommand::Alter(id, update.target_recall, update.fields);
+        let command = match self.handle.metadata()?.format() >= FormatVersion::PRECONDITIONS {
+            true => MetadataCommand::Declare(id, update.target_recall, update.fields),
+            false => MetadataCommand::Alter(id, update.target_recall, update.fields),
+        };
         self.handle.change_everywhere(command).await.map_err(about(name))?;
         Ok(self.describe_changed(id, former).await)
     }
@@ -74,6 +102,7 @@ impl Service {
     }
 
     pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection> {
+        validate_name(name)?;
         let collection = self.collection(name).await?;
         if collection.name != name {
             return Err(Error::invalid(format!(
@@ -135,6 +164,7 @@ impl Service {
         if let Some((id, stored)) = own_copy.collection_named(name).filter(|_| items > 0)
             && let Ok(checked) = check(stored).await
         {
+            note_target(id, stored.point_schema.id_type);
             return Ok((id, checked));
         }
         let (id, stored) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
@@ -158,12 +188,14 @@ impl Service {
     /// Finds the collection `name` by a linearizable lookup: the answer was true at some moment
     /// during this call.
     async fn look_up(&self, name: &str, patience: Duration) -> Result<(CollectionId, Stored)> {
-        validate_name(name)?;
+        validate_reference(name)?;
         let metadata = match self.handle.metadata()?.aliases.targets.contains_key(name) {
-            true => self.alias_lookups.join(&self.handle, name).await?,
+            true => self.alias_lookups.join(&self.handle, name, patience).await?,
             false => self.handle.look_up(Some(name), patience).await?,
         };
         let found = metadata.meaning_of(name).map(|(id, stored)| (id, stored.clone()));
-        found.ok_or_else(|| Error::no_such_collection(name))
+        let (id, stored) = found.ok_or_else(|| Error::no_such_collection(name))?;
+        note_target(id, stored.point_schema.id_type);
+        Ok((id, stored))
     }
 }

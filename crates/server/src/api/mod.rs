@@ -25,6 +25,7 @@ mod reports;
 mod search;
 mod service;
 mod stream;
+mod target;
 mod usage;
 mod writes;
 
@@ -276,7 +277,11 @@ impl ApiSession {
         // This waits for the body, so that the client gets the refusal and not a broken connection.
         access::check_cluster(&head.headers, &self.api.handle)?;
         head.extensions.insert(call.clone());
-        let Ok(response) = call.scope(self.api.routes.call(Request::from_parts(head, body))).await;
+        let Ok(mut response) =
+            call.scope(self.api.routes.call(Request::from_parts(head, body))).await;
+        if let Ok(metadata) = self.api.handle.metadata() {
+            target::add_headers(response.headers_mut(), call, &metadata);
+        }
         Ok(grpc::finish(response, call))
     }
 }

@@ -20,6 +20,7 @@ use super::hits::ReplyShape;
 use super::presumption::{AliasCopy, Presumption};
 use super::refinements::Refinements;
 use super::service::Service;
+use super::target::note_target;
 use crate::handle::from_node;
 
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
@@ -122,6 +123,7 @@ impl<'a> CallSearches<'a> {
                 admit(target.await.as_ref().map_err(Error::clone)?)?
             }
         };
+        note_target(request.collection, shape.id_type);
         let mut charge = call.new_charge();
         let reply = if shape.is_plain() {
             let (collection, answer) = (request.collection, submit(call, request)?.await);
@@ -189,8 +191,9 @@ impl Service {
         let metadata = self.handle.metadata().ok()?;
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
-        let (id_type, is_alias) = (collection.point_schema.id_type, collection.name != name);
         let format = metadata.format();
+        let id_type = collection.point_schema.id_type;
+        let is_alias = metadata.aliases.targets.contains_key(name);
         let presumed = is_alias.then(|| Arc::new(AliasCopy { alias: name.to_owned(), metadata }));
         Some(SearchTarget { id, space, id_type, format, presumed })
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use trellis_api::{
@@ -38,6 +38,8 @@ struct Batch {
     collection: CollectionId,
     id_type: IdType,
     writes: Vec<(Write, Id)>,
+    /// How much of the write's time went on finding the collection.
+    spent: Duration,
 }
 
 impl Service {
@@ -73,9 +75,10 @@ impl Service {
     pub async fn delete(&self, call: &Call, name: &str, ids: Vec<Id>) -> Result<WriteReply> {
         limits::batch("ids", ids.len())?;
         call.reserve(ids.len() * BYTES_PER_ID).await?;
+        let began = Instant::now();
         let (collection, (id_type, _, keys)) = self.resolve_ids(name, &ids, |_| Ok(())).await?;
         let writes = keys.into_iter().map(|id| Write::Delete { id }).zip(ids).collect();
-        self.write(call, name, Batch { collection, id_type, writes }).await
+        self.write(call, name, Batch { collection, id_type, writes, spent: began.elapsed() }).await
     }
 
     /// Writes points whose ids the caller does not know, so the results have none.
@@ -87,7 +90,12 @@ impl Service {
         writes: Vec<Write>,
     ) -> Result<WriteReply> {
         let writes = writes.into_iter().map(|write| (write, Id::from(""))).collect();
-        self.write(call, name, Batch { collection, id_type: IdType::String, writes }).await
+        self.write(
+            call,
+            name,
+            Batch { collection, id_type: IdType::String, writes, spent: Duration::ZERO },
+        )
+        .await
     }
 
     /// Validates a batch, and waits for the memory that writing it takes.
@@ -117,12 +125,14 @@ impl Service {
                 call.offload(validate).await?
             }
         };
+        let began = Instant::now();
         let (collection, (id_type, valid)) = self.resolve(name, items.len(), check).await?;
+        let spent = began.elapsed();
         call.claim(copy_bytes + if copy_bytes > UNCLAIMED_BYTES { WRITE_PATH_BYTES } else { 0 })
             .await?;
         let items = Arc::into_inner(items).expect("their validation has ended").into_iter();
         let writes = items.zip(valid).map(|(item, (key, bytes))| write(item, key, bytes)).collect();
-        Ok(Batch { collection, id_type, writes })
+        Ok(Batch { collection, id_type, writes, spent })
     }
 
     async fn write(&self, call: &Call, name: &str, batch: Batch) -> Result<WriteReply> {
@@ -137,7 +147,10 @@ impl Service {
         let (writes, mut results): (_, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
         if self.handle.searchers().admit_write(call.searcher().key()) {
             let began = Instant::now();
-            let written = self.handle.operate(batch.collection, Operation::Write(writes)).await;
+            let written = self
+                .handle
+                .operate_after(batch.spent, batch.collection, Operation::Write(writes))
+                .await;
             self.metrics.time_write(began.elapsed());
             let WritePathReply::Written(written) = written.map_err(about(name))? else {
                 unreachable!()
@@ -214,6 +227,9 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
             Some(ErrorCode::NotFound.name().into())
         }
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
+        WriteOutcome::Refused(Refusal::WrongFieldType) => {
+            Some(ErrorCode::InvalidArgument.name().into())
+        }
         _ => None,
     };
 }

@@ -236,16 +236,22 @@ fn an_empty_collection_is_restored_with_its_settings() {
 /// which has been stopped by a signal after it created its temporary file and before it read any
 /// vector.
 fn stopped_export(cluster: &Cluster, dir: &Path) -> Child {
+    stopped_export_as(cluster, dir, "c")
+}
+
+/// The same for an export that calls the collection `name`, which may be its alias `live`.
+fn stopped_export_as(cluster: &Cluster, dir: &Path, name: &str) -> Child {
     let http = cluster.http(0);
     http.create("c", json!({"dim": 1})).ok();
     http.save("c", [(1, &[1.0][..]), (2, &[2.0])]);
+    http.send("PUT", "/v1/aliases/live", r#"{"collection": "c"}"#).ok();
     let status = http.get("/v1/cluster").ok();
     let replicas = status["partitions"][0]["replicas"].as_array().unwrap();
     let holds_a_replica = |&index: &usize| replicas.contains(&json!(cluster.servers()[index].id));
     let majority: Vec<_> = (1..cluster.servers().len()).filter(holds_a_replica).take(2).collect();
 
     majority.iter().for_each(|&server| cluster.pause(server).unwrap());
-    let mut command = cluster.command("export", "c");
+    let mut command = cluster.command("export", name);
     let export = command.arg(dir.join("c.parquet")).stderr(Stdio::piped()).spawn().unwrap();
     eventually("the export has begun", || fs::read_dir(dir).unwrap().next().is_some());
     kill_process(Pid::from_child(&export), Signal::STOP).unwrap();
@@ -264,6 +270,22 @@ fn an_export_fails_if_its_collection_is_dropped_and_created_again_meanwhile() {
     let ended = export.wait_with_output().unwrap();
     assert!(String::from_utf8_lossy(&ended.stderr).contains("nothing was exported"), "{ended:?}");
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[test]
+fn an_export_stays_with_its_collection_when_its_alias_is_switched() {
+    let (cluster, dir) = (Cluster::up(5), scratch_dir());
+    let export = stopped_export_as(&cluster, dir.path(), "live");
+    let http = cluster.http(0);
+    eventually("it is switched", || {
+        http.create("other", json!({"dim": 1}));
+        http.send("PUT", "/v1/aliases/live", r#"{"collection": "other"}"#).status == 200
+    });
+    kill_process(Pid::from_child(&export), Signal::CONT).unwrap();
+    let ended = export.wait_with_output().unwrap();
+    assert!(ended.status.success(), "{ended:?}");
+    succeed(cluster.command("import", "copy").arg(dir.path().join("c.parquet")));
+    assert_eq!(cluster.check("copy")["live"], 2);
 }
 
 #[test]

@@ -50,6 +50,6 @@ pub async fn get_alias(State(service): ServiceState, name: Name) -> HttpResult<A
     responses((status = OK, description = "What it was", body = Alias), Failures))]
 pub async fn delete_alias(State(service): ServiceState, name: Name) -> HttpResult<Alias> {
     let former = service.alias(&name.collection).await?;
-    service.switch_aliases([(name.collection, None)].into()).await?;
+    service.switch_aliases_if([(name.collection, None)].into(), vec![former.clone()]).await?;
     Ok(Json(former))
 }

@@ -17,6 +17,8 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_qdrant::{ADVICE, Backend, PayloadEdit, Route, Target};
 use trellis_replica::Edit;
+use trellis_types::CollectionId;
+use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::json::parse_body;
 use crate::api::call::Call;
@@ -24,6 +26,7 @@ use crate::api::pieces::MAX_INLINE_FLOATS;
 use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, cursor_at};
 use crate::api::service::Service;
 use crate::connections::Charge;
+use crate::handle::from_node;
 
 /// What a point in a reply takes, with its JSON, apart from its vector and its payload.
 const POINT_BYTES: usize = 256;
@@ -107,6 +110,10 @@ impl Backend for OwnCalls<'_> {
         self.began.elapsed()
     }
 
+    async fn sleep(&self, time: Duration) {
+        tokio::time::sleep(time).await
+    }
+
     async fn compute<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
@@ -127,7 +134,7 @@ impl Backend for OwnCalls<'_> {
         name: &str,
         settings: CollectionSettings,
     ) -> Result<Collection> {
-        self.service.create_collection(name, settings).await
+        self.service.create_new_collection(name, settings).await
     }
 
     async fn update_collection(&self, name: &str, update: CollectionUpdate) -> Result<Collection> {
@@ -142,8 +149,12 @@ impl Backend for OwnCalls<'_> {
         Ok(self.service.aliases().await?.aliases)
     }
 
-    async fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> Result<()> {
-        self.service.switch_aliases(changes).await
+    async fn switch_aliases(
+        &self,
+        changes: BTreeMap<String, Option<String>>,
+        assumed: Vec<Alias>,
+    ) -> Result<()> {
+        self.service.switch_aliases_if(changes, assumed).await
     }
 
     async fn resolve(&self, name: &str) -> Result<Target> {
@@ -151,7 +162,21 @@ impl Backend for OwnCalls<'_> {
             ready(Ok((stored.name.clone(), stored.schema.metric, stored.point_schema.id_type)))
         };
         let (id, (name, metric, id_type)) = self.service.resolve(name, 1, read).await?;
-        Ok(Target { name, id: id.0, metric, id_type })
+        Ok(Target { name: format!("{name}@{}", id.0), id: id.0, metric, id_type })
+    }
+
+    async fn id_of(&self, name: &str) -> Result<u32> {
+        Ok(self.service.look_up_in_service(name, LOOKUP_TIMEOUT).await?.0.0)
+    }
+
+    fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>> {
+        let view = self.service.handle.view();
+        let open = view.collections.get(&CollectionId(target.id));
+        let space = &open.ok_or_else(|| from_node(trellis_node::Error::not_served()))?.layout.space;
+        let distance = |point: &StoredPoint| {
+            Ok(space.distance(query, &space.restore(&point.vector).map_err(Error::internal)?))
+        };
+        to.iter().map(distance).collect()
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
@@ -205,13 +230,6 @@ impl Backend for OwnCalls<'_> {
 
     async fn search(&self, target: &Target, search: SearchRequest) -> Result<SearchReply> {
         let reply = self.service.search(self.call, &target.name, search).await?;
-        // Scores are worked out by the target's metric, so the hits must not be of a later collection.
-        let metadata = self.service.handle.metadata()?;
-        if metadata.published_as(&target.name).is_none_or(|(id, _)| id.0 != target.id) {
-            return Err(Error::unavailable(
-                "the collection was deleted during the search; try again",
-            ));
-        }
         self.hold(reply.hits.iter().map(|hit| (0, hit.payload()))).map(|()| reply)
     }
 

@@ -64,7 +64,6 @@ def test_qdrant_recommends_by_any_filter_that_it_counts_by(lab):
     promised(status == 200, reply)
 
 
-@known_issue(311)
 def test_import_and_python_store_one_float32_as_one_number(lab):
     lab.up(1)
     prices = np.full(2, 19.99, np.float32)
@@ -117,7 +116,6 @@ def test_qdrants_timeout_bounds_a_batch_of_writes(lab):
     promised(time.monotonic() - began < 2.5)
 
 
-@known_issue(317)
 def test_local_servers_end_with_a_program_that_has_forked_workers(lab):
     program = """if True:
         import os, pathlib, signal, trellis
@@ -192,3 +190,13 @@ def test_searches_through_an_alias_succeed_while_it_is_switched(lab):
         switching = pool.submit(switch)
         shares = list(pool.map(failed_share, ["live"] * 3 + ["still"] * 3, [0, 1, 2] * 2))
     promised(sum(shares[:3]) <= sum(shares[3:]), shares)
+
+
+@known_issue(707)
+def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch):
+    (lab.directory / "trellis").symlink_to(TRELLIS)
+    monkeypatch.setenv("PATH", str(lab.directory))
+    with trellis.LocalClient(memory="256MiB") as client:
+        client.create("c", 2)
+        lab.ports[0] = int(client.url.rpartition(":")[2])
+        promised(lab.call("DELETE", "/v1/collections/c")[0] != 200)

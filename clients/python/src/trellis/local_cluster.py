@@ -3,10 +3,25 @@
 import os
 import subprocess
 import tempfile
+import weakref
 from importlib import metadata
 
 from .blocking import Client
 from .errors import TrellisError
+
+# Each stops its servers once nobody holds its input open.
+_keepers: weakref.WeakSet[subprocess.Popen[str]] = weakref.WeakSet()
+
+
+def _release_keepers() -> None:
+    """A forked worker may outlive its parent, and must not keep the parent's servers running."""
+    for keeper in _keepers:
+        if keeper.stdin:
+            keeper.stdin.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_release_keepers)
 
 
 def program() -> str:
@@ -51,6 +66,7 @@ class LocalClient(Client):
             except FileNotFoundError as cause:
                 advice = "install the whole of Trellis, with `pip install .` in a clone"
                 raise TrellisError("unavailable", f"`trellis` was not found; {advice}") from cause
+            _keepers.add(self._keeper)
             try:
                 assert self._keeper.stdout
                 if not (ready := self._keeper.stdout.readline()):
@@ -71,6 +87,6 @@ class LocalClient(Client):
             self._stop_servers()
 
     def _stop_servers(self) -> None:
-        # Closing the pipe would not be enough, since a forked process may have it open too.
+        # Closing the pipe would not be enough, since a fork by C code may have it open too.
         if self._keeper.returncode is None:
             self._keeper.communicate("\n")

@@ -53,6 +53,9 @@ def as_plain(value: object) -> Any:
         # These would become the `null` that removes a member or a bound.
         if np.ma.is_masked(value) or (value.dtype.kind in "mM" and np.isnat(value).any()):
             raise ValueError("NaT and masked values are not JSON compliant")
+        if value.dtype in (np.float16, np.float32):
+            # The shortest spelling, as `trellis import` stores it: 19.99, not 19.989999771118164.
+            return np.asarray(value, np.float32).astype(str).astype(float).tolist()
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)

@@ -8,4 +8,4 @@
 
 **Fix.** It is pinged while idle too. The same fault now ended in a whole backup after 19 s. An import that waits for a hung disk is not fixed by this.
 
-**Test.** The fault was repeated on real processes. The repository has no test of it.
+**Test.** `test_a_backup_does_not_wait_for_a_server_that_falls_silent_while_it_copies`.

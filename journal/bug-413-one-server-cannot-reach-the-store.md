@@ -8,4 +8,4 @@
 
 **Fix.** Only a mark that is missing is. After any other failure, the next round goes round that server. An import that loses a server while planning is not fixed by this.
 
-**Test.** The fault was repeated on real processes. The repository has no test of it.
+**Test.** `test_a_backup_outlives_a_server_that_cannot_reach_its_place`.

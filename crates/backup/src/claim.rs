@@ -16,7 +16,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
 
-use crate::listing::{claim_key, draft_key, manifest_key, mark_key};
+use crate::listing::{claim_key, draft_key, manifest_key, mark_key, tag_key};
 use crate::{Manifest, Name, Repository};
 
 pub(crate) const MARK_INTERVAL: Duration = Duration::from_secs(5);
@@ -89,11 +89,12 @@ impl Claim {
         };
         check_held().await?;
         repository.check_present(manifest).await?;
+        repository.write(&tag_key(*name, &manifest.cluster), "").await?;
         // After a failure the draft stays, because a write that timed out may still land.
         repository.write(&draft_key(*name), text.clone()).await?;
         check_held().await?;
         repository.write(&manifest_key(*name), text).await?;
-        // A draft protects a revoked backup only until a newer one has finished.
+        // A draft protects a revoked backup only until a newer one has finished. Then it gets a tombstone.
         check_held().await?;
         let _ = repository.remove([draft_key(*name)]).await;
         Ok(())

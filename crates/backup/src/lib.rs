@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! PLACE/COLLECTION/NAME.json            a manifest: the settings, and a part for each partition
+//!                  NAME.CLUSTER.cluster an empty tag, which says whose the backup is
+//!                  NAME.pruned          an empty tombstone: the backup does not exist, even with a manifest
 //!                  NAME.*running        a backup's claim, mark and draft, while it is being written
 //!                  data/NAME/HASH-LEN   parts and packs, under the backup that wrote them
 //! ```

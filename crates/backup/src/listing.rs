@@ -16,11 +16,24 @@ pub struct Listing {
     pub drafts: BTreeSet<Name>,
     /// Each backup's claim and mark, and any of its files here that are half written.
     pub marks: BTreeMap<Name, Vec<Entry>>,
+    /// The cluster that made each backup. Those of earlier builds say so only in their manifests.
+    pub tags: BTreeMap<Name, String>,
+    /// Backups that were pruned as they were about to write their manifests, which then do not count.
+    pub tombstones: BTreeSet<Name>,
     pub clock: Option<SystemTime>,
 }
 
 pub fn manifest_key(name: Name) -> String {
     format!("{name}.json")
+}
+
+/// An empty file. Its name says whose the backup is, even if the manifest cannot be read.
+pub fn tag_key(name: Name, cluster: &str) -> String {
+    format!("{name}.{cluster}.cluster")
+}
+
+pub fn tombstone_key(name: Name) -> String {
+    format!("{name}.pruned")
 }
 
 // Servers are allowed to delete only files that end in `.running`.
@@ -45,17 +58,29 @@ impl Listing {
             match kind {
                 ".json" => listing.finished.extend([name]),
                 ".draft.running" => listing.drafts.extend([name]),
+                ".pruned" => listing.tombstones.extend([name]),
                 _ if kind.ends_with(".running") || kind.contains(UNFINISHED) => {
                     listing.marks.entry(name).or_default().push(file);
                 }
-                _ => {}
+                _ => {
+                    let cluster = kind.strip_prefix('.').and_then(|it| it.strip_suffix(".cluster"));
+                    listing.tags.extend(cluster.map(|cluster| (name, cluster.into())));
+                }
             }
         }
+        listing.finished.retain(|name| !listing.tombstones.contains(name));
         listing
     }
 
     pub fn names(&self) -> impl Iterator<Item = Name> {
-        self.finished.iter().chain(&self.drafts).chain(self.marks.keys()).copied()
+        let Self { finished, drafts, marks, tags, tombstones, .. } = self;
+        finished
+            .iter()
+            .chain(drafts)
+            .chain(marks.keys())
+            .chain(tags.keys())
+            .chain(tombstones)
+            .copied()
     }
 
     /// When each of a backup's marks was last written.

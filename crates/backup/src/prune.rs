@@ -10,9 +10,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::claim::MARK_INTERVAL;
-use crate::listing::{CLOCK_KEY, Listing, draft_key, manifest_key};
+use crate::listing::{CLOCK_KEY, Listing, draft_key, manifest_key, tag_key, tombstone_key};
 use crate::repository::{Object, if_sound};
-use crate::{Contents, Manifest, Name, ObjectId, Repository};
+use crate::{Contents, Name, ObjectId, Repository};
 
 /// A backup whose mark is this old has been interrupted, unless it renews the mark within [`LAST_CALL`].
 const MARK_LIFETIME: Duration = Duration::from_secs(600);
@@ -28,7 +28,9 @@ pub struct Pruned {
 /// What can be deleted at any later time.
 struct Garbage {
     backups: BTreeSet<Name>,
-    /// The keys of marks and drafts.
+    /// Backups that were revoked, and may yet write their manifests.
+    abandoned: Vec<Name>,
+    /// The keys of marks, drafts and tags.
     leftovers: Vec<String>,
     objects: Vec<Object>,
 }
@@ -44,8 +46,15 @@ pub async fn prune(
     replaced: &[String],
 ) -> Result<Pruned> {
     let found = find_garbage(repository, keep.get(), replaced).await;
-    let (Garbage { backups, leftovers, objects }, series) = found.context("nothing was deleted")?;
+    let (Garbage { backups, abandoned, leftovers, objects }, series) =
+        found.context("nothing was deleted")?;
     let bytes = objects.iter().map(|object| object.file.len).sum();
+    for name in abandoned {
+        // A store that is full must still be pruned.
+        if let Err(error) = repository.write(&tombstone_key(name), "").await {
+            tracing::warn!("{name} may yet be listed, though it failed: {error:#}");
+        }
+    }
     repository.remove(backups.iter().copied().map(manifest_key).chain(leftovers)).await?;
     repository.remove(objects.into_iter().map(|object| object.file.key)).await?;
     Ok(Pruned { backups: backups.len(), bytes, clusters: series.into_keys().collect() })
@@ -59,25 +68,30 @@ async fn find_garbage(
     // Only what is listed before the claims can go. So a backup that begins too late to be seen has no
     // object among these, and builds on the newest of these backups, which is kept, or on a later one.
     let mut objects = repository.objects().await?;
-    let names = repository.names().await?;
+    let first = repository.list().await?;
+    let names = &first.finished;
     revoke_claims(repository).await?;
 
     // A draft is removed after its manifest is written, so reading them in this order misses neither.
-    let Listing { drafts, marks, mut finished, .. } = repository.list().await?;
-    let (mut needed, mut leftovers) = (BTreeSet::new(), Vec::new());
+    let Listing { drafts, marks, mut finished, tags, tombstones, .. } = repository.list().await?;
+    let (mut needed, mut overtaken) = (BTreeSet::new(), Vec::new());
     for name in drafts {
         if names.last() >= Some(&name) {
-            leftovers.push(draft_key(name));
+            overtaken.push(name);
         } else {
             needed.extend(
                 if_sound(needed_by(repository, draft_key(name)).await)?.into_iter().flatten(),
             );
         }
     }
+    // A backup that has no claim, and after that no manifest, cannot succeed.
+    let running = repository.list().await?.marks;
     finished.extend(repository.names().await?);
-    finished.extend(&names);
+    finished.extend(names);
+    let has_failed = |name: &Name| !running.contains_key(name) && !finished.contains(name);
+    let abandoned = overtaken.iter().copied().filter(has_failed).collect();
 
-    let series = series(repository, &names, replaced).await?;
+    let series = series(repository.owners(&first).await?, replaced);
     let backups = series.values().flat_map(|names| names.iter().skip(keep)).copied().collect();
     for &name in finished.difference(&backups) {
         needed.extend(needed_by(repository, manifest_key(name)).await?);
@@ -87,31 +101,26 @@ async fn find_garbage(
     }
     objects.retain(|object| !(object.is_finished() && needed.contains(&object.id)));
     let marks = marks.into_iter().filter(|(name, _)| backups.contains(name));
-    leftovers.extend(marks.flat_map(|(_, files)| files).map(|file| file.key));
-    Ok((Garbage { backups, leftovers, objects }, series))
+    let mut leftovers = Vec::from_iter(marks.flat_map(|(_, files)| files).map(|file| file.key));
+    let tags = tags.iter().filter(|(name, _)| backups.contains(name) || has_failed(name));
+    leftovers.extend(tags.map(|(&name, cluster)| tag_key(name, cluster)));
+    leftovers.extend(overtaken.into_iter().map(draft_key));
+    leftovers.extend(tombstones.into_iter().map(manifest_key));
+    Ok((Garbage { backups, abandoned, leftovers, objects }, series))
 }
 
 async fn needed_by(repository: &Repository, key: String) -> Result<BTreeSet<ObjectId>> {
     repository.needed_by(&repository.manifest_at(&key).await?).await
 }
 
-/// A damaged manifest names no cluster, and counts as one of a replaced cluster.
-async fn series(
-    repository: &Repository,
-    names: &BTreeSet<Name>,
-    replaced: &[String],
-) -> Result<Series> {
+fn series(owners: BTreeMap<Name, String>, replaced: &[String]) -> Series {
     let mut series = Series::new();
-    let Some(&newest) = names.last() else { return Ok(series) };
-    let heir = repository.manifest(newest).await?.cluster;
-    for &name in names.iter().rev() {
-        let cluster = match if_sound(repository.manifest(name).await)? {
-            Some(Manifest { cluster, .. }) if !replaced.contains(&cluster) => cluster,
-            _ => heir.clone(),
-        };
-        series.entry(cluster).or_default().push(name);
+    let Some((_, heir)) = owners.last_key_value() else { return series };
+    for (&name, cluster) in owners.iter().rev() {
+        let cluster = if replaced.contains(cluster) { heir } else { cluster };
+        series.entry(cluster.clone()).or_default().push(name);
     }
-    Ok(series)
+    series
 }
 
 async fn check_one_is_whole(repository: &Repository, kept: &[Name]) -> Result<()> {

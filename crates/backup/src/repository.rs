@@ -1,6 +1,6 @@
 //! The files of one collection's backups. Whatever is read is checked against its name or checksum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -73,22 +73,30 @@ impl Repository {
         }
     }
 
-    /// The newest backup of each cluster that has one here. The newest of all comes first.
-    pub async fn newest_of_each_cluster(&self) -> Result<Vec<Manifest>> {
-        let (mut newest, mut damaged) = (vec![self.find(None).await?], None);
-        for &name in self.names().await?.range(..newest[0].name).rev() {
-            match if_sound(self.manifest(name).await)? {
-                None => damaged = Some(name),
-                Some(manifest) if newest.iter().any(|it| it.cluster == manifest.cluster) => {}
-                Some(manifest) => match damaged {
-                    Some(name) => {
-                        bail!("{name} is damaged, and may be a cluster's newest; give --name")
-                    }
-                    None => newest.push(manifest),
-                },
-            }
+    /// The newest backup of each cluster that has one here.
+    pub async fn newest_of_each_cluster(&self) -> Result<BTreeMap<String, Name>> {
+        let owners = self.owners(&self.list().await?).await?;
+        ensure!(!owners.is_empty(), "{self} has no finished backup");
+        Ok(owners.into_iter().map(|(name, cluster)| (cluster, name)).collect())
+    }
+
+    /// The cluster that made each finished backup.
+    pub(crate) async fn owners(&self, listing: &Listing) -> Result<BTreeMap<Name, String>> {
+        let mut owners = BTreeMap::new();
+        for &name in &listing.finished {
+            let unknown = || {
+                format!(
+                    "{name} may be any cluster's newest; mend or delete its manifest, or give \
+                     `restore` or `verify` a --name"
+                )
+            };
+            let cluster = match listing.tags.get(&name) {
+                Some(cluster) => cluster.clone(),
+                None => self.manifest(name).await.with_context(unknown)?.cluster,
+            };
+            owners.insert(name, cluster);
         }
-        Ok(newest)
+        Ok(owners)
     }
 
     /// Whether a backup was begun in this place.

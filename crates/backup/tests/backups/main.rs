@@ -157,6 +157,15 @@ impl Folder {
         under(self.dir.path())
     }
 
+    /// The files that have bytes to damage.
+    fn contents(&self) -> Vec<PathBuf> {
+        self.files().into_iter().filter(|file| file.metadata().unwrap().len() > 0).collect()
+    }
+
+    fn manifest_path(&self, name: Name) -> PathBuf {
+        self.dir.path().join(format!("c/{name}.json"))
+    }
+
     fn bytes(&self) -> u64 {
         self.files().iter().map(|file| file.metadata().unwrap().len()).sum()
     }
@@ -261,12 +270,29 @@ async fn a_backup_writes_again_what_the_last_one_has_lost() {
     for (lost, damage) in (0..4).flat_map(|lost| DAMAGES.map(|damage| (lost, damage))) {
         let (folder, replica) = (Folder::new(), Replica::with(0..9));
         folder.back_up(&replica).await;
-        let mut files = folder.files();
+        let mut files = folder.contents();
         files.sort_by_key(|file| file.metadata().unwrap().len());
         damage(&files[lost]);
         folder.back_up(&replica).await;
         assert_eq!(folder.read(None).await.unwrap(), replica.points);
     }
+}
+
+#[tokio::test]
+async fn a_backup_that_holds_its_claim_does_not_finish_without_all_of_its_files() {
+    let folder = Folder::new();
+    let (claim, manifest) = folder.write(vec![Replica::with(0..9).watch().cut()]).await;
+    assert!(folder.contents().len() > 1, "a part and its packs");
+    for file in folder.contents() {
+        let sound = fs::read(&file).unwrap();
+        fs::remove_file(&file).unwrap();
+        assert!(claim.finish(&manifest).await.is_err(), "{file:?} is missing");
+        fs::write(&file, &sound[..sound.len() - 1]).unwrap();
+        assert!(claim.finish(&manifest).await.is_err(), "{file:?} is cut short");
+        fs::write(&file, sound).unwrap();
+    }
+    assert!(folder.repository.names().await.unwrap().is_empty());
+    claim.finish(&manifest).await.unwrap();
 }
 
 #[test]

@@ -77,10 +77,39 @@ async fn interleave(backup_steps: usize, prune_steps: usize) -> (bool, bool) {
     had_ended
 }
 
+fn stepped_runtime() -> tokio::runtime::Runtime {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap()
+}
+
+#[test]
+fn a_backup_that_was_overtaken_and_pruned_while_paused_is_never_listed() {
+    let has_ended = async |steps| {
+        let folder = Folder::new();
+        let mut paused = pin!(async {
+            let (claim, manifest) = folder.write(vec![Replica::with(0..4).watch().cut()]).await;
+            claim.finish(&manifest).await
+        });
+        if run_for(steps, paused.as_mut()).await.is_some() {
+            return true;
+        }
+        folder.back_up(&Replica::with(9..10)).await;
+        folder.age();
+        folder.prune(2).await.unwrap();
+        let _ = paused.await;
+        for name in folder.repository.names().await.unwrap() {
+            assert!(folder.read(Some(name)).await.is_ok(), "paused after {steps} steps");
+        }
+        folder.age();
+        folder.prune(2).await.unwrap();
+        false
+    };
+    assert!((0..).find(|&steps| stepped_runtime().block_on(has_ended(steps))) > Some(10));
+}
+
 #[test]
 fn every_listed_backup_is_whole_wherever_a_backup_and_a_prune_are_paused() {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap();
+    let runtime = stepped_runtime();
     let mut steps = (0, 0);
     loop {
         steps = match runtime.block_on(interleave(steps.0, steps.1)) {
@@ -126,7 +155,7 @@ async fn the_last_whole_backup_is_never_pruned() {
     let (folder, replica) = (Folder::new(), Replica::with(0..9));
     let (whole, its_files) = (folder.back_up(&replica).await.name, folder.files());
     folder.back_up(&Replica::with(10..19)).await;
-    for file in folder.files().into_iter().filter(|file| !its_files.contains(file)) {
+    for file in folder.contents().into_iter().filter(|file| !its_files.contains(file)) {
         let sound = fs::read(&file).unwrap();
         // Without its manifest, the newer backup would not exist.
         let is_manifest = file.extension().is_some_and(|kind| kind == "json");
@@ -160,4 +189,35 @@ async fn backups_that_begin_together_behind_the_last_one_get_different_names() {
     fs::write(folder.dir.path().join("c/2999-01-01T000000.000Z.json"), "").unwrap();
     let claims = futures::future::try_join_all([(); 4].map(|()| Claim::new(&folder.repository)));
     assert_eq!(BTreeSet::from_iter(claims.await.unwrap().iter().map(|it| it.name)).len(), 4);
+}
+
+#[tokio::test]
+async fn a_damaged_manifest_is_never_taken_for_another_clusters() {
+    for is_tagged in [true, false] {
+        let folder = Folder::new();
+        let live = folder.back_up_on("live", &Replica::with([1])).await;
+        if !is_tagged {
+            fs::remove_file(folder.manifest_path(live).with_extension("live.cluster")).unwrap();
+        }
+        folder.back_up_on("staging", &Replica::with([2])).await;
+        fs::write(folder.manifest_path(live), "").unwrap();
+        let newest = folder.repository.newest_of_each_cluster().await.ok();
+        assert_eq!(newest.map(|it| it.len()), is_tagged.then_some(2));
+        let files = folder.files();
+        assert!(folder.prune(1).await.is_err());
+        assert!(files.iter().all(|file| file.exists()));
+    }
+}
+
+#[tokio::test]
+async fn an_old_manifest_that_cannot_be_read_stops_nothing() {
+    let (folder, replica) = (Folder::new(), Replica::with(0..9));
+    let (old, new) = (folder.back_up(&replica).await.name, folder.back_up(&replica).await.name);
+    // Reading the start of a process's memory fails with EIO.
+    fs::remove_file(folder.manifest_path(old)).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", folder.manifest_path(old)).unwrap();
+    assert_eq!(folder.repository.names().await.unwrap(), [old, new].into());
+    assert_eq!(folder.repository.newest_of_each_cluster().await.unwrap().len(), 1);
+    assert_eq!(folder.prune(1).await.unwrap().backups, 1);
+    assert_eq!(folder.read(None).await.unwrap(), replica.points);
 }

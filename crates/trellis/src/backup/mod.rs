@@ -84,16 +84,6 @@ impl Folder {
     }
 }
 
-impl Chosen {
-    /// The named backup, or else the newest of each cluster.
-    async fn find(&self, repository: &Repository) -> Result<Vec<Manifest>> {
-        match self.name {
-            Some(_) => Ok(vec![repository.find(self.name).await?]),
-            None => repository.newest_of_each_cluster().await,
-        }
-    }
-}
-
 pub async fn run(command: BackupCommand) -> Result<()> {
     match command {
         BackupCommand::Create { access, collection, full, patience_s } => {
@@ -154,7 +144,12 @@ async fn list(repository: &Repository) -> Result<()> {
 
 async fn verify(backup: Chosen) -> Result<()> {
     let repository = backup.folder.open()?;
-    for manifest in backup.find(&repository).await? {
+    let names = match backup.name {
+        Some(name) => vec![name],
+        None => repository.newest_of_each_cluster().await?.into_values().collect(),
+    };
+    for name in names {
+        let manifest = repository.find(Some(name)).await?;
         let contents = Contents::open(repository.clone(), &manifest).await?;
         let progress = ProgressBar::new(contents.pack_rows().sum());
         contents.verify(|points| progress.inc(points)).await?;
@@ -166,14 +161,14 @@ async fn verify(backup: Chosen) -> Result<()> {
 }
 
 /// Of several clusters' backups, a cluster is given only its own.
-async fn choose(client: &Client, mut found: Vec<Manifest>) -> Result<Manifest> {
-    if found.len() > 1 {
-        let cluster = client.cluster().await?.cluster;
-        found.retain(|manifest| manifest.cluster == cluster);
+async fn choose(client: &Client, repository: &Repository) -> Result<Name> {
+    let mut newest = repository.newest_of_each_cluster().await?;
+    if newest.len() > 1 {
+        let own = client.cluster().await?.cluster;
+        newest.retain(|cluster, _| *cluster == own);
     }
-    found
-        .pop()
-        .context("several other clusters have backups there; give --name, as `list` shows it")
+    let name = newest.into_values().next();
+    name.context("several other clusters have backups there; give --name, as `list` shows it")
 }
 
 async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
@@ -183,7 +178,11 @@ async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
         Err(error) => ensure!(error.code == ErrorCode::NotFound, error),
     }
     let repository = backup.folder.open()?;
-    let manifest = choose(&client, backup.find(&repository).await?).await?;
+    let chosen = match backup.name {
+        Some(name) => name,
+        None => choose(&client, &repository).await?,
+    };
+    let manifest = repository.find(Some(chosen)).await?;
     let contents = Contents::open(repository, &manifest).await?;
     let Manifest { name: from, settings, .. } = manifest;
     let rows = Arc::new(BackupRows::new(contents, &settings));

@@ -6,6 +6,7 @@
 //! and each server clears up when it sees the drop.
 
 mod commands;
+mod disk_watch;
 mod gathering;
 mod importer;
 mod members;
@@ -28,6 +29,7 @@ use trellis_api::{Error, ErrorCode, Result, string_key};
 use trellis_types::CollectionId;
 
 use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
+use self::disk_watch::DiskWatch;
 use self::gathering::Gatherings;
 use self::worker::Worker;
 pub use self::worker::pool;
@@ -43,8 +45,10 @@ pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {
 pub struct Imports {
     handle: Arc<Handle>,
     gatherings: Gatherings,
-    workers: Arc<Mutex<BTreeMap<CollectionId, Arc<Worker>>>>,
+    workers: Arc<Mutex<BTreeMap<CollectionId, Watched>>>,
 }
+
+type Watched = (Arc<Worker>, DiskWatch);
 
 #[tonic::async_trait]
 impl Import for Imports {
@@ -65,7 +69,8 @@ impl Import for Imports {
         let SendRowsRequest { import, round, rows } = request.into_inner();
         let rows = rows.unwrap_or_default();
         rows.verify()?;
-        self.worker(CollectionId(import))?.route(round, rows).await?;
+        let (worker, disk) = self.worker(CollectionId(import))?;
+        disk.unless_hung(worker.route(round, rows)).await?;
         Ok(Response::new(Empty {}))
     }
 
@@ -75,19 +80,25 @@ impl Import for Imports {
         let collection = CollectionId(import);
         let body = match commands::decode(&header)? {
             ImportCommand::Begin(spec) if spec.round > 0 => {
-                self.worker(collection)?.resume(spec).await.map(|()| Vec::new())?
+                let (worker, disk) = self.worker(collection)?;
+                disk.unless_hung(worker.resume(spec)).await.map(|()| Vec::new())?
             }
             ImportCommand::Begin(spec) => {
-                let worker = Worker::start(self.handle.clone(), collection, spec).await?;
-                self.keep(collection, worker);
+                let disk = DiskWatch::new(self.handle.disk.clone());
+                let worker = Worker::start(self.handle.clone(), collection, spec);
+                self.keep(collection, disk.clone().unless_hung(worker).await?, disk);
                 Vec::new()
             }
             ImportCommand::Probe(servers) => {
                 members::probe(&self.handle, collection, &servers).await
             }
-            ImportCommand::Report => self.worker(collection)?.report().await?,
+            ImportCommand::Report => {
+                let (worker, disk) = self.worker(collection)?;
+                disk.unless_hung(worker.report()).await?
+            }
             ImportCommand::Work(round, task) => {
-                self.worker(collection)?.perform(round, task, body).await?
+                let (worker, disk) = self.worker(collection)?;
+                disk.unless_hung(worker.perform(round, task, body)).await?
             }
         };
         Ok(Response::new(BuildMessage::new(import, Default::default(), body.into())))
@@ -95,14 +106,14 @@ impl Import for Imports {
 }
 
 impl Imports {
-    fn worker(&self, collection: CollectionId) -> Result<Arc<Worker>> {
+    fn worker(&self, collection: CollectionId) -> Result<Watched> {
         let ended = || Error::unavailable("the import has ended, or this server has restarted");
         self.workers.lock().get(&collection).cloned().ok_or_else(ended)
     }
 
     /// Keeps a worker until its import is published or aborted.
-    fn keep(&self, collection: CollectionId, worker: Arc<Worker>) {
-        self.workers.lock().insert(collection, worker.clone());
+    fn keep(&self, collection: CollectionId, worker: Arc<Worker>, disk: DiskWatch) {
+        self.workers.lock().insert(collection, (worker.clone(), disk));
         let handle = self.handle.clone();
         let workers = self.workers.clone();
         tokio::spawn(async move {

@@ -79,7 +79,6 @@ impl Orchestrator {
         }
         self.rows = rows;
         self.plan(settings, &reservation).await?;
-        self.command_all(ImportCommand::Begin(self.spec.clone())).await?;
 
         let at_first = self.members.len();
         while let Err(error) = self.round().await? {
@@ -152,9 +151,10 @@ impl Orchestrator {
     /// another round may succeed.
     async fn round(&mut self) -> Result<Result<()>> {
         let (round, import) = (self.spec.round, self.members[0].collection.0);
-        if round > 0
-            && let Err(error) = self.command_all(ImportCommand::Begin(self.spec.clone())).await
-        {
+        // No call is cancelled when another fails, since a server that never began could not carry on.
+        let begin = ImportCommand::Begin(self.spec.clone());
+        let begun = join_all(self.members.iter().map(|member| command(member, &begin))).await;
+        if let Some(error) = begun.into_iter().find_map(Result::err) {
             return Ok(Err(error));
         }
         if self.spec.is_filled.contains(&false) {
@@ -262,18 +262,18 @@ impl Orchestrator {
         answers.iter().try_fold(0, add)
     }
 
-    async fn command_all(&self, command: ImportCommand) -> Result<Vec<Bytes>> {
-        let call = async |connection: &ImportConnection| {
-            connection.call(&command, Bytes::new()).await.map_err(|error| {
-                if error.code.blames_request() {
-                    return error;
-                }
-                let server = connection.server;
-                let message =
-                    format!("the import failed on server {server}, so run it again: {error}");
-                Error::new(error.code, message)
-            })
-        };
-        try_join_all(self.members.iter().map(call)).await
+    async fn command_all(&self, order: ImportCommand) -> Result<Vec<Bytes>> {
+        try_join_all(self.members.iter().map(|member| command(member, &order))).await
     }
+}
+
+async fn command(member: &ImportConnection, order: &ImportCommand) -> Result<Bytes> {
+    member.call(order, Bytes::new()).await.map_err(|error| {
+        if error.code.blames_request() {
+            return error;
+        }
+        let server = member.server;
+        let message = format!("the import failed on server {server}, so run it again: {error}");
+        Error::new(error.code, message)
+    })
 }

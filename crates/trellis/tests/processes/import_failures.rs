@@ -168,6 +168,13 @@ fn an_import_outlives_a_builder_which_gets_its_replicas_when_it_returns() {
 }
 
 #[test]
+fn an_import_outlives_a_builder_that_dies_while_it_is_planned() {
+    let mut cluster = Cluster::up(4);
+    assert_eq!(import_and_kill(&mut cluster, 2, "planning").unwrap().rows, 6000);
+    assert_eq!(cluster.check("c")["live"], 6000);
+}
+
+#[test]
 fn the_death_of_the_orchestrator_or_of_one_of_three_leaves_nothing_and_it_can_be_done_again() {
     let mut three = Cluster::up(3);
     let error = import_and_kill(&mut three, 2, "sending rows").unwrap_err();

@@ -1,10 +1,12 @@
 """The clusters that tests share. A test that harms one starts its own."""
 
 import os
+import subprocess
+import uuid
 
 import pytest
 
-from harness import Cluster
+from harness import TRELLIS, Cluster
 
 # The tests must not reach, or send keys meant for, a cluster that their user has set up.
 for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
@@ -21,3 +23,30 @@ def cluster(tmp_path_factory):
 def secured(tmp_path):
     with Cluster(tmp_path, 1, "--tls") as cluster:
         yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.client() as client:
+        yield client
+
+
+@pytest.fixture
+def target(client):
+    name = uuid.uuid4().hex
+    yield client.collection(name)
+    if any(collection.name == name for collection in client.collections()):
+        client.collection(name).drop()
+
+
+@pytest.fixture
+def load(cluster, target):
+    def run(*arguments, status=0, env=None):
+        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", target.name]
+        done = subprocess.run(
+            [*command, *arguments], check=False, capture_output=True, text=True, env=env
+        )
+        assert done.returncode == status, done.stderr
+        return done.stderr
+
+    return run

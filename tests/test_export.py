@@ -3,7 +3,9 @@
 import subprocess
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from harness import TRELLIS, random_vectors
 
@@ -26,3 +28,45 @@ def test_arrow_reads_an_export_and_its_rewrite_is_imported_only_on_request(clust
     pq.write_table(table.slice(0, 500), rewritten)
     assert run("import", "half", rewritten) == 1
     assert run("import", "half", rewritten, "--skip-checksum") == 0
+
+
+@pytest.fixture
+def exported(cluster, client, tmp_path):
+    """An export of one point, which has a payload."""
+    client.create("old", dim=2, metric="cosine").upsert([1], [[1, 2]], [{"a": {"b": 2**64 - 1}}])
+    path = tmp_path / "old.parquet"
+    subprocess.run(
+        [TRELLIS, "export", "--url", cluster.urls[0], "--collection=old", path], check=True
+    )
+    client.collection("old").drop()
+    return path
+
+
+def test_columns_that_were_added_to_an_export_join_its_payloads(exported, load, target):
+    table = pq.read_table(exported)
+    pq.write_table(table.append_column("a", [[1]]), exported)
+    assert "would overwrite" in load(exported, "--skip-checksum", "--payload", status=1)
+    pq.write_table(table.add_column(0, "brand", [["x"]]).append_column("a.c", [[1]]), exported)
+    assert "`brand`, `a.c` would be left out" in load(exported, "--skip-checksum", status=1)
+    load(exported, "--skip-checksum", "--payload")
+    assert target.get([1]).payloads == [{"brand": "x", "a": {"b": 2**64 - 1, "c": 1}}]
+
+
+def test_ignoring_other_columns_leaves_out_an_exports_payloads(exported, load, target):
+    load(exported, "--ignore-other-columns")
+    assert target.get([1]).payloads == [None]
+
+
+def test_a_file_beside_an_export_is_checked_against_its_fields(exported, load, tmp_path):
+    pq.write_table(pa.table({"id": [2], "vector": [[1, 0]], "n": ["x"]}), tmp_path / "more")
+    assert "more, row 0" in load(
+        tmp_path / "more", exported, "--payload", "--field=n=float", status=1
+    )
+
+
+def test_an_export_that_repeats_a_name_is_appended_with_the_last(exported, client, load, target):
+    table = pq.read_table(exported)
+    pq.write_table(table.set_column(2, "payload", [['{"a": [{"n": 1, "n": 2}]}']]), exported)
+    client.create(target.name, dim=2)
+    load(exported, "--skip-checksum", "--append")
+    assert target.get([1]).payloads == [{"a": [{"n": 2}]}]

@@ -1,7 +1,6 @@
 """`trellis import` takes files as users have them, and so does `upsert` with columns."""
 
 import datetime
-import subprocess
 import uuid
 from decimal import Decimal
 
@@ -12,7 +11,6 @@ import pyarrow.parquet as pq
 import pytest
 
 import trellis
-from harness import TRELLIS
 
 ROWS = np.random.default_rng(1).integers(1, 100, (40, 4))
 SPARK = pa.struct(
@@ -23,33 +21,6 @@ SPARK = pa.struct(
         "values": pa.list_(pa.float64()),
     }
 )
-
-
-@pytest.fixture
-def client(cluster):
-    with cluster.client() as client:
-        yield client
-
-
-@pytest.fixture
-def target(client):
-    name = uuid.uuid4().hex
-    yield client.collection(name)
-    if any(collection.name == name for collection in client.collections()):
-        client.collection(name).drop()
-
-
-@pytest.fixture
-def load(cluster, target):
-    def run(*arguments, status=0, env=None):
-        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", target.name]
-        done = subprocess.run(
-            [*command, *arguments], check=False, capture_output=True, text=True, env=env
-        )
-        assert done.returncode == status, done.stderr
-        return done.stderr
-
-    return run
 
 
 def table(path, **columns):
@@ -82,6 +53,14 @@ def test_an_index_of_pandas_is_never_dropped_silently(load, target, tmp_path):
     assert "`year` would be left out" in load(path, status=1)
     load(path, "--payload")
     assert target.get([39]).payloads == [{"year": 2039}]
+
+
+def test_every_range_of_a_multi_index_is_a_column(load, target, tmp_path):
+    levels = [pd.RangeIndex(40), pd.RangeIndex(1, 41, name="id"), pd.RangeIndex(70, 110, name="at")]
+    pd.DataFrame({"vector": list(ROWS)}).set_index(levels).to_parquet(tmp_path / "f")
+    load(tmp_path / "f", "--payload")
+    got = target.get(range(1, 41))
+    assert np.array_equal(got.vectors, ROWS) and got.payloads == [{"at": n} for n in range(70, 110)]
 
 
 def test_slices_of_a_frame_are_numbered_through_if_they_are_in_order(load, target, tmp_path):
@@ -219,6 +198,16 @@ def test_a_collection_that_exists_is_filled_and_overwritten_only_on_request(
     np.save(path, np.vstack([2 * ROWS, [np.nan] * 4]))
     assert "row 40" in load(path, "--append", "--first-id", "0", status=1)
     assert np.array_equal(target.get(range(99)).vectors, np.vstack([ROWS[:30], -ROWS]))
+
+
+def test_an_interrupted_fill_with_numbered_rows_is_completed(client, load, target, tmp_path):
+    client.create(target.name, dim=4, datatype="f16")
+    np.save(tmp_path / "rows.npy", ROWS / 3)
+    target.upsert([0, 1, 30], ROWS[[0, 1, 30]] / 3)
+    load(tmp_path / "rows.npy", "--append")
+    assert len(target.get(range(99)).ids) == 40
+    target.upsert([5], ROWS[[5]] / 3, [{"changed": True}])
+    assert "give --first-id" in load(tmp_path / "rows.npy", "--append", status=1)
 
 
 @pytest.mark.parametrize(

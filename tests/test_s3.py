@@ -1,6 +1,8 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
+import fcntl
 import os
+import signal
 import socket
 import subprocess
 
@@ -64,6 +66,18 @@ def test_a_prefix_is_imported_as_a_folder_is(cluster, load, tmp_path):
     assert got.payloads == [{"shop": "a b"}, {"shop": "c/d"}]
 
 
+def test_a_folder_above_the_key_gives_its_column_or_shows_a_table(cluster, load, tmp_path):
+    (path := tmp_path / "buckets/lake/night/shop=7").mkdir(parents=True)
+    pq.write_table(pa.table({"id": [1], "vector": [[1.0, 2.0]]}), path / "0.parquet")
+    for name, key in {"folder": "shop=7", "file": "shop=7/0.parquet"}.items():
+        assert load(name, f"s3://lake/night/{key}").returncode == 0
+        with cluster.client() as client:
+            assert client.collection(name).get([1]).payloads == [{"shop": 7}]
+    (path.parent / "_delta_log").mkdir()
+    (path.parent / "_delta_log/0.json").write_text("{}")
+    assert "rows that were deleted" in load("table", "s3://lake/night/shop=7").stderr
+
+
 def test_an_object_of_several_parts_arrives_whole(cluster, load, tmp_path):
     vectors = random_vectors(5000, dim=256)
     np.save(tmp_path / "buckets/lake/rows.npy", vectors.astype("f8"))
@@ -83,6 +97,20 @@ def test_a_terminated_import_removes_its_downloads(s3, tmp_path):
             eventually(lambda: list(downloads.glob("*/*")))
             importer.terminate()
     assert not list(downloads.iterdir())
+
+
+def test_an_import_is_terminated_while_it_waits_for_a_file(cluster, s3, tmp_path):
+    for path in [tmp_path / "buckets/lake/rows.npy", tmp_path / "held.npy"]:
+        np.save(path, random_vectors(9))
+    command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection=held"]
+    with open(tmp_path / "held.npy") as held:
+        # A lease makes others wait to open the file. SIGURG, which tells of them, is ignored.
+        fcntl.fcntl(held, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        importer = subprocess.Popen([*command, "s3://lake/rows.npy", held.name], env=s3)
+        eventually(lambda: fcntl.fcntl(held, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        importer.terminate()
+        assert importer.wait(30) == 1
 
 
 def test_what_cannot_be_read_is_named_with_the_cause(load):

@@ -6,7 +6,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import known_issue, matching, old_build, points, promised, within
+from lab import matching, old_build, points, promised, within
 
 from harness import random_vectors
 
@@ -18,7 +18,6 @@ def write(lab, name, ids=(1,), **columns):
     return name
 
 
-@known_issue(406)
 def test_an_older_export_drops_no_payload_silently(lab):
     lab.up(1)
     lab.create()
@@ -27,7 +26,6 @@ def test_an_older_export_drops_no_payload_silently(lab):
         promised("payload" in pq.read_schema(lab.directory / "old.parquet").names)
 
 
-@known_issue(407)
 def test_a_column_with_a_dot_in_its_name_can_be_matched(lab):
     lab.up(1)
     file = write(lab, "rows.parquet", **{"seller.id": ["a"]})
@@ -35,7 +33,6 @@ def test_a_column_with_a_dot_in_its_name_can_be_matched(lab):
         promised(lab.ask("count", filter=matching("seller.id", value="a"))["count"] == 1)
 
 
-@known_issue(408)
 def test_a_folder_gives_its_column_though_it_is_named_itself(lab):
     lab.up(1)
     write(lab, "night/shop=7/part.parquet", price=[2.5])
@@ -43,7 +40,6 @@ def test_a_folder_gives_its_column_though_it_is_named_itself(lab):
         promised(lab.ask("count", filter=matching("shop", value=7))["count"] == 1)
 
 
-@known_issue(409)
 def test_a_partition_of_a_delta_table_gives_no_deleted_row(lab):
     lab.up(1)
     write(lab, "table/day=1/part.parquet")
@@ -57,7 +53,6 @@ def test_a_partition_of_a_delta_table_gives_no_deleted_row(lab):
         promised(lab.ask("count")["count"] == 0)
 
 
-@known_issue(410)
 def test_a_decimal_is_not_rounded(lab):
     lab.up(1)
     seller = pa.array([Decimal(1234567890123456789)], pa.decimal128(38, 10))
@@ -67,7 +62,6 @@ def test_a_decimal_is_not_rounded(lab):
         promised("1234567890123456789" in payload, payload)
 
 
-@known_issue(411)
 def test_an_export_keeps_its_metric_beside_another_file(lab):
     lab.up(1)
     lab.create("old", metric="cosine")
@@ -77,7 +71,6 @@ def test_an_export_keeps_its_metric_beside_another_file(lab):
         promised(lab.ok("GET", "/v1/collections/c")["metric"] == "cosine")
 
 
-@known_issue(412)
 def test_an_import_does_not_wait_for_ever_for_a_hung_disk(lab):
     lab.add_volume(3)
     lab.up(5, "--rebuild-after-s=10")
@@ -88,7 +81,6 @@ def test_an_import_does_not_wait_for_ever_for_a_hung_disk(lab):
         promised(within(45, lambda: command.poll() is not None))
 
 
-@known_issue(414)
 def test_a_sparse_vector_with_no_entries_is_imported_as_zero(lab):
     lab.up(1)
     lists = [("indices", pa.list_(pa.int32())), ("values", pa.list_(pa.float64()))]
@@ -97,7 +89,6 @@ def test_a_sparse_vector_with_no_entries_is_imported_as_zero(lab):
     promised(lab.succeeds("import", write(lab, "rows.parquet", [1, 2], vector=vectors)))
 
 
-@known_issue(415)
 def test_an_old_cluster_takes_back_the_export_that_was_made_before_its_upgrade(lab):
     old = old_build("d7f54cc")
     lab.up(1, program=old)
@@ -105,3 +96,13 @@ def test_an_old_cluster_takes_back_the_export_that_was_made_before_its_upgrade(l
     lab.save("upsert", [{"id": 1, "vector": [1, 2]}])
     if lab.succeeds("export", "c.parquet"):
         promised(lab.succeeds("import", "c.parquet", name="back", program=old))
+
+
+def test_a_terminated_append_says_that_rows_were_saved(lab):
+    lab.up(1)
+    lab.create(dim=8)
+    np.save(lab.directory / "rows.npy", random_vectors(1_000_000))
+    command = lab.begin("import", "rows.npy")
+    assert within(60, lambda: lab.ok("GET", "/v1/collections/c")["count"])
+    command.terminate()
+    promised("rows are known to be saved" in command.communicate()[0])

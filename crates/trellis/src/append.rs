@@ -15,6 +15,8 @@ use trellis_client::{
 };
 use trellis_types::format::FormatVersion;
 
+use crate::interruption::interruption;
+
 /// Batches are small, since a server takes each in on a thread that also searches.
 const BATCH_BYTES: usize = 64 << 10;
 const MAX_BATCHES_AT_ONCE: usize = 16;
@@ -46,7 +48,7 @@ pub async fn append(
     };
     let batches =
         stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten();
-    let window = Cell::new(1);
+    let (window, interrupted) = (Cell::new(1), interruption()?);
     let saving = async {
         let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
         let mut unsaved = Vec::new();
@@ -64,7 +66,7 @@ pub async fn append(
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
-        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted, and rows that were on their way may still take effect")),
+        () = interrupted => Err(anyhow!("interrupted, and rows that were on their way may still take effect")),
     };
     saved.with_context(|| {
         format!(

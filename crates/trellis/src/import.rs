@@ -9,13 +9,15 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::task::spawn_blocking;
 use trellis::files::{self, GoodRows, Inputs, Listed, s3};
 use trellis_client::{
-    Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, Id,
-    ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
+    Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, ImportOptions,
+    ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
 use crate::append::append;
+use crate::existing;
 use crate::interruption::interruption;
 use crate::output::print;
 
@@ -161,11 +163,13 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     let role = ImportRole::new(sender, plan.as_deref())?;
     let (began, stages) = (Instant::now(), Stages::default());
     let listed = list(&files, downloads, &stages).await?;
-    let inputs = Inputs::open(listed, &reading)?;
-    if let Some(part) = inputs.missing_part(sender).filter(|_| !reading.allow_partial) {
+    let (allow_partial, first_id) = (reading.allow_partial, reading.first_id);
+    // Files are read on other threads, so that this one is free to see an interruption.
+    let mut inputs = spawn_blocking(move || Inputs::open(listed, &reading)).await??;
+    if let Some(part) = inputs.missing_part(sender).filter(|_| !allow_partial) {
         bail!("part {part} of the export is missing; add its file, or give --allow-partial");
     }
-    let has_ids = inputs.id_type.is_some() || reading.first_id.is_some();
+    let has_ids = inputs.id_type.is_some() || first_id.is_some();
     ensure!(
         has_ids || sender.index == 0,
         "the rows have no ids, and their numbers would repeat another sender's; give --first-id"
@@ -184,12 +188,15 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     let settings = chosen.over(CollectionSettings { dim, ..implied });
     settings.validate()?;
     if let Some(existing) = &existing {
-        check_fillable(&client, existing, &settings, may_append, has_ids).await?;
+        existing::check_fillable(&client, existing, &settings, may_append).await?;
     }
+    let earlier = existing.as_ref().map(|_| (&client, name.as_str()));
+    settle_folder_types(&mut inputs, &settings, earlier, sender).await?;
 
     let is_restore = inputs.exported.is_some() && existing.is_none();
-    let rows =
-        Arc::new(GoodRows::screen(inputs, &settings, is_restore, &stages.enter("checking rows"))?);
+    let (wanted, progress) = (settings.clone(), stages.enter("checking rows"));
+    let screen = move || GoodRows::screen(inputs, &wanted, is_restore, &progress);
+    let rows = Arc::new(spawn_blocking(screen).await??);
     stages.end();
     if rows.bad.count() > 0 {
         let (count, which) = (rows.bad.count(), rows.bad.describe());
@@ -200,6 +207,9 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         eprintln!("Bad rows that are left out: {count}{which}");
     }
     let summary = if let Some(existing) = &existing {
+        if !has_ids {
+            existing::check_holds_only(&client, existing, &rows).await?;
+        }
         append(&Client::connect(access).await?, existing, rows, &stages.enter("saving rows"))
             .await?
     } else if is_restore && rows.is_empty() && sender.count == 1 {
@@ -219,35 +229,27 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     print(&format!("`{name}` {outcome} after {seconds:.1} s ({size})."))
 }
 
-async fn check_fillable(
-    client: &Client,
-    existing: &Collection,
-    wanted: &CollectionSettings,
-    may_append: bool,
-    has_ids: bool,
+/// Gives folders' columns the types that they have in the collection, and that other senders give them.
+async fn settle_folder_types(
+    inputs: &mut Inputs,
+    settings: &CollectionSettings,
+    existing: Option<(&Client, &str)>,
+    sender: Part,
 ) -> Result<()> {
-    let [own, given] = [&existing.settings(), wanted].map(serde_json::to_value);
-    let (own, given) = (own?, given?);
-    for (setting, own) in own.as_object().into_iter().flatten() {
-        let given = &given[setting];
-        ensure!(
-            own == given,
-            "a collection of that name exists, whose `{setting}` is {own} and not {given}; choose another name"
-        );
-    }
-    let mut from = Some(Id::Integer(0)).filter(|_| !(may_append && has_ids));
-    while let Some(first) = from {
-        let page = client.list_ids(&existing.name, first).await?;
-        from = page.next_from();
-        let is_empty = page.into_ids().is_empty();
-        ensure!(
-            is_empty || may_append,
-            "a collection of that name exists, and has points; give --append, or choose another name"
-        );
-        ensure!(
-            is_empty,
-            "the rows have no ids, and their numbers would overwrite other points; give --first-id"
-        );
+    for name in inputs.folder_columns() {
+        if settings.fields.contains_key(&name) || !inputs.is_ambiguous(&name) {
+            continue;
+        }
+        if let Some((client, collection)) = existing
+            && let Some(kind) = existing::folder_type(client, collection, &name).await?
+        {
+            inputs.set_folder_type(&name, kind);
+        } else {
+            ensure!(
+                sender.count == 1 || !inputs.is_guessed(&name),
+                "`{name}` may be text in another sender's folders; give its type, as in --field {name}=integer"
+            );
+        }
     }
     Ok(())
 }

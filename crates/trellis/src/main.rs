@@ -6,6 +6,7 @@ mod check;
 mod cluster;
 mod demo;
 mod drain;
+mod existing;
 mod export;
 mod import;
 mod init;

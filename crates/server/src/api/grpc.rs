@@ -41,6 +41,19 @@ fn open<T>(request: Request<T>) -> (Call, T) {
     (extensions.remove().expect("its connection adds one"), message)
 }
 
+/// A `trellis export` from before payloads would drop them unseen, and report success. Its first call
+/// for ids has no cursor, which the Rust client has given ever since.
+fn refuse_client_without_payloads(request: &Request<ListIdsRequest>) -> Result<()> {
+    let agent = request.metadata().get("user-agent");
+    let is_rust = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"tonic/"));
+    if is_rust && matches!(request.get_ref(), ListIdsRequest { from: 0, cursor: None, .. }) {
+        return Err(trellis_api::Error::invalid(
+            "this client is from before payloads, and would leave them out; use the `trellis` that the servers run, or begin with an empty `cursor`",
+        ));
+    }
+    Ok(())
+}
+
 /// A decoded name keeps the room of any longer one that came before it in its message. Use this in
 /// the calls that go on after the message's charge has been replaced.
 fn compact(name: String) -> Box<str> {
@@ -119,6 +132,7 @@ impl Trellis for Grpc {
     }
 
     async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {
+        refuse_client_without_payloads(&request)?;
         let (call, ListIdsRequest { collection, from, allow_partial, cursor }) = open(request);
         let from = (cursor.as_deref() != Some("")).then(|| Id::of(from, cursor));
         reply(self.0.list_ids(&call, &collection, from, allow_partial).await)

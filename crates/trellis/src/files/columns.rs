@@ -4,10 +4,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
-use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Schema, TypePtr};
 use trellis_client::IdType;
 
-use super::pandas::{RangeIndex, UNNAMED};
+use super::pandas::RangeIndex;
 
 const DEFAULT_VECTOR_NAME: &str = "vector";
 const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
@@ -42,16 +42,20 @@ pub struct Columns {
     pub ids: Option<(TypePtr, IdType)>,
     /// The members of the payload.
     pub payload: Vec<TypePtr>,
-    /// Whether the payload is instead the JSON text of one column, as in an export.
+    /// Whether they begin with an export's column of JSON, to which the others are added.
     pub is_json: bool,
-    /// It may be one of the columns above, though the file does not store it.
-    pub index: Option<RangeIndex>,
+    /// They may be among the columns above, though the file does not store them.
+    pub ranges: Vec<RangeIndex>,
 }
 
 impl Columns {
     /// The ids, and then the members of the payload.
     pub fn others(&self) -> impl Iterator<Item = &TypePtr> {
         self.ids.iter().map(|(ids, _)| ids).chain(&self.payload)
+    }
+
+    pub fn range_of(&self, column: &TypePtr) -> Option<&RangeIndex> {
+        self.ranges.iter().find(|range| range.is(column))
     }
 }
 
@@ -78,22 +82,25 @@ impl ColumnChoice {
         is_export: bool,
         outside: &[&str],
     ) -> Result<Columns> {
-        let index = RangeIndex::of(footer)?;
+        let ranges = RangeIndex::all_of(footer)?;
         // Every frame has an index, so one that nobody named is a column only if a flag names it.
-        let is_wanted = self.id_column.as_deref() == Some(UNNAMED) || self.is_ignored(UNNAMED);
-        let Some(own) = index.as_ref().filter(|it| it.column.name() != UNNAMED || is_wanted) else {
-            return Ok(Columns {
-                index,
-                ..self.choose_from(footer.schema_descr(), is_export, outside)?
-            });
+        let is_column = |range: &&RangeIndex| {
+            let name = range.column.name();
+            range.is_named() || self.id_column.as_deref() == Some(name) || self.is_ignored(name)
         };
-        let columns = self.choose_from(&own.added_to(footer.schema())?, is_export, outside)?;
-        ensure!(
-            own.fits || !columns.others().any(|column| own.is(column)),
-            "pandas saved its index `{}` as a range, which does not fit its rows; save it again with index=True",
-            own.column.name()
-        );
-        Ok(Columns { index, ..columns })
+        let added = ranges.iter().filter(is_column).map(|range| &range.column);
+        let fields = footer.schema().get_fields().iter().chain(added).cloned().collect();
+        let schema = Schema::group_type_builder("row").with_fields(fields).build()?;
+        let chosen = self.choose_from(&SchemaDescriptor::new(schema.into()), is_export, outside)?;
+        let columns = Columns { ranges, ..chosen };
+        for range in columns.others().filter_map(|column| columns.range_of(column)) {
+            ensure!(
+                range.fits,
+                "pandas saved its index `{}` as a range, which does not fit its rows; save it again with index=True",
+                range.column.name()
+            );
+        }
+        Ok(columns)
     }
 
     fn choose_from(
@@ -124,15 +131,18 @@ impl ColumnChoice {
                 || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
         };
         leaves.retain(|leaf| !is_accounted_for(leaf));
-        let is_json = is_export && matches!(leaves[..], [Leaf { name: "payload", .. }]);
-        if !is_json {
-            self.allow_left_out(leaves.iter().map(|leaf| leaf.name))?;
-            leaves.retain(|leaf| self.is_payload(leaf.name));
-        }
+        let is_exported = |leaf: &Leaf| is_export && leaf.name == "payload";
+        self.allow_left_out(leaves.iter().filter(|it| !is_exported(it)).map(|leaf| leaf.name))?;
+        leaves.retain(|leaf| self.payload || (is_exported(leaf) && !self.ignore_other_columns));
         leaves.dedup_by_key(|leaf| schema.get_column_root_idx(leaf.index));
+        for leaf in &leaves {
+            ensure!(is_whole(&leaves, leaf), "it has two columns `{}`; rename one", leaf.name);
+        }
+        leaves.sort_by_key(|leaf| !is_exported(leaf));
+        let is_json = leaves.first().is_some_and(is_exported);
         let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
         let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
-        Ok(Columns { vectors, ids, payload, is_json, index: None })
+        Ok(Columns { vectors, ids, payload, is_json, ranges: Vec::new() })
     }
 
     /// Whether a column that holds neither vectors nor ids goes into the payload.

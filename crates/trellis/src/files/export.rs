@@ -1,6 +1,7 @@
 //! The Parquet file that `export` writes. Its footer keeps the collection's settings and a checksum
 //! of the whole file, both as ordinary key-value metadata.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +10,7 @@ use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
+use serde_json::value::RawValue;
 use trellis_client::{CollectionSettings, IdType, Part, StoredPoint};
 
 use super::ReadOptions;
@@ -53,7 +55,7 @@ impl Export {
         let properties = WriterProperties::builder().set_dictionary_enabled(false);
         let (schema, properties) = (parse_message_type(&schema)?.into(), properties.build().into());
         let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
-        let (dim, settings) = (settings.dim as usize, serde_json::to_string(settings)?);
+        let (dim, settings) = (settings.dim as usize, settings_text(settings)?);
         Ok(Self { writer, dim, settings, id_type, has_payloads, group: Vec::new(), group_bytes: 0 })
     }
 
@@ -137,6 +139,19 @@ impl Export {
         group.close()?;
         Ok(())
     }
+}
+
+/// It leaves out what builds before format 7 do not know, unless the collection uses that. So the export
+/// that was made before an upgrade is a way back.
+fn settings_text(settings: &CollectionSettings) -> Result<String> {
+    let mut members: BTreeMap<String, Box<RawValue>> =
+        serde_json::from_str(&serde_json::to_string(settings)?)?;
+    members.retain(|name, _| match name.as_str() {
+        "id_type" => settings.id_type != IdType::Integer,
+        "fields" => !settings.fields.is_empty(),
+        _ => true,
+    });
+    Ok(serde_json::to_string(&members)?)
 }
 
 /// Fails if the file is an export that `options` do not accept. Returns its settings if it is one.

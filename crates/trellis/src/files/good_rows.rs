@@ -14,7 +14,7 @@ use trellis_client::{
 };
 
 use super::inputs::{Batches, Inputs, Row};
-use super::screening::{BadRows, Rules, conform, screen};
+use super::screening::{BadRows, Rules, screen};
 
 /// More than an import reads at once.
 const KEPT_BYTES: usize = 256 << 20;
@@ -27,7 +27,7 @@ pub struct GoodRows {
     pub bad: BadRows,
     /// For each bad row, how many good ones come before it.
     good_before: Vec<u64>,
-    points: PointSchema,
+    rules: Rules,
     batch_rows: u64,
     window: Mutex<Window>,
 }
@@ -55,11 +55,12 @@ impl GoodRows {
         is_restore: bool,
         progress: &ProgressBar,
     ) -> Result<Self> {
-        inputs.declare(settings);
-        let bad = screen(&inputs, &Rules::new(settings, is_restore), progress)?;
+        settings.fields.iter().for_each(|(name, &kind)| inputs.set_folder_type(name, kind.into()));
+        let rules = Rules::new(settings, is_restore);
+        let bad = screen(&inputs, &rules, progress)?;
         let good_before = bad.rows.iter().zip(0..).map(|(row, earlier)| row - earlier).collect();
-        let (parts, points, window) = (inputs.parts(), settings.point_schema(), Mutex::default());
-        let good = Self { inputs, parts, bad, good_before, points, batch_rows: 0, window };
+        let (parts, window) = (inputs.parts(), Mutex::default());
+        let good = Self { inputs, parts, bad, good_before, rules, batch_rows: 0, window };
         let largest = good.points(0..good.len().min(256))?.iter().map(point_bytes).max();
         Ok(Self { batch_rows: (BATCH_BYTES / largest.unwrap_or(1)).min(16_384) as u64, ..good })
     }
@@ -74,12 +75,21 @@ impl GoodRows {
             for row in self.first_of(wanted.clone())? {
                 if self.bad.rows.binary_search(&wanted.start).is_err() {
                     let changed = |_| anyhow!("{} has changed", self.inputs.place_of(wanted.start));
-                    points.push(conform(row.map_err(changed)?, self.points.id_type));
+                    let is_exported = self.inputs.is_exported(wanted.start);
+                    points.push(self.rules.conform(row.map_err(changed)?, is_exported));
                 }
                 wanted.start += 1;
             }
         }
         Ok(points)
+    }
+
+    /// A row by its number among all, good or bad.
+    pub fn numbered(&self, row: u64) -> Result<Option<Point>> {
+        if row >= self.inputs.row_count() {
+            return Ok(None);
+        }
+        Ok(self.first_of(row..row + 1)?.swap_remove(0).ok())
     }
 
     /// At least the first of some rows.
@@ -133,7 +143,7 @@ impl RowSource for GoodRows {
     }
 
     fn point_schema(&self) -> PointSchema {
-        self.points.clone()
+        self.rules.points.clone()
     }
 
     /// Screening has done it.

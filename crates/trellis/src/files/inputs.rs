@@ -1,6 +1,6 @@
 //! The files of one import, as one sequence of rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
@@ -8,31 +8,32 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use serde_json::{Map, Value};
 use trellis_api::limits::MAX_DIM;
-use trellis_client::{CollectionSettings, FieldType, IdType, Part, Point};
+use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::ReadOptions;
+use super::folders::{FolderColumn, FolderType, literal};
+use super::json::{Json, payload};
 use super::listing::Listed;
 use super::matrix::Matrix;
-use super::pandas::UNNAMED;
 use super::parquet::Parquet;
 
 /// A point, or why its row is none.
 pub type Row = Result<Point, String>;
 /// Consecutive rows, some at a time.
 pub type Batches = Box<dyn Iterator<Item = Result<Vec<Row>>> + Send>;
+/// The columns that a file's folders give, with their values.
+pub type Shared = Vec<(String, Json)>;
 
 pub struct Inputs {
     files: Vec<Input>,
     pub dim: usize,
     /// `None` if the files have no ids, so that rows are numbered.
     pub id_type: Option<IdType>,
-    /// The settings of the collection that the files were exported from, if all of them were.
+    /// The settings of the collection that the files were exported from, if any were.
     pub exported: Option<CollectionSettings>,
     first_id: u64,
-    /// The columns of folders' names that are text, and not numbers or booleans.
-    text_columns: BTreeSet<String>,
+    folder_types: BTreeMap<String, FolderType>,
 }
 
 struct Input {
@@ -47,9 +48,17 @@ enum Format {
 }
 
 impl Format {
+    fn open(listed: &Listed, options: &ReadOptions) -> Result<Self> {
+        let format = Self::recognise(listed, options)?;
+        // Only Parquet is written in partitions. Other files and exports are merely kept in such folders.
+        let is_partition = matches!(&format, Self::Parquet(it) if it.settings.is_none());
+        let columns = listed.columns.iter().filter(|column| is_partition || !column.is_above);
+        options.columns.allow_left_out(columns.map(|column| column.name.as_str()))?;
+        Ok(format)
+    }
+
     /// A file's magic bytes decide, or its extension if its format has none.
-    fn open(Listed { name, path, columns }: &Listed, options: &ReadOptions) -> Result<Self> {
-        options.columns.allow_left_out(columns.iter().map(|(name, _)| name.as_str()))?;
+    fn recognise(Listed { name, path, columns }: &Listed, options: &ReadOptions) -> Result<Self> {
         let mut start = Vec::new();
         File::open(path)?.take(6).read_to_end(&mut start)?;
         let extension =
@@ -59,7 +68,7 @@ impl Format {
         } else if let Some(matrix) = Matrix::by_extension(path, &extension) {
             matrix.map(Self::Matrix)
         } else if start.starts_with(b"PAR1") || extension == "parquet" {
-            let outside = Vec::from_iter(columns.iter().map(|(name, _)| name.as_str()));
+            let outside = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
             Parquet::open(path, options, &outside).map(Box::new).map(Self::Parquet)
         } else {
             bail!(
@@ -89,13 +98,15 @@ impl Input {
     fn check_numbering(&self, first_id: u64) -> Result<()> {
         let Format::Parquet(parquet) = &self.format else { return Ok(()) };
         let firsts = [0, self.rows.start, first_id.saturating_add(self.rows.start)];
-        let index = parquet.index().filter(|_| !self.rows.is_empty());
-        ensure!(
-            index.is_none_or(|index| firsts.iter().any(|&first| index.counts_from(first))),
-            "pandas saved {} with an index that is not its rows' numbers; give --id-column {UNNAMED} \
-             to use it as ids, or --row-ids to number the rows",
-            self.listed.name
-        );
+        for range in parquet.ranges().iter().filter(|_| !self.rows.is_empty()) {
+            ensure!(
+                firsts.iter().any(|&first| range.counts_from(first)),
+                "pandas saved {} with an index that is not its rows' numbers; give --id-column {} \
+                 to use it as ids, or --row-ids to number the rows",
+                self.listed.name,
+                range.column.name()
+            );
+        }
         Ok(())
     }
 }
@@ -106,7 +117,7 @@ impl Inputs {
         let mut files = Vec::<Input>::new();
         for (mut listed, format) in listed.into_iter().zip(formats) {
             let format = format.with_context(|| format!("cannot import {}", listed.name))?;
-            listed.columns.retain(|(name, _)| options.columns.is_payload(name));
+            listed.columns.retain(|column| options.columns.is_payload(&column.name));
             let start = files.last().map_or(0, |last| last.rows.end);
             let end = start.checked_add(format.parts().last().map_or(0, |last| last.end));
             files.push(Input {
@@ -117,7 +128,9 @@ impl Inputs {
         }
         let with_dim = files.iter().find_map(|file| Some((file.format.describe().0?, file)));
         let (dim, first) = with_dim.context("there are no rows with vectors to import")?;
-        let (_, id_type, mut exported) = first.format.describe();
+        let id_type = first.format.describe().1;
+        let export =
+            files.iter().find_map(|file| Some((file.format.describe().2?, &file.listed.name)));
         let first = &first.listed.name;
         ensure!(
             (1..=MAX_DIM).contains(&dim),
@@ -131,22 +144,24 @@ impl Inputs {
                 "the vectors of {name} have {own_dim} components, and those of {first} have {dim}"
             );
             ensure!(own_id_type == id_type, "{name} and {first} do not have the same kind of id");
-            exported = exported.filter(|_| own_settings.is_some());
-            ensure!(
-                exported.is_none() || exported == own_settings,
-                "{name} and {first} are exports with different settings"
-            );
+            if let Some(((settings, first), own)) = export.zip(own_settings) {
+                ensure!(own == settings, "{name} and {first} are exports with different settings");
+            }
         }
         if id_type.is_none() && !options.columns.row_ids {
             let first_id = options.first_id.unwrap_or(0);
             files.iter().try_for_each(|file| file.check_numbering(first_id))?;
         }
-        let values = files.iter().flat_map(|file| &file.listed.columns);
-        let texts = values
-            .filter(|(_, value)| value.as_deref().is_some_and(|text| literal(text).is_none()));
-        let text_columns = texts.map(|(name, _)| name.clone()).collect();
-        let (exported, first_id) = (exported.cloned(), options.first_id.unwrap_or(0));
-        let inputs = Self { files, dim, id_type, exported, first_id, text_columns };
+        let (exported, first_id) = (export.map(|it| it.0.clone()), options.first_id.unwrap_or(0));
+        let mut inputs =
+            Self { files, dim, id_type, exported, first_id, folder_types: BTreeMap::new() };
+        for name in inputs.folder_columns() {
+            let guess = match inputs.folder_values(&name).all(|text| literal(text).is_some()) {
+                true => FolderType::Literal,
+                false => FolderType::Text,
+            };
+            inputs.set_folder_type(&name, inputs.noted_type(&name).unwrap_or(guess));
+        }
         ensure!(
             id_type.is_none() || options.first_id.is_none(),
             "--first-id numbers rows, but these have ids"
@@ -182,10 +197,39 @@ impl Inputs {
         self.files.last().map_or(0, |last| last.rows.end)
     }
 
-    /// Keeps as text each column of folders' names that is a declared keyword.
-    pub(super) fn declare(&mut self, settings: &CollectionSettings) {
-        let keywords = settings.fields.iter().filter(|&(_, &kind)| kind == FieldType::Keyword);
-        self.text_columns.extend(keywords.map(|(name, _)| name.clone()));
+    /// The columns that the payloads get from folders' names.
+    pub fn folder_columns(&self) -> BTreeSet<String> {
+        self.files.iter().flat_map(|file| &file.listed.columns).map(|it| it.name.clone()).collect()
+    }
+
+    fn folder_values(&self, name: &str) -> impl Iterator<Item = &str> {
+        let columns = self.files.iter().flat_map(|file| &file.listed.columns);
+        columns.filter(move |it| it.name == name).filter_map(|it| it.value.as_deref())
+    }
+
+    fn noted_type(&self, name: &str) -> Option<FolderType> {
+        self.files.iter().find_map(|file| match &file.format {
+            Format::Parquet(parquet) => parquet.folder_type(name),
+            Format::Matrix(_) => None,
+        })
+    }
+
+    /// Whether some value of a folders' column could be read as text or as something else.
+    pub fn is_ambiguous(&self, name: &str) -> bool {
+        self.folder_values(name).any(|text| literal(text).is_some())
+    }
+
+    /// Whether a folders' column would have another type if the import had other folders too.
+    pub fn is_guessed(&self, name: &str) -> bool {
+        self.folder_types[name] == FolderType::Literal && self.noted_type(name).is_none()
+    }
+
+    pub fn set_folder_type(&mut self, name: &str, kind: FolderType) {
+        self.folder_types.insert(name.into(), kind);
+    }
+
+    pub(super) fn is_exported(&self, row: u64) -> bool {
+        self.file_of(row).format.describe().2.is_some()
     }
 
     /// Ranges that cover the rows, and that can be read side by side.
@@ -206,14 +250,17 @@ impl Inputs {
         let Input { listed, format, rows: own } = self.file_of(rows.start);
         let (within, first_id) =
             (rows.start - own.start..rows.end - own.start, self.first_id + own.start);
-        let member = |(name, text): &(String, Option<String>)| {
-            let text = text.as_deref()?;
-            let value = literal(text).filter(|_| !self.text_columns.contains(name));
-            Some((name.clone(), value.unwrap_or_else(|| text.into())))
+        let value = |FolderColumn { name, value, .. }: &FolderColumn| {
+            Some((name.clone(), self.folder_types[name].read(value.as_deref()?)))
         };
-        let shared = Map::from_iter(listed.columns.iter().filter_map(member));
+        let mut shared = Shared::from_iter(listed.columns.iter().filter_map(value));
+        shared.retain(|(_, value)| !matches!(value, Json::Null));
         let batches = match format {
-            Format::Matrix(matrix) => Box::new([matrix.read(within, first_id, shared)].into_iter()),
+            Format::Matrix(matrix) => {
+                let values = shared.iter().map(|(name, value)| (name.as_str(), value.clone()));
+                let payload = payload(None, values.collect()).map_err(anyhow::Error::msg);
+                Box::new([payload.and_then(|it| matrix.read(within, first_id, it))].into_iter())
+            }
             Format::Parquet(parquet) => parquet.read(within.start, first_id, shared),
         };
         let name = listed.name.clone();
@@ -229,11 +276,4 @@ impl Inputs {
     fn file_of(&self, row: u64) -> &Input {
         &self.files[self.files.partition_point(|file| file.rows.end <= row)]
     }
-}
-
-/// The number or boolean that `text` spells in the one plain way, so not "007".
-fn literal(text: &str) -> Option<Value> {
-    let value: Value = text.parse().ok()?;
-    let spelling = value.to_string();
-    ((value.is_number() || value.is_boolean()) && spelling == text).then_some(value)
 }

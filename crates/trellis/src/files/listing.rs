@@ -1,47 +1,88 @@
 //! Which files the arguments of an import stand for.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use percent_encoding::percent_decode_str;
+use anyhow::{Context, Result, bail, ensure};
+
+use super::folders::FolderColumn;
 
 /// Folders whose log says which of the files beside them are current.
-const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
-const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+pub const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
+/// Iceberg's log is a folder of this name, if it has files that [end so](ICEBERG_SUFFIX).
+pub const ICEBERG_LOG: &str = "metadata";
+pub const ICEBERG_SUFFIX: &str = ".metadata.json";
 
 pub struct Listed {
     /// What the user knows the file as.
     pub name: String,
     pub path: PathBuf,
-    /// The columns that folders named `column=value` give to all of its rows.
-    pub columns: Vec<(String, Option<String>)>,
+    pub columns: Vec<FolderColumn>,
 }
 
 impl Listed {
-    /// `folders` leads from the folder that the user named to the file.
-    pub fn new(name: String, path: PathBuf, folders: &[String]) -> Self {
-        let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
-        let column = |(name, value)| (decode(name), (value != NULL_VALUE).then(|| decode(value)));
-        let columns = folders.iter().filter_map(|folder| folder.split_once('=')).map(column);
-        Self { name, path, columns: columns.collect() }
+    /// `above` leads to the folder that the user named, and `below` from there to the file.
+    pub fn new(name: String, path: PathBuf, above: &[String], below: &[String]) -> Self {
+        let folders = above.iter().map(|it| (it, true)).chain(below.iter().map(|it| (it, false)));
+        let mut columns = Vec::<FolderColumn>::new();
+        for column in folders.filter_map(|(folder, is_above)| FolderColumn::of(folder, is_above)) {
+            columns.retain(|outer| outer.name != column.name);
+            columns.push(column);
+        }
+        Self { name, path, columns }
     }
 }
 
 /// A file itself, or a folder's files at any depth, in the order of their names.
 pub fn list(path: &Path) -> Result<Vec<Listed>> {
     let mut files = Vec::new();
-    add(path, &[], &mut files).with_context(|| format!("cannot import {}", path.display()))?;
+    folders_above(path)
+        .and_then(|above| add(path, &above, &[], &mut files))
+        .with_context(|| format!("cannot import {}", path.display()))?;
     ensure!(!files.is_empty(), "cannot import {}: the folder has no files of data", path.display());
     Ok(files)
 }
 
-fn add(path: &Path, names: &[String], files: &mut Vec<Listed>) -> Result<()> {
+/// The folders that `path` names, and the partitions that it is directly in, however it is spelt.
+fn folders_above(path: &Path) -> Result<Vec<String>> {
+    let is_file = !fs::metadata(path)?.is_dir();
+    let names = |path: &Path| {
+        let names = path.components().rev().skip(is_file.into()).map_while(|name| match name {
+            Component::Normal(name) => Some(name.to_string_lossy().into_owned()),
+            _ => None,
+        });
+        Vec::from_iter(names)
+    };
+    // A pipe has no real path, and is refused later.
+    let real = fs::canonicalize(path).unwrap_or_default();
+    real.ancestors().try_for_each(refuse_table)?;
+    let partitions = names(&real).into_iter().take_while(|name| name.contains('='));
+    Ok(Vec::from_iter(names(path).into_iter().chain(partitions)).into_iter().rev().collect())
+}
+
+fn refuse_table(folder: &Path) -> Result<()> {
+    let mut iceberg = fs::read_dir(folder.join(ICEBERG_LOG)).into_iter().flatten().flatten();
+    let is_iceberg = iceberg.any(|it| it.file_name().to_string_lossy().ends_with(ICEBERG_SUFFIX));
+    let log = TABLE_LOGS.into_iter().find(|log| folder.join(log).exists());
+    log.or(is_iceberg.then_some(ICEBERG_LOG))
+        .map_or(Ok(()), |log| refuse_log(folder.join(log).display()))
+}
+
+pub fn refuse_log(log: impl std::fmt::Display) -> Result<()> {
+    bail!(
+        "`{log}` is a table's log, so its files may hold rows that were deleted; write the table as plain Parquet"
+    )
+}
+
+fn add(path: &Path, above: &[String], names: &[String], files: &mut Vec<Listed>) -> Result<()> {
     let metadata = fs::metadata(path)?;
+    if !names.is_empty() && path.is_symlink() {
+        fs::canonicalize(path)?.ancestors().try_for_each(refuse_table)?;
+    }
     if !metadata.is_dir() {
         ensure!(metadata.is_file(), "it is not a regular file, and must be read more than once");
         let folders = &names[..names.len().saturating_sub(1)];
-        files.push(Listed::new(path.display().to_string(), path.to_owned(), folders));
+        files.push(Listed::new(path.display().to_string(), path.to_owned(), above, folders));
         return Ok(());
     }
     let mut entries = fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()?;
@@ -49,7 +90,7 @@ fn add(path: &Path, names: &[String], files: &mut Vec<Listed>) -> Result<()> {
     for entry in entries {
         let name = entry.file_name().to_string_lossy().into_owned();
         if is_data(&name)? {
-            add(&entry.path(), &[names, &[name]].concat(), files)?;
+            add(&entry.path(), above, &[names, &[name]].concat(), files)?;
         }
     }
     Ok(())
@@ -57,9 +98,9 @@ fn add(path: &Path, names: &[String], files: &mut Vec<Listed>) -> Result<()> {
 
 /// Whether a folder's entry is data. Spark's markers, checksums and unfinished parts are not.
 pub fn is_data(name: &str) -> Result<bool> {
-    ensure!(
-        !TABLE_LOGS.contains(&name),
-        "it has `{name}`, so its files may hold rows that were deleted; write the table as plain Parquet"
-    );
-    Ok(!name.starts_with(['_', '.']))
+    if TABLE_LOGS.contains(&name) || name.ends_with(ICEBERG_SUFFIX) {
+        refuse_log(name)?;
+    }
+    let is_marker = name.starts_with('_') && !name.contains('=');
+    Ok(!is_marker && !name.starts_with('.'))
 }

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use half::f16;
 use npyz::{DType, NpyHeader, Order};
-use serde_json::{Map, Value};
 use trellis_client::Point;
 
 use super::inputs::Row;
@@ -170,12 +169,12 @@ impl Matrix {
             .collect()
     }
 
-    /// Each row's id is its number plus `first_id`, and its payload is `shared`.
+    /// Each row's id is its number plus `first_id`, and all have the same payload.
     pub fn read(
         &self,
         range: Range<u64>,
         first_id: u64,
-        shared: Map<String, Value>,
+        payload: Option<String>,
     ) -> Result<Vec<Row>> {
         let Self { element: Element { bytes: size, decode }, dim, .. } = *self;
         let (file, count) = (File::open(&self.path)?, range.clone().count());
@@ -203,7 +202,6 @@ impl Matrix {
                 vectors.push(decode(values));
             }
         }
-        let payload = (!shared.is_empty()).then(|| Value::from(shared).to_string());
         let point = |(number, vector)| {
             Ok(Point { payload: payload.clone(), ..Point::new(first_id + number, vector) })
         };
@@ -241,7 +239,7 @@ mod tests {
             [b"\x93NUMPY\x01\x00", &length[..], header.as_bytes(), data].concat(),
         )?;
         let matrix = Matrix::npy(file.path())?;
-        matrix.read(1..matrix.rows, 0, Map::new())
+        matrix.read(1..matrix.rows, 0, None)
     }
 
     #[test]

@@ -4,14 +4,18 @@
 mod checksum;
 mod columns;
 mod export;
+mod folders;
 mod good_rows;
 mod inputs;
+mod json;
 mod listing;
 mod matrix;
 mod pandas;
 mod parquet;
+mod records;
 pub mod s3;
 mod screening;
+mod times;
 mod values;
 mod vectors;
 
@@ -23,6 +27,7 @@ use trellis_client::CollectionSettings;
 
 use self::columns::ColumnChoice;
 pub use self::export::Export;
+pub use self::folders::FolderType;
 pub use self::good_rows::{GoodRows, point_bytes};
 pub use self::inputs::Inputs;
 pub use self::listing::{Listed, list};

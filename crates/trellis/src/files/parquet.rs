@@ -6,19 +6,21 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use arrow_array::ArrayRef;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::properties::ReaderProperties;
 use parquet::file::serialized_reader::SerializedRowGroupReader;
-use parquet::record::Field;
-use parquet::record::reader::{ReaderIter, TreeBuilder};
-use parquet::schema::types::{SchemaDescriptor, Type};
-use serde_json::{Map, Value};
+use serde_json::Value;
 use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::columns::Columns;
-use super::inputs::{Batches, Row};
-use super::pandas::RangeIndex;
+use super::folders::FolderType;
+use super::inputs::{Batches, Row, Shared};
+use super::json::{Json, payload};
+use super::pandas::{self, RangeIndex};
+use super::records::Records;
 use super::values::{to_id, to_json};
 use super::vectors::{Vector, VectorReader};
 use super::{ReadOptions, export};
@@ -37,6 +39,8 @@ pub struct Parquet {
     path: PathBuf,
     metadata: ParquetMetaData,
     columns: Arc<Columns>,
+    /// Those of the id and the payload's columns that the file stores.
+    records: Arc<Records>,
 }
 
 struct RowCursor {
@@ -44,8 +48,8 @@ struct RowCursor {
     rows: Range<u64>,
     columns: Arc<Columns>,
     vectors: VectorReader,
-    /// The id, and then the payload's columns.
-    others: Option<ReaderIter>,
+    records: Arc<Records>,
+    others: Option<ParquetRecordBatchReader>,
 }
 
 impl Parquet {
@@ -61,7 +65,9 @@ impl Parquet {
             .context("it is truncated or damaged, or is not Parquet")?;
         let footer = metadata.file_metadata();
         let settings = export::admit(&file, footer, options)?;
-        let columns = options.columns.choose(footer, settings.is_some(), outside)?.into();
+        let columns = options.columns.choose(footer, settings.is_some(), outside)?;
+        let stored = Vec::from_iter(columns.others().filter(|it| columns.range_of(it).is_none()));
+        let records = Records::new(footer, &stored)?.into();
         let mut groups: Vec<Range<u64>> = Vec::new();
         for group in metadata.row_groups() {
             let start = groups.last().map_or(0, |last| last.end);
@@ -74,7 +80,8 @@ impl Parquet {
             dim: None,
             path: path.to_owned(),
             metadata,
-            columns,
+            columns: columns.into(),
+            records,
         };
         let dim = parquet
             .usual_dim()?
@@ -102,12 +109,17 @@ impl Parquet {
         self.columns.ids.as_ref().map(|&(_, id_type)| id_type)
     }
 
-    pub fn index(&self) -> Option<&RangeIndex> {
-        self.columns.index.as_ref()
+    pub fn ranges(&self) -> &[RangeIndex] {
+        &self.columns.ranges
     }
 
-    /// Reads the row group that begins at `row`. Each payload gets the members of `shared`.
-    pub fn read(&self, row: u64, first_id: u64, shared: Map<String, Value>) -> Batches {
+    /// The type that the file's writer noted for a column that it turned into folders.
+    pub fn folder_type(&self, column: &str) -> Option<FolderType> {
+        pandas::folder_type(self.metadata.file_metadata(), column)
+    }
+
+    /// Reads the row group that begins at `row`. Each payload gets the columns in `shared`.
+    pub fn read(&self, row: u64, first_id: u64, shared: Shared) -> Batches {
         match contained(|| self.cursor_at(row)) {
             Err(error) => Box::new([Err(error)].into_iter()),
             Ok(mut cursor) => Box::new(std::iter::from_fn(move || {
@@ -118,7 +130,7 @@ impl Parquet {
     }
 
     fn cursor_at(&self, row: u64) -> Result<RowCursor> {
-        let Self { metadata, columns, groups, .. } = self;
+        let Self { metadata, columns, groups, records, .. } = self;
         let index = groups.partition_point(|group| group.end <= row);
         let group = SerializedRowGroupReader::new(
             File::open(&self.path)?.into(),
@@ -126,18 +138,17 @@ impl Parquet {
             metadata.page_index_for_row_group(index),
             ReaderProperties::builder().build().into(),
         )?;
-        let is_stored = |column: &&_| !self.index().is_some_and(|index| index.is(column));
-        let wanted = Vec::from_iter(columns.others().filter(is_stored).cloned());
-        let mut others = None;
-        if !wanted.is_empty() {
-            let projection = Type::group_type_builder("row").with_fields(wanted).build()?;
-            others = Some(
-                TreeBuilder::new()
-                    .as_iter(SchemaDescriptor::new(projection.into()).into(), &group)?,
-            );
-        }
+        let others = (!records.meanings.is_empty())
+            .then(|| records.read(metadata, &group, BATCH_ROWS as usize))
+            .transpose()?;
         let vectors = VectorReader::new(&group, columns.vectors)?;
-        Ok(RowCursor { rows: groups[index].clone(), columns: columns.clone(), vectors, others })
+        Ok(RowCursor {
+            rows: groups[index].clone(),
+            columns: columns.clone(),
+            vectors,
+            records: records.clone(),
+            others,
+        })
     }
 }
 
@@ -155,62 +166,66 @@ impl RowCursor {
     }
 
     /// Decodes the next rows, which are numbered from the file's `first_id` unless they have ids.
-    fn decode(
-        &mut self,
-        rows: Range<u64>,
-        first_id: u64,
-        shared: &Map<String, Value>,
-    ) -> Result<Vec<Row>> {
+    fn decode(&mut self, rows: Range<u64>, first_id: u64, shared: &Shared) -> Result<Vec<Row>> {
         let vectors = self.vectors.read(rows.clone().count())?;
-        let row = |(row, vector)| {
-            let others =
-                self.others.as_mut().map(|others| others.next().context("a column ends early"));
-            let others = others.transpose()?.transpose()?;
-            Ok(point(&self.columns, row, first_id, vector, others.as_ref(), shared))
-        };
-        rows.zip(vectors).map(row).collect()
+        let mut arrays = Vec::new();
+        if let Some(others) = &mut self.others {
+            let batch = others.next().transpose()?.filter(|it| it.num_rows() >= vectors.len());
+            arrays = batch.context("a column ends early")?.columns().to_vec();
+            ensure!(arrays.len() == self.records.meanings.len(), "a column is missing");
+        }
+        let point = |((at, row), vector)| self.point(&arrays, at, row, first_id, vector, shared);
+        Ok(rows.enumerate().zip(vectors).map(point).collect())
     }
-}
 
-fn point(
-    columns: &Columns,
-    row: u64,
-    first_id: u64,
-    vector: Vector,
-    others: Option<&parquet::record::Row>,
-    shared: &Map<String, Value>,
-) -> Row {
-    let mut stored = others.into_iter().flat_map(|row| row.get_column_iter());
-    let index = columns.index.as_ref().map(|index| (index, Field::Long(index.at(row))));
-    let mut next = |column| match &index {
-        Some((index, field)) if index.is(column) => field,
-        _ => stored.next().expect("each stored column is read").1,
-    };
-    let id = match &columns.ids {
-        Some((column, _)) => to_id(next(column), column)?,
-        None => (first_id + row).into(),
-    };
-    let (mut members, mut text) = (shared.clone(), None);
-    for column in &columns.payload {
-        match to_json(next(column), column)? {
-            Value::Null => {}
-            Value::String(json) if columns.is_json => text = Some(json),
-            value => drop(members.insert(column.name().into(), value)),
+    /// The file's row `row`, whose stored values are at `at` in `arrays`.
+    fn point(
+        &self,
+        arrays: &[ArrayRef],
+        at: usize,
+        row: u64,
+        first_id: u64,
+        vector: Vector,
+        shared: &Shared,
+    ) -> Row {
+        let Self { columns, records, .. } = self;
+        let mut stored = arrays.iter().zip(&records.meanings);
+        let mut next = |column| match columns.range_of(column) {
+            Some(range) => Ok(Json::of(range.at(row))),
+            None => {
+                let (array, leaves) = stored.next().expect("each stored column is read");
+                to_json(array, at, leaves).map_err(|unfit| format!("`{}` {unfit}", column.name()))
+            }
+        };
+        let id = match &columns.ids {
+            Some((column, _)) => to_id(next(column)?)?,
+            None => (first_id + row).into(),
+        };
+        let (mut exported, mut values) = (None, Vec::new());
+        for (at, column) in columns.payload.iter().enumerate() {
+            match next(column)? {
+                Json::Null => {}
+                Json::Scalar(Value::String(json)) if columns.is_json && at == 0 => {
+                    exported = Some(json);
+                }
+                _ if columns.is_json && at == 0 => return Err("its `payload` is not text".into()),
+                value => values.push((column.name(), value)),
+            }
         }
+        // Some writers keep a column in the file as well as in its folders.
+        for (name, value) in shared {
+            if values.iter().all(|(own, _)| own != name) {
+                values.push((name, value.clone()));
+            }
+        }
+        Ok(Point { payload: payload(exported, values)?, ..Point::new(id, vector?) })
     }
-    let payload = match text {
-        Some(_) if !members.is_empty() => {
-            return Err("an export's payload cannot take a folder's column".into());
-        }
-        None if !members.is_empty() => Some(Value::from(members).to_string()),
-        text => text,
-    };
-    Ok(Point { payload, ..Point::new(id, vector?) })
 }
 
 #[cfg(test)]
 mod tests {
-    use parquet::data_type::{FloatType, Int64Type};
+    use clap::{Args, FromArgMatches};
+    use parquet::data_type::{FixedLenByteArrayType, FloatType, Int64Type};
     use parquet::file::writer::SerializedFileWriter;
     use parquet::schema::parser::parse_message_type;
     use tempfile::NamedTempFile;
@@ -262,6 +277,38 @@ mod tests {
             let vectors = range.clone().flat_map(|row| [row as f32, 0.5]).collect();
             assert_eq!(file.read(range).unwrap(), Rows { ids, vectors });
         }
+    }
+
+    #[test]
+    fn a_two_level_list_and_an_interval_are_read_as_they_are_meant() {
+        let schema = "message m { repeated float vector;
+            required group tags (LIST) { repeated int64 array; }
+            required fixed_len_byte_array(12) wait (INTERVAL); }";
+        let (schema, file) = (parse_message_type(schema).unwrap(), NamedTempFile::new().unwrap());
+        let mut writer =
+            SerializedFileWriter::new(file.as_file(), schema.into(), Arc::default()).unwrap();
+        let mut group = writer.next_row_group().unwrap();
+        let (defined, repeated) = (Some(&[1, 1][..]), Some(&[0, 1][..]));
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<FloatType>().write_batch(&[1.0, 2.0], defined, repeated).unwrap();
+        column.close().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(&[7, 8], defined, repeated).unwrap();
+        column.close().unwrap();
+        let wait = [14_u32, 3, 1500].map(u32::to_le_bytes).concat();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<FixedLenByteArrayType>().write_batch(&[wait.into()], None, None).unwrap();
+        column.close().unwrap();
+        group.close().unwrap();
+        writer.close().unwrap();
+
+        let flags = ReadOptions::augment_args(clap::Command::new("import"));
+        let flags = flags.get_matches_from(["import", "--row-ids", "--payload"]);
+        let (rows, _) = open(file.path(), &ReadOptions::from_arg_matches(&flags).unwrap()).unwrap();
+        assert_eq!(
+            rows.points(0..1).unwrap()[0].payload(),
+            r#"{"tags":[7,8],"wait":"P14M3DT1.5S"}"#
+        );
     }
 
     #[test]

@@ -12,6 +12,7 @@ use trellis_vector::Space;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::inputs::{Inputs, Row};
+use super::json::Json;
 
 /// How many bad rows are described.
 const MOST_NAMED: usize = 10;
@@ -48,39 +49,48 @@ impl BadRows {
 /// What a collection takes.
 pub(super) struct Rules {
     space: Space,
-    points: PointSchema,
-    /// A backup may hold vectors that are too short for a new write, or payloads from before their fields were declared.
+    pub points: PointSchema,
+    /// An export may hold vectors that are too short for a new write, or payloads from before their fields
+    /// were declared. A collection that is made from it takes those.
     is_restore: bool,
 }
 
 impl Rules {
     pub fn new(settings: &CollectionSettings, is_restore: bool) -> Self {
-        let mut points = settings.point_schema();
-        points.fields.retain(|_, _| !is_restore);
-        Self { space: Space::new(settings.schema()), points, is_restore }
+        Self { space: Space::new(settings.schema()), points: settings.point_schema(), is_restore }
     }
 
     /// A good row's id and the bits of its key, or else the end of a line that begins with its place.
-    fn check(&self, row: Row) -> Result<(Id, u128), String> {
+    fn check(&self, row: Row, is_exported: bool) -> Result<(Id, u128), String> {
         let Point { id, string_id, vector, payload } =
-            conform(row.map_err(|bad| format!(": {bad}"))?, self.points.id_type);
-        let id = Id::of(id, string_id);
+            self.conform(row.map_err(|bad| format!(": {bad}"))?, is_exported);
+        let (id, payload) = (Id::of(id, string_id), payload.as_deref());
         let bad = |reason: String| format!(", id {id:.80}: {reason}");
-        let store = if self.is_restore { Space::restore } else { Space::store };
-        store(&self.space, &vector).map_err(|reason| bad(reason.to_string()))?;
-        let check = if self.is_restore { payload::to_import } else { payload::to_store };
-        let (key, _) =
-            check(&id, payload.as_deref(), &self.points).map_err(|error| bad(error.message))?;
+        let (stored, checked) = if self.is_restore && is_exported {
+            let undeclared = PointSchema { id_type: self.points.id_type, ..PointSchema::default() };
+            (self.space.restore(&vector), payload::to_import(&id, payload, &undeclared))
+        } else {
+            (self.space.store(&vector), payload::to_store(&id, payload, &self.points))
+        };
+        stored.map_err(|reason| bad(reason.to_string()))?;
+        let (key, _) = checked.map_err(|error| bad(error.message))?;
         Ok((id, key.bits()))
     }
-}
 
-/// Spells out a number for a collection of string ids.
-pub(super) fn conform(mut point: Point, id_type: IdType) -> Point {
-    if id_type == IdType::String && point.string_id.is_none() {
-        point.string_id = Some(std::mem::take(&mut point.id).to_string());
+    /// Spells out a number for a collection of string ids. Servers once stored a name twice in an object,
+    /// which an upsert may not, so an export that is upserted keeps only the last, which is what counted.
+    pub fn conform(&self, mut point: Point, is_exported: bool) -> Point {
+        if self.points.id_type == IdType::String && point.string_id.is_none() {
+            point.string_id = Some(std::mem::take(&mut point.id).to_string());
+        }
+        if let Some(text) = point.payload.as_mut().filter(|_| is_exported && !self.is_restore)
+            && payload::validate(text, &Default::default()).is_err()
+            && let Ok(json) = Json::parse(text)
+        {
+            *text = json.text();
+        }
+        point
     }
-    point
 }
 
 /// Finds the bad rows. Of several with one id, all but the last are bad.
@@ -94,7 +104,7 @@ pub(super) fn screen(inputs: &Inputs, rules: &Rules, progress: &ProgressBar) -> 
         progress.inc(rows.len() as u64);
         let mut own = Vec::new();
         for (number, row) in (first..).zip(rows) {
-            match rules.check(row) {
+            match rules.check(row, inputs.is_exported(number)) {
                 Ok((_, key)) => own.extend(inputs.id_type.map(|_| hash(key))),
                 Err(reason) => bad.lock().add(number, inputs.place_of(number) + &reason),
             }
@@ -110,9 +120,9 @@ pub(super) fn screen(inputs: &Inputs, rules: &Rules, progress: &ProgressBar) -> 
     if !repeated.is_empty() {
         let suspects = Mutex::new(Vec::new());
         for_each_batch(inputs, |first, rows| {
-            let good = (first..)
-                .zip(rows)
-                .filter_map(|(number, row)| Some((rules.check(row).ok()?, number)));
+            let good = (first..).zip(rows).filter_map(|(number, row)| {
+                Some((rules.check(row, inputs.is_exported(number)).ok()?, number))
+            });
             let own = Vec::from_iter(
                 good.filter(|&((_, key), _)| repeated.binary_search(&hash(key)).is_ok()),
             );

@@ -1,111 +1,180 @@
-//! Parquet's values as ids and as JSON.
+//! A file's values as ids and as JSON. An error is the end of a sentence that begins with the column.
 
-use chrono::{DateTime, NaiveDate, SecondsFormat, Utc};
-use parquet::basic::LogicalType;
-use parquet::record::Field;
-use parquet::schema::types::Type;
-use serde_json::{Number, Value};
+use arrow_array::Array;
+use arrow_array::cast::AsArray;
+use arrow_array::types::*;
+use arrow_schema::{DataType, FieldRef, TimeUnit};
+use serde_json::Value;
+use serde_json::value::RawValue;
 use trellis_client::Id;
 use uuid::Uuid;
 
-pub fn to_id(field: &Field, column: &Type) -> Result<Id, String> {
-    match to_json(field, column)? {
-        Value::String(text) => Ok(text.into()),
-        other => other.as_u64().map(Id::from).ok_or_else(|| "its id is null or negative".into()),
+use super::json::{Json, Members, add_column};
+use super::times;
+
+const RAW_BYTES: &str = "holds raw bytes, which JSON cannot";
+
+/// What a leaf column holds, where the type of its array does not say.
+pub enum Meaning {
+    Plain,
+    Bool,
+    Text,
+    Uuid,
+    /// An `INT96`.
+    JulianTime,
+    Interval,
+    /// A date, time or duration, for which Parquet may have only an integer.
+    Time(DataType),
+}
+
+pub fn to_id(value: Json) -> Result<Id, &'static str> {
+    match value {
+        Json::Scalar(Value::String(text)) => Ok(text.into()),
+        Json::Scalar(number) if let Some(id) = number.as_u64() => Ok(id.into()),
+        Json::Verbatim(digits) if !digits.get().starts_with('-') => {
+            digits.get().parse::<u64>().map(Id::from).map_err(|_| "its id has over 64 bits")
+        }
+        _ => Err("its id is null or negative"),
     }
 }
 
-/// Dates and times become text by RFC 3339. NaN, which pandas has for a missing number, becomes null.
-pub fn to_json(field: &Field, column: &Type) -> Result<Value, String> {
-    let unfit = |what: &str| format!("`{}` holds {what}, which JSON cannot", column.name());
-    let far = || unfit("a time that is out of range");
-    let instant = |time: Option<DateTime<Utc>>| {
-        time.map(|time| time.to_rfc3339_opts(SecondsFormat::AutoSi, true).into()).ok_or_else(far)
+/// `leaves` has the meaning of each leaf of `array`. NaN, which pandas has for a missing number, is null.
+pub fn to_json(array: &dyn Array, row: usize, leaves: &[Meaning]) -> Result<Json, String> {
+    if array.is_null(row) {
+        return Ok(Json::Null);
+    }
+    match array.data_type() {
+        DataType::List(_) => {
+            let items = array.as_list::<i32>().value(row);
+            let items = (0..items.len()).map(|at| to_json(&items, at, leaves));
+            items.collect::<Result<_, _>>().map(Json::List)
+        }
+        DataType::Struct(fields) => {
+            let (mut members, mut leaves) = (Members::new(), leaves);
+            for (field, member) in fields.iter().zip(array.as_struct().columns()) {
+                add_column(&mut members, field.name(), to_json(member, row, leaves)?)
+                    .map_err(|clash| format!("has a clash: {clash}"))?;
+                leaves = &leaves[leaf_count(field.data_type())..];
+            }
+            Ok(Json::Object(members))
+        }
+        DataType::Map(..) => {
+            let (entries, mut members) = (array.as_map().value(row), Members::new());
+            let (keys, values) = (entries.column(0), entries.column(1));
+            for at in 0..entries.len() {
+                let name = match to_json(keys, at, leaves)? {
+                    Json::Scalar(Value::String(text)) => text,
+                    key @ (Json::Scalar(_) | Json::Verbatim(_)) => key.text(),
+                    _ => {
+                        return Err(
+                            "holds a null or a structure as a key, which JSON cannot".into()
+                        );
+                    }
+                };
+                if members.insert(name, to_json(values, at, &leaves[1..])?).is_some() {
+                    return Err("holds a key twice, which a payload cannot".into());
+                }
+            }
+            Ok(Json::Object(members))
+        }
+        _ => Ok(scalar(array, row, &leaves[0])?),
+    }
+}
+
+fn scalar(array: &dyn Array, row: usize, meaning: &Meaning) -> Result<Json, &'static str> {
+    use {DataType::*, TimeUnit::*};
+    macro_rules! at {
+        ($kind:ty) => {
+            array.as_primitive::<$kind>().value(row)
+        };
+    }
+    let time = |count: i64, kind: &DataType| spelt(times::of_count(count, kind));
+    let own_time = |count: i64| time(count, array.data_type());
+    let integer = |x: i64| match meaning {
+        Meaning::Time(kind) => time(x, kind),
+        Meaning::Bool => Ok(Json::of(x != 0)),
+        _ => Ok(Json::of(x)),
     };
-    let clock = |time: Option<DateTime<Utc>>| {
-        time.map(|time| time.time().to_string().into()).ok_or_else(far)
+    let float = |x: f64| match x.is_infinite() {
+        true => Err("holds an infinity, which JSON cannot"),
+        false => Ok(Json::of(x)),
     };
-    let float =
-        |x: f64| if x.is_infinite() { Err(unfit("an infinity")) } else { Ok(Value::from(x)) };
     // Its shortest spelling is what was meant: 19.99, and not 19.989999771118164.
-    let widen = |x: f32| float(x.to_string().parse().expect("a float's own text"));
-    let logical = || last_leaf(column).get_basic_info().logical_type_ref();
-    Ok(match *field {
-        Field::Null => Value::Null,
-        Field::Bool(x) => x.into(),
-        Field::Byte(x) => x.into(),
-        Field::Short(x) => x.into(),
-        Field::Int(x) => x.into(),
-        // The library gives nanoseconds as plain integers.
-        Field::Long(x) => match logical() {
-            Some(LogicalType::Timestamp(_)) => instant(Some(DateTime::from_timestamp_nanos(x)))?,
-            Some(LogicalType::Time(_)) => clock(Some(DateTime::from_timestamp_nanos(x)))?,
-            _ => x.into(),
-        },
-        Field::UByte(x) => x.into(),
-        Field::UShort(x) => x.into(),
-        Field::UInt(x) => x.into(),
-        Field::ULong(x) => x.into(),
-        Field::Float16(x) => widen(x.into())?,
-        Field::Float(x) => widen(x)?,
-        Field::Double(x) => float(x)?,
-        Field::Decimal(ref x) => {
-            let number = big_endian(x.data()).and_then(|digits| match x.scale() {
-                0 => Number::from_i128(digits),
-                scale => Number::from_f64(format!("{digits}e{}", -scale).parse().ok()?),
-            });
-            number.ok_or_else(|| unfit("a number of over 64 bits"))?.into()
-        }
-        Field::Str(ref text) => text.as_str().into(),
-        Field::Bytes(ref bytes) => match (logical(), Uuid::from_slice(bytes.data())) {
-            (Some(LogicalType::Uuid), Ok(uuid)) => uuid.to_string().into(),
-            _ => return Err(unfit("raw bytes")),
-        },
-        Field::Date(days) => NaiveDate::from_epoch_days(days).ok_or_else(far)?.to_string().into(),
-        Field::TimeMillis(x) => clock(DateTime::from_timestamp_millis(x.into()))?,
-        Field::TimeMicros(x) => clock(DateTime::from_timestamp_micros(x))?,
-        Field::TimestampMillis(x) => instant(DateTime::from_timestamp_millis(x))?,
-        Field::TimestampMicros(x) => instant(DateTime::from_timestamp_micros(x))?,
-        Field::ListInternal(ref list) => {
-            list.elements().iter().map(|item| to_json(item, column)).collect::<Result<_, _>>()?
-        }
-        Field::Group(ref row) => {
-            let names = || row.get_column_iter().map(|(name, _)| name.as_str());
-            let is_own = |group: &&Type| {
-                group.is_group()
-                    && group.get_fields().iter().map(|member| member.name()).eq(names())
-            };
-            let own = descent(column).find(is_own).ok_or_else(|| unfit("a structure as a key"))?;
-            let members = row.get_column_iter().zip(own.get_fields());
-            members
-                .map(|((name, field), member)| Ok((name, to_json(field, member)?)))
-                .collect::<Result<_, String>>()?
-        }
-        Field::MapInternal(ref map) => {
-            let member = |(key, value): &(Field, Field)| {
-                let name = if let Field::Str(name) = key { name.clone() } else { key.to_string() };
-                Ok((name, to_json(value, column)?))
-            };
-            map.entries().iter().map(member).collect::<Result<_, String>>()?
-        }
-    })
+    // Of two that are as near, serde_json takes the even one, as NumPy does, and `to_string` does not.
+    let widen = |x: f32| match x.is_finite() {
+        true => float(serde_json::to_string(&x).expect("a number").parse().expect("its own text")),
+        false => float(x.into()),
+    };
+    match array.data_type() {
+        Null => Ok(Json::Null),
+        Boolean => Ok(Json::of(array.as_boolean().value(row))),
+        Int8 => integer(at!(Int8Type).into()),
+        Int16 => integer(at!(Int16Type).into()),
+        Int32 => integer(at!(Int32Type).into()),
+        Int64 => integer(at!(Int64Type)),
+        UInt8 => Ok(Json::of(at!(UInt8Type))),
+        UInt16 => Ok(Json::of(at!(UInt16Type))),
+        UInt32 => Ok(Json::of(at!(UInt32Type))),
+        UInt64 => Ok(Json::of(at!(UInt64Type))),
+        Float16 => widen(at!(Float16Type).into()),
+        Float32 => widen(at!(Float32Type)),
+        Float64 => float(at!(Float64Type)),
+        Decimal128(..) => decimal(array.as_primitive::<Decimal128Type>().value_as_string(row)),
+        Decimal256(..) => decimal(array.as_primitive::<Decimal256Type>().value_as_string(row)),
+        Date32 => own_time(at!(Date32Type).into()),
+        Time32(Millisecond) => own_time(at!(Time32MillisecondType).into()),
+        Time64(Microsecond) => own_time(at!(Time64MicrosecondType)),
+        Time64(Nanosecond) => own_time(at!(Time64NanosecondType)),
+        Timestamp(Millisecond, _) => own_time(at!(TimestampMillisecondType)),
+        Timestamp(Microsecond, _) => own_time(at!(TimestampMicrosecondType)),
+        Timestamp(Nanosecond, _) => own_time(at!(TimestampNanosecondType)),
+        Utf8 => Ok(Json::of(array.as_string::<i32>().value(row))),
+        Binary => bytes(array.as_binary::<i32>().value(row), meaning),
+        FixedSizeBinary(_) => bytes(array.as_fixed_size_binary().value(row), meaning),
+        _ => Err("has a type that cannot be imported"),
+    }
 }
 
-/// A type, its last member, and so on. That leads to a list's items, and to a map's values.
-fn descent(column: &Type) -> impl Iterator<Item = &Type> {
-    std::iter::successors(Some(column), |&outer| {
-        outer.is_group().then(|| outer.get_fields().last().map(|inner| &**inner))?
-    })
+fn bytes(bytes: &[u8], meaning: &Meaning) -> Result<Json, &'static str> {
+    match meaning {
+        Meaning::Text => str::from_utf8(bytes).map(Json::of).map_err(|_| RAW_BYTES),
+        Meaning::Uuid => Ok(Json::of(Uuid::from_slice(bytes).map_err(|_| RAW_BYTES)?.to_string())),
+        Meaning::JulianTime => spelt(times::of_julian(bytes)),
+        Meaning::Interval => spelt(times::of_interval(bytes)),
+        _ => Err(RAW_BYTES),
+    }
 }
 
-fn last_leaf(column: &Type) -> &Type {
-    descent(column).last().unwrap_or(column)
+fn spelt(time: Option<String>) -> Result<Json, &'static str> {
+    time.map(Json::of).ok_or("holds a time that is out of range")
 }
 
-/// The digits of a decimal, unless they take over 128 bits.
-pub fn big_endian(bytes: &[u8]) -> Option<i128> {
-    let (&first, rest) = bytes.split_first()?;
-    rest.iter().try_fold(first.cast_signed().into(), |sum: i128, &byte| {
-        Some(sum.checked_mul(256)? | i128::from(byte))
-    })
+/// A whole number gets no point, so that filters compare it as an integer, exactly.
+fn decimal(text: String) -> Result<Json, &'static str> {
+    let digits = match text.contains('.') {
+        true => text.trim_end_matches('0').trim_end_matches('.'),
+        false => &text,
+    };
+    RawValue::from_string(digits.into())
+        .map(Json::Verbatim)
+        .map_err(|_| "holds a malformed decimal")
+}
+
+/// The fields that a type is made of, if it is no leaf.
+pub fn members_of(kind: &DataType) -> &[FieldRef] {
+    use DataType::*;
+    match kind {
+        Struct(members) => members,
+        List(item)
+        | LargeList(item)
+        | FixedSizeList(item, _)
+        | ListView(item)
+        | LargeListView(item)
+        | Map(item, _) => std::slice::from_ref(item),
+        _ => &[],
+    }
+}
+
+fn leaf_count(kind: &DataType) -> usize {
+    members_of(kind).iter().map(|member| leaf_count(member.data_type())).sum::<usize>().max(1)
 }

@@ -9,10 +9,11 @@ use parquet::schema::types::ColumnDescPtr;
 use trellis_api::limits::MAX_DIM;
 
 use super::columns::VectorColumns;
-use super::values::big_endian;
 
 /// A vector, or why its row has none.
 pub type Vector = Result<Vec<f32>, &'static str>;
+
+const EMPTY: &str = "the vector is null or empty";
 
 pub enum VectorReader {
     List(Box<NumberReader>),
@@ -35,7 +36,7 @@ impl VectorReader {
 
     pub fn read(&mut self, rows: usize) -> Result<Vec<Vector>> {
         match self {
-            Self::List(column) => column.read(rows),
+            Self::List(column) => Ok(column.read(rows)?.into_iter().map(filled).collect()),
             Self::Spark(columns) => {
                 let [kinds, sizes, indices, values] = [0, 1, 2, 3].map(|at| columns[at].read(rows));
                 let parts = kinds?.into_iter().zip(sizes?).zip(indices?).zip(values?);
@@ -47,15 +48,22 @@ impl VectorReader {
     }
 }
 
+fn filled(vector: Vector) -> Vector {
+    vector.and_then(|vector| if vector.is_empty() { Err(EMPTY) } else { Ok(vector) })
+}
+
 fn spark(kind: Vector, size: Vector, indices: Vector, values: Vector) -> Vector {
     const MALFORMED: &str = "it is neither a dense nor a sound sparse vector of Spark";
     let mut dense = match (&kind?[..], size.as_deref()) {
-        ([1.0], _) => return values,
+        ([1.0], _) => return filled(values),
         ([0.0], Ok(&[size])) if size as usize <= MAX_DIM => vec![0.0; size as usize],
         ([0.0], Ok(_)) => return Err("the sparse vector has too many components"),
         _ => return Err(MALFORMED),
     };
-    let (indices, values) = (indices?, values?);
+    let (indices, values) = match (indices, values) {
+        (Ok(indices), Ok(values)) => (indices, values),
+        _ => return Err(MALFORMED),
+    };
     let is_sound = indices.len() == values.len()
         && indices.is_sorted_by(|a, b| a < b)
         && indices.iter().all(|index| (0.0..dense.len() as f32).contains(index));
@@ -75,7 +83,9 @@ pub struct NumberReader {
 impl NumberReader {
     fn read(&mut self, rows: usize) -> Result<Vec<Vector>> {
         use ColumnReader::*;
-        let defined = self.descriptor.max_def_level();
+        // A list that is there but empty is defined up to just below its repeated field.
+        let defined =
+            (self.descriptor.max_def_level(), self.descriptor.repeated_ancestor_def_level() - 1);
         // Parquet stores unsigned numbers in its signed types.
         let is_unsigned = self.descriptor.sort_order() == SortOrder::UNSIGNED;
         let is_decimal = self.descriptor.type_precision() > 0;
@@ -111,7 +121,7 @@ impl NumberReader {
 fn lists<P: DataType>(
     column: &mut ColumnReaderImpl<P>,
     rows: usize,
-    defined: i16,
+    (defined, empty): (i16, i16),
     convert: impl Fn(P::T) -> f32,
 ) -> Result<Vec<Vector>> {
     let (mut definitions, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
@@ -127,11 +137,20 @@ fn lists<P: DataType>(
         let present = own.iter().filter(|&&level| level == defined).count();
         match Vec::from_iter(values.by_ref().take(present)) {
             vector if vector.len() == levels.len() => Ok(vector),
-            _ if levels.len() == 1 => Err("the vector is null or empty"),
+            vector if own == [empty] => Ok(vector),
+            _ if levels.len() == 1 => Err(EMPTY),
             _ => Err("the vector holds a null"),
         }
     };
     let lists = Vec::from_iter(repetitions.chunk_by(|_, &next| next > 0).map(row));
     ensure!(read == rows && lists.len() == rows, "a column ends early; the file is damaged");
     Ok(lists)
+}
+
+/// The digits of a decimal, unless they take over 128 bits.
+fn big_endian(bytes: &[u8]) -> Option<i128> {
+    let (&first, rest) = bytes.split_first()?;
+    rest.iter().try_fold(first.cast_signed().into(), |sum: i128, &byte| {
+        Some(sum.checked_mul(256)? | i128::from(byte))
+    })
 }

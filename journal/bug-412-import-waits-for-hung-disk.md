@@ -6,8 +6,8 @@
 
 **Cause.** Only pings revealed a lost server, and this one answered them.
 
-**Fix.** While it takes part, a server writes and syncs a page every second. If one takes 20 s, all its calls for that import fail, and the others go on as after its death. The log's own measure of a hung disk would not do: an idle log never waits.
+**Fix.** While it takes part, a server writes and syncs a page every second. If one takes 10 s, all its calls for that import fail, and the others go on as after its death. That alone failed the test: the last stage still waited for every live server to serve the collection. Leaving that server out of the wait failed too, since no other says that it serves while a live one lacks its replicas. If a server that takes no part is in the way, the stage now ends 3 s after each partition has a majority that answers searches. The log's own measure of a hung disk would not do: an idle log never waits.
 
-**Cost.** A disk that stalls for 20 s and recovers now counts as lost, which fails an import on three servers.
+**Cost.** A disk that stalls for 10 s and recovers now counts as lost, which fails an import on three servers.
 
 **Tests.** `test_an_import_does_not_wait_for_ever_for_a_hung_disk`.

@@ -23,6 +23,7 @@ use crate::handle::from_node;
 
 /// How long an import waits for all of its replicas to be copied and to start serving.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
+const OUTSIDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a worker waits for a new collection to reach its copy of the metadata. After that it
 /// assumes that the collection was never reserved.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -125,15 +126,29 @@ impl Reservation {
 
     /// Waits until a majority of each partition has its rows, and every live server can search the
     /// collection by its id. One whose disk is full cannot store the router, and so is not waited for.
+    /// One that is up but not among `members` may have a hung disk, and is waited for only briefly.
     /// Fails if full disks keep a partition from a majority for `room_timeout`.
-    pub async fn served(&self, room_timeout: Duration) -> Result<()> {
-        let mut had_room_at = Instant::now();
+    pub async fn served(&self, members: &[ServerId], room_timeout: Duration) -> Result<()> {
+        let (mut had_room_at, mut had_majorities_at) = (Instant::now(), None);
         let outcome = |status: &Status| {
             // A server says so only if each partition has a leader, and a replica has no vote before it
             // has its rows. So at least one must say so.
             let serves = |server: &ServerStatus| server.served.contains(&self.collection);
-            let mut awaited = status.servers.iter().filter(|server| server.up && !server.disk_full);
-            if status.servers.iter().any(serves) && awaited.all(serves) {
+            let awaited = status.servers.iter().filter(|server| server.up && !server.disk_full);
+            if status.servers.iter().any(serves) && awaited.clone().all(serves) {
+                return Some(Ok(()));
+            }
+            // Nor does any server say so while a live one lacks its replicas.
+            let partitions = || status.metadata.partitions_of(self.collection);
+            let is_placed = |id| partitions().any(|it| status.metadata.placement(it).contains(&id));
+            let is_in_the_way = |server: &ServerStatus| {
+                !members.contains(&server.id)
+                    && (is_placed(server.id) || status.servers.iter().any(serves))
+            };
+            if awaited.clone().any(is_in_the_way)
+                && self.has_majorities(&status.metadata)
+                && had_majorities_at.get_or_insert_with(Instant::now).elapsed() >= OUTSIDER_TIMEOUT
+            {
                 return Some(Ok(()));
             }
             match self.check_room(status) {
@@ -150,6 +165,17 @@ impl Reservation {
             }
             () = self.handle.import_ended(self.collection) => Err(gone()),
         }
+    }
+
+    /// Whether a majority of each partition's voters have its rows, and answer searches.
+    fn has_majorities(&self, metadata: &Metadata) -> bool {
+        let view = self.handle.view();
+        let Some(collection) = view.collections.get(&self.collection) else { return false };
+        metadata.partitions_of(self.collection).all(|partition| {
+            let (voters, serving) =
+                (metadata.voters(partition), collection.layout.servers_of(partition));
+            2 * voters.iter().filter(|voter| serving.contains(voter)).count() > voters.len()
+        })
     }
 
     /// Fails unless a majority of each partition's servers have room on their disks.

@@ -13,7 +13,7 @@ use trellis_store::{Disk, PAGE_BYTES, Pages, TemporaryFile};
 
 const TICK: Duration = Duration::from_secs(1);
 /// An import keeps a disk busy, so one write may be slow. Counting ticks leaves out a pause of the process.
-const MOST_TICKS: u32 = 20;
+const MOST_TICKS: u32 = 10;
 
 /// The disk is watched while a clone of this exists.
 #[derive(Clone)]

@@ -101,7 +101,8 @@ impl Orchestrator {
         self.run(ImportStage::Writing, BuildTask::Write).await?;
         // The space of the build's temporary files comes back gradually, so a larger build waits longer.
         let room_timeout = ROOM_TIMEOUT + writing.elapsed();
-        self.watch(ImportStage::Replicating, reservation.served(room_timeout)).await?;
+        let members = Vec::from_iter(self.members.iter().map(|member| member.server));
+        self.watch(ImportStage::Replicating, reservation.served(&members, room_timeout)).await?;
         let _ = timeout(PRELOAD_TIMEOUT, self.preload()).await;
         reservation.publish().await?;
         tracing::info!(collection = settings.name, rows, "imported");

@@ -3,10 +3,11 @@ groups:
   - name: trellis
     rules:
       - alert: TrellisUnreachable
-        expr: absent(up{job="trellis"} == 1)
+        # A server that only waits to join reports nothing of the cluster.
+        expr: absent(trellis_cluster_servers_down{job="trellis"})
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: No server can be scraped.}
+        annotations: {summary: No member of the cluster can be scraped.}
       - alert: TrellisPartitionUnavailable
         # A server that is cut off sees every partition as down, so all must agree.
         expr: min(trellis_cluster_partitions_unavailable) > 0

@@ -20,10 +20,14 @@ const ABORT_IMPORT_AFTER: Duration = Duration::from_secs(10);
 
 /// What the planner needs to know about the current state of the servers and groups.
 pub trait ClusterHealth {
-    /// How long it is since the server was last heard, or `None` if it is up.
+    /// How long the server has been down, or `None` if it is up.
     fn down_for(&self, server: ServerId) -> Option<Duration>;
     /// Whether the server waits for a witness of its disk, and so can join no running group.
     fn awaits_witness(&self, server: ServerId) -> bool;
+    /// For how long the server's disk has been known to hang, if it does.
+    fn disk_hung_for(&self, _server: ServerId) -> Option<Duration> {
+        None
+    }
     fn has_room(&self, server: ServerId) -> bool;
     /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
@@ -110,7 +114,11 @@ fn repairs(
         let is_partition = group != METADATA_GROUP;
         let wanted =
             if is_partition { REPLICAS } else { voters::wanted(metadata, health, rebuild_after) };
-        let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
+        let is_gone = |&server: &ServerId| {
+            // A hung disk is no copy, and a rebuild that went to one would never end.
+            let is_hung = health.disk_hung_for(server).is_some_and(|span| span >= rebuild_after);
+            moves::is_gone(metadata, health, server, rebuild_after) || is_partition && is_hung
+        };
         let gone = from.iter().copied().find(is_gone).filter(|_| from.len() >= wanted);
         let mut to: Vec<_> = from.iter().copied().filter(|&server| Some(server) != gone).collect();
         if to.len() >= wanted {
@@ -170,7 +178,10 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMet
 }
 
 pub(crate) fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool {
-    health.down_for(server).is_none() && health.has_room(server) && !health.awaits_witness(server)
+    health.down_for(server).is_none()
+        && health.has_room(server)
+        && !health.awaits_witness(server)
+        && health.disk_hung_for(server).is_none()
 }
 
 /// How many of a server's replicas have yet to catch up with their leaders.

@@ -4,9 +4,11 @@
 //! for the server, they would give up the real one's replicas. So before it says anything else, it
 //! asks whether anyone has its id.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_cluster::Endpoint;
+use trellis_consensus::Incarnation;
 use trellis_types::{Moment, format};
 
 use crate::enrolment::{Enrolment, Recovered};
@@ -36,6 +38,28 @@ pub fn former_address(config: &Config, enrolment: &Enrolment) -> Option<Endpoint
     (servers.len() > 1 && *listed != config.server.endpoint).then(|| listed.clone())
 }
 
+/// Asks whichever process has the id of a disk that was at `from`.
+pub fn ask_for_id(
+    config: &Config,
+    Enrolment { server, metadata }: &Enrolment,
+    disk: Incarnation,
+    from: &Endpoint,
+    outputs: &mut Vec<Output>,
+) {
+    let question = Envelope::IdWanted(IdClaim::new(metadata, *server, config), disk);
+    outputs.push(question.send_to(from.clone()));
+    // Peers may reach the original where this server cannot, or know of a later address. One of them
+    // may have moved to `from`.
+    let relay = wire::encode(&Envelope::Relay(*server, Channel::Control));
+    let message = [relay, wire::encode(&question)].concat();
+    let peers = metadata.servers.values().map(|peer| &peer.endpoint).take(MAX_RELAYS);
+    let relays = peers.chain(config.join.iter().take(MAX_RELAYS)).chain([from]);
+    for to in BTreeSet::from_iter(relays.filter(|&to| *to != config.server.endpoint)) {
+        let (to, message) = (to.clone(), message.clone().into());
+        outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: true });
+    }
+}
+
 impl Mover {
     pub fn new(config: &Config, recovered: Recovered, from: Endpoint, now: Moment) -> Self {
         // Silence cannot clear a copy, whose original may only be restarting.
@@ -58,24 +82,8 @@ impl Mover {
     pub fn poll(&mut self, config: &Config, now: Moment, outputs: &mut Vec<Output>) -> bool {
         if now >= self.ask_at && now < self.until {
             self.ask_at = now + ASK_EVERY;
-            let Enrolment { server, metadata } = &self.recovered.enrolment;
-            let claim = IdClaim::new(metadata, *server, config);
-            let question = Envelope::IdWanted(claim, self.recovered.groups.incarnation());
-            outputs.push(question.send_to(self.from.clone()));
-            // Peers may reach the original where this server cannot, or know of a later address.
-            let relay = wire::encode(&Envelope::Relay(*server, Channel::Control));
-            let message = [relay, wire::encode(&question)].concat();
-            let peers = metadata.servers.values().map(|peer| &peer.endpoint).take(MAX_RELAYS);
-            let is_other = |to: &&Endpoint| **to != self.from && **to != config.server.endpoint;
-            for to in peers.chain(config.join.iter().take(MAX_RELAYS)).filter(is_other) {
-                let (to, message) = (to.clone(), message.clone().into());
-                outputs.push(Output::Send {
-                    to,
-                    channel: Channel::Control,
-                    message,
-                    is_urgent: true,
-                });
-            }
+            let Recovered { enrolment, groups, .. } = &self.recovered;
+            ask_for_id(config, enrolment, groups.incarnation(), &self.from, outputs);
         }
         now >= self.until
     }

@@ -62,6 +62,15 @@ pub(crate) enum WriteKind {
 }
 
 impl<'a> Route<'a> {
+    pub fn is_search(self) -> bool {
+        use PointCall::{Groups, Query, QueryBatch};
+        matches!(self.0, Call::Points(_, Query(_) | QueryBatch(_) | Groups))
+    }
+
+    pub fn is_write_of_points(self) -> bool {
+        matches!(self.0, Call::Points(_, PointCall::Write(_)))
+    }
+
     /// `None` if the path is not of Qdrant's API.
     pub fn of(method: &str, path: &'a str) -> Option<Self> {
         let mut parts = path.trim_end_matches('/').split('/').skip(1);

@@ -7,8 +7,12 @@ use std::{env, fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 use trellis_server::Config;
+
+/// While this many lines of the log wait to be written, further ones are dropped.
+const MAX_QUEUED_LINES: usize = 10_000;
 
 #[derive(Parser)]
 pub struct Args {
@@ -30,7 +34,10 @@ pub fn run(mut args: Args) -> Result<()> {
     }
     let filter = log_filter(&env::var_os("TRELLIS_LOG").unwrap_or_default().to_string_lossy())
         .context("cannot use TRELLIS_LOG")?;
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A thread of its own writes the log, so that a hung disk or a full pipe holds up no other.
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).lossy(true);
+    let (queue, flush_at_exit) = queue.thread_name("log").finish(io::stderr());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue);
     // Without this a failed write to the log would panic, so closing the terminal would end the
     // server.
     let log = log.log_internal_errors(false);
@@ -50,6 +57,7 @@ pub fn run(mut args: Args) -> Result<()> {
     match trellis_server::serve(args.settings, crate::BUILD_NAME) {
         Err(error) if log_json => {
             tracing::error!("{error:#}");
+            drop(flush_at_exit);
             process::exit(1)
         }
         outcome => outcome,

@@ -15,7 +15,7 @@ use trellis_types::Moment;
 use super::MemberContext;
 use super::refounding::groups_in_service;
 use crate::enrolment::Enrolment;
-use crate::mover::former_address;
+use crate::mover::{ask_for_id, former_address};
 use crate::wire::{Envelope, Header, IdClaim};
 use crate::{Config, Output};
 
@@ -54,6 +54,15 @@ impl Addresses {
             self.arrival = None;
         }
         None
+    }
+
+    /// Keeps asking for this server's id until its move is recorded. An empty server may have taken
+    /// the id, and been out of reach when this one started.
+    pub fn repeat_claim(&self, cx: &mut MemberContext) {
+        if let Some((from, disk)) = self.arrival.as_ref().filter(|_| cx.groups.has_restarted()) {
+            let enrolment = Enrolment { server: cx.me, metadata: cx.metadata.clone() };
+            ask_for_id(&cx.config, &enrolment, *disk, from, &mut cx.outputs);
+        }
     }
 
     /// Answers another process that asks for this server's id, or gives way to it.

@@ -178,7 +178,12 @@ impl ClusterHealth for MemberContext {
     fn down_for(&self, server: ServerId) -> Option<Duration> {
         let never_heard = self.now - self.liveness.started();
         let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
-        (!self.liveness.is_up(server)).then(silence)
+        let down = || self.now - self.liveness.down_since(server).unwrap_or(self.now);
+        (!self.liveness.is_up(server)).then(|| silence().max(down()))
+    }
+
+    fn disk_hung_for(&self, server: ServerId) -> Option<Duration> {
+        self.liveness.hung_since(server).map(|since| self.now - since)
     }
 
     fn awaits_witness(&self, server: ServerId) -> bool {

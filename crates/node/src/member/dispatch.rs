@@ -85,6 +85,11 @@ impl Member {
                 self.cx.messenger.relay(to, channel, bytes)
             }
             Ok(Envelope::Relayed) if is_direct => self.handle_envelope(bytes, false),
+            Ok(Envelope::Probed { name, .. }) => {
+                if self.cx.lone_wait.hear_joiner(&name) {
+                    self.witnesses.require(&mut self.cx);
+                }
+            }
             Ok(Envelope::OwnName(cookie)) => {
                 self.cx.lone_wait.hear_own_cookie(self.cx.metadata.cluster, cookie);
                 self.witnesses.require(&mut self.cx);
@@ -99,7 +104,6 @@ impl Member {
                 | Envelope::Relay(..)
                 | Envelope::Relayed
                 | Envelope::Probe { .. }
-                | Envelope::Probed { .. }
                 | Envelope::IdTaken(_)
                 | Envelope::Incompatible(_)
                 | Envelope::Refused(_),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trellis_cluster::Metadata;
 use trellis_consensus::Groups;
 use trellis_types::format::{self, FormatVersion, Unreadable};
+use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::Vitals;
@@ -20,6 +21,10 @@ pub struct LivenessTable {
     up: BTreeMap<ServerId, Present>,
     /// The servers that hold a lease in each group though the metadata no longer has them there.
     outgoing: BTreeMap<PartitionId, Vec<ServerId>>,
+    /// Since when each other server has been down. One may be down though its heartbeats arrive.
+    down_since: BTreeMap<ServerId, Moment>,
+    /// Since when each disk has been known to hang.
+    hung_since: BTreeMap<ServerId, Moment>,
     /// Rises when a server comes or goes, or its condition changes.
     version: u64,
 }
@@ -32,8 +37,18 @@ struct Present {
 impl LivenessTable {
     pub fn new(me: ServerId, newest_format: FormatVersion, now: Moment) -> Self {
         let own = HeartbeatPayload { newest_format, ..HeartbeatPayload::default() };
-        let (up, outgoing) = Default::default();
-        Self { me, started: now, own, cold: Vec::new(), up, outgoing, version: 0 }
+        let (up, outgoing, down_since, hung_since) = Default::default();
+        Self {
+            me,
+            started: now,
+            own,
+            cold: Vec::new(),
+            up,
+            outgoing,
+            down_since,
+            hung_since,
+            version: 0,
+        }
     }
 
     pub fn set_load(&mut self, load: f32) {
@@ -82,6 +97,9 @@ impl LivenessTable {
             let since = before.map_or(now, |before| before.since);
             self.up.extend(heartbeat.map(|heartbeat| (server, Present { since, heartbeat })));
         }
+        let down = metadata.servers.keys().copied().filter(|server| !self.up.contains_key(server));
+        self.down_since = lasting(&self.down_since, down, now);
+        self.hung_since = lasting(&self.hung_since, groups.hung_disks(REQUEST_TIMEOUT, now), now);
         self.outgoing.clear();
         for &server in self.up.keys() {
             for &group in groups.leases_of(server) {
@@ -93,6 +111,14 @@ impl LivenessTable {
             }
         }
         unreadable
+    }
+
+    pub fn down_since(&self, server: ServerId) -> Option<Moment> {
+        self.down_since.get(&server).copied()
+    }
+
+    pub fn hung_since(&self, server: ServerId) -> Option<Moment> {
+        self.hung_since.get(&server).copied()
     }
 
     pub fn outgoing(&self, group: PartitionId) -> &[ServerId] {
@@ -143,4 +169,13 @@ impl LivenessTable {
     pub fn condition(&self, server: ServerId) -> Option<&Condition> {
         self.up.get(&server).map(|present| &present.heartbeat.condition)
     }
+}
+
+/// Since when each of `servers` has been in a state, given that for the ones that were in it before.
+fn lasting(
+    before: &BTreeMap<ServerId, Moment>,
+    servers: impl Iterator<Item = ServerId>,
+    now: Moment,
+) -> BTreeMap<ServerId, Moment> {
+    servers.map(|server| (server, before.get(&server).copied().unwrap_or(now))).collect()
 }

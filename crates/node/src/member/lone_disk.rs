@@ -44,7 +44,7 @@ impl LoneWait {
         was_awaited
     }
 
-    /// Notes a cookie from [`seek_own_names`], whose address has turned out to be this server's.
+    /// Notes a cookie from [`resolve_names`], whose address has turned out to be this server's.
     pub fn hear_own_cookie(&mut self, cluster: ClusterId, cookie: u64) {
         self.addresses.retain(|name| cookie_of(cluster, name) != cookie);
     }
@@ -121,10 +121,12 @@ impl LoneDisk {
     }
 }
 
-/// The list may have this server itself, under another name. So each awaited address is sent its
-/// cookie, wrapped in a way that every other server ignores.
-pub fn seek_own_names(cx: &mut MemberContext) {
+/// The list may name a server otherwise than it names itself. So each awaited address is sent a probe,
+/// which only a server with no data answers, and its cookie, which only this server itself heeds.
+pub fn resolve_names(cx: &mut MemberContext) {
     for to in cx.lone_wait.addresses.iter().cloned() {
+        let probe = Envelope::Probe { from: cx.config.server.endpoint.clone(), name: to.clone() };
+        cx.outputs.push(probe.send_to(to.clone()));
         cx.outputs.push(Envelope::OwnName(cookie_of(cx.metadata.cluster, &to)).send_to(to));
     }
 }

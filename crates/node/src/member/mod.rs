@@ -382,8 +382,9 @@ impl Member {
         self.scrub.renew_enrolment_if_due(cx, &mut self.gossip);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
+        self.addresses.repeat_claim(cx);
         addresses::report_reached(cx);
-        lone_disk::seek_own_names(cx);
+        lone_disk::resolve_names(cx);
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
         known_voters::observe(cx);

@@ -387,3 +387,13 @@ fn a_server_of_a_larger_cluster_does_not_run_with_alone() {
     grown.start_others();
     grown.assert_whole();
 }
+
+#[test]
+fn a_lone_server_grows_though_its_list_has_another_name_for_the_newcomer() {
+    let mut grown = Grown::new();
+    grown.cluster.alias = Some(("name", "b"));
+    grown.start_old(expecting(&["name"]), 3);
+    assert!(!grown.is_ready());
+    grown.cluster.start("b", config("b"), Arc::default());
+    grown.cluster.until_ready("b");
+}

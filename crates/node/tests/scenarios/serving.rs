@@ -104,3 +104,39 @@ fn servers_that_are_cut_off_from_the_rest_are_not_ready() {
     stay_ready(&mut cluster, &["a", "b", "d"], 6);
     assert!(!is_ready(&cluster, "c") && !is_ready(&cluster, "e"));
 }
+
+#[test]
+fn an_emptied_server_gives_back_the_id_of_one_that_returns_late_among_rotated_addresses() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let [_, second, third] = ["a", "b", "c"].map(|address| cluster.kill(address));
+    let listed = |at| Config { join: ["a", "b", "c"].map(Into::into).into(), ..config(at) };
+    cluster.start("b", listed("b"), Arc::default());
+    cluster.start("c", listed("c"), second);
+    cluster.run_for(10);
+    cluster.start("a", listed("a"), third);
+    ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
+    assert_eq!(cluster.stored("a", collection), [1]);
+}
+
+#[test]
+fn a_rebuild_does_not_stay_on_a_hung_disk() {
+    let (mut cluster, _) = with_endless_copies(&["d", "e"], 3);
+    cluster.link_bytes_per_s = None;
+    cluster.run_for(5);
+    cluster.hung_disk = Some("d");
+    cluster.kill("c");
+    cluster.run_for(40);
+    let (_, view) = cluster.hosts["a"].view.collections.first_key_value().unwrap();
+    assert!(view.layout.partitions[0].servers.contains(&ServerId(4)));
+}
+
+#[test]
+fn a_server_that_can_only_send_is_rebuilt_elsewhere() {
+    let (mut cluster, _) = with_endless_copies(&["d"], 3);
+    let disk = cluster.kill("c");
+    cluster.cuts = vec![("a", "c"), ("b", "c"), ("d", "c")];
+    cluster.start("c", config("c"), disk);
+    cluster.until("it is replaced", |cluster| cluster.metadata("a").replicas_on(ServerId(2)) == 0);
+}

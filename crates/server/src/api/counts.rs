@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use trellis_api::proto::Usage;
-use trellis_api::{Outcome, WriteResult};
+use trellis_api::{Error, ErrorCode, Outcome, WriteResult};
 use trellis_search::Answer;
 use trellis_types::CollectionId;
 
@@ -20,6 +20,17 @@ use super::service::Service;
 const SEARCH_OUTCOMES: [&str; 3] = ["full", "partial", "error"];
 /// In the order of [`Outcome`].
 const WRITE_OUTCOMES: [&str; 3] = ["unknown", "saved", "refused"];
+
+#[derive(Clone, Copy)]
+pub enum Traffic {
+    Searches,
+    Writes,
+}
+
+/// Whether an error is the cluster's failure, and not the caller's mistake.
+pub fn is_failure(error: &Error) -> bool {
+    error.code == ErrorCode::Overloaded || error.code.http_status() >= 500
+}
 
 pub struct Metrics {
     /// These never fall, even when a collection is dropped.
@@ -75,8 +86,29 @@ impl Service {
 
     pub fn count_writes(&self, of: CollectionId, results: &[WriteResult]) {
         self.add_to_counts(of, |counts| {
-            results.iter().for_each(|result| _ = counts.writes[result.outcome as usize].inc())
+            // An item has a code only if it was refused for what it asked.
+            let counted = results.iter().filter(|result| result.code.is_none());
+            counted.for_each(|result| _ = counts.writes[result.outcome as usize].inc())
         });
+    }
+
+    /// Counts the items of a call that failed as a whole, such as in the lookup of an alias. They
+    /// are charged to what this server last knew by that name.
+    pub fn count_failed(&self, name: &str, traffic: Traffic, items: usize, error: &Error) {
+        if !is_failure(error) {
+            return;
+        }
+        let add = |counts: &Counts| {
+            let ([.., failed], [.., refused]) = (&counts.searches, &counts.writes);
+            match traffic {
+                Traffic::Searches => failed.inc_by(items as u64),
+                Traffic::Writes => refused.inc_by(items as u64),
+            };
+        };
+        match self.handle.metadata().ok().and_then(|known| Some(known.known_as(name)?.0)) {
+            Some(id) => self.add_to_counts(id, add),
+            None => add(&self.metrics.all),
+        }
     }
 
     fn add_to_counts(&self, id: CollectionId, add: impl Fn(&Counts)) {

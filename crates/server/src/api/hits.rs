@@ -95,11 +95,10 @@ impl Service {
         began: Instant,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
-        self.count_search(
-            collection,
-            found.as_ref().ok().map(|(answer, _)| answer),
-            began.elapsed(),
-        );
+        if found.as_ref().err().is_none_or(super::counts::is_failure) {
+            let answer = found.as_ref().ok().map(|(answer, _)| answer);
+            self.count_search(collection, answer, began.elapsed());
+        }
         let (answer, payloads) = found?;
         charge.resize(
             charge.bytes() + PAYLOAD_COPIES * payloads.values().map(Bytes::len).sum::<usize>(),

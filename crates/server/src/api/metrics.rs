@@ -17,23 +17,26 @@ use crate::refusals;
 impl Service {
     pub async fn render_metrics(&self, call: &Call) -> String {
         let (usage, me) = (self.usage(), self.health().server);
-        let mut cluster = self.cluster_without_usage().await.unwrap_or_default();
-        let server = cluster.servers.iter().find(|server| Some(server.id) == me);
-        let server = server.cloned().unwrap_or_default();
+        let cluster = self.cluster_without_usage().await.ok();
+        let mut servers = cluster.iter().flat_map(|cluster| &cluster.servers);
+        let server = servers.find(|server| Some(server.id) == me).cloned();
         let mut root = Registry::default();
         root.register("process_cpu_seconds", "CPU time", ConstCounter::new(usage.cpu_seconds));
         root.register("process_resident_memory_bytes", "RSS", ConstGauge::new(usage.rss_bytes));
 
         let registry = root.sub_registry_with_prefix("trellis");
         self.register_counts(registry);
-        register_server(registry, &server, &usage);
+        register_server(registry, server.as_ref(), &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
         self.register_times(registry, self.times(call).await.unwrap_or_default());
-        register_cluster(registry, &cluster);
-        // Each partition is reported by its leader alone, so that a sum over servers is right.
-        cluster.partitions.retain(|partition| partition.leader == Some(server.id));
-        register_partitions(registry, &cluster.partitions);
+        // A server that knows no cluster says nothing of it, since a zero would resolve an alert.
+        if let Some(mut cluster) = cluster {
+            register_cluster(registry, &cluster);
+            // Each partition is reported by its leader alone, so that a sum over servers is right.
+            cluster.partitions.retain(|partition| me.is_some() && partition.leader == me);
+            register_partitions(registry, &cluster.partitions);
+        }
 
         let mut text = String::new();
         encode(&mut text, &root).expect("a string takes any write");
@@ -88,7 +91,7 @@ impl Service {
     }
 }
 
-fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage) {
+fn register_server(registry: &mut Registry, server: Option<&ServerStatus>, usage: &Usage) {
     if let Some(expires_at_s) = usage.certificate_expires_at_s {
         let help = "When the certificate expires, or its authority's if that is sooner";
         let name = "certificate_expiry_timestamp_seconds";
@@ -103,8 +106,10 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+    let is_ready = server.is_some_and(|server| server.ready);
+    registry.register("ready", "1 if /readyz gives 200", ConstGauge::new(u64::from(is_ready)));
+    let Some(server) = server else { return };
     for (name, help, value) in [
-        ("ready", "1 if /readyz gives 200", server.ready.into()),
         ("memory_budget_bytes", "The most that the process may use", server.memory_budget_bytes),
         ("index_bytes", "The size on disk of the replicas here", server.index_bytes),
         ("stored_vectors", "Live vectors in the replicas here", server.stored_vectors),

@@ -12,6 +12,7 @@ use trellis_cluster::Metadata;
 use trellis_search::{Answer, SearchError};
 
 use super::call::Call;
+use super::counts::Traffic;
 use super::service::Service;
 use crate::connections::Charge;
 
@@ -54,7 +55,9 @@ impl Service {
         charge: &mut Charge,
     ) -> Result<SearchReply> {
         let time_left = || ends_at.saturating_duration_since(Instant::now());
-        let target = self.look_up_target(&copy.alias, time_left()).await?;
+        let target = self.look_up_target(&copy.alias, time_left()).await;
+        let count = |error: &_| self.count_failed(&copy.alias, Traffic::Searches, 1, error);
+        let target = target.inspect_err(count)?;
         let (request, shape) = target.admit(&mut search, time_left())?;
         let collection = request.collection;
         let found = self.find(call, request, shape.clone()).await;

@@ -16,6 +16,7 @@ use trellis_types::{CollectionId, IdType};
 use trellis_vector::Space;
 
 use super::call::Call;
+use super::counts::Traffic;
 use super::hits::ReplyShape;
 use super::presumption::{AliasCopy, Presumption};
 use super::refinements::Refinements;
@@ -120,7 +121,8 @@ impl<'a> CallSearches<'a> {
             _ => {
                 let target =
                     self.looked_up.get_or_init(|| service.look_up_target(name, time_left()));
-                admit(target.await.as_ref().map_err(Error::clone)?)?
+                let count = |error: &Error| service.count_failed(name, Traffic::Searches, 1, error);
+                admit(target.await.as_ref().map_err(Error::clone).inspect_err(count)?)?
             }
         };
         note_target(request.collection, shape.id_type);

@@ -22,6 +22,7 @@ use trellis_api::{Error, Id, Result, SearchReply, SearchRequest, limits, unpack_
 use trellis_search::Route;
 
 use super::call::Call;
+use super::counts::Traffic;
 use super::search::{self, SearchTarget};
 use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
@@ -208,7 +209,12 @@ impl Batch {
         let wanted = charged.map(|()| (collection, charge));
         Some(Box::pin(call.scope(async move {
             let target = match wanted {
-                Ok((name, _charge)) => starter.service.look_up_target(&name, patience).await,
+                Ok((name, _charge)) => {
+                    let Starter { service, .. } = &*starter;
+                    let count =
+                        |e: &_| service.count_failed(&name, Traffic::Searches, doubtful.len(), e);
+                    service.look_up_target(&name, patience).await.inspect_err(count)
+                }
                 Err(error) => Err(error),
             };
             Self { starter, searches: doubtful.into_iter(), basis: Basis::Lookup(target) }

@@ -20,6 +20,7 @@ use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
 use super::call::{Call, UNCLAIMED_BYTES};
+use super::counts::Traffic;
 use super::reads::{BYTES_PER_ID, at_item};
 use super::service::{Service, about};
 
@@ -76,7 +77,10 @@ impl Service {
         limits::batch("ids", ids.len())?;
         call.reserve(ids.len() * BYTES_PER_ID).await?;
         let began = Instant::now();
-        let (collection, (id_type, _, keys)) = self.resolve_ids(name, &ids, |_| Ok(())).await?;
+        let (collection, (id_type, _, keys)) = self
+            .resolve_ids(name, &ids, |_| Ok(()))
+            .await
+            .inspect_err(self.count_unwritten(name, ids.len()))?;
         let writes = keys.into_iter().map(|id| Write::Delete { id }).zip(ids).collect();
         self.write(call, name, Batch { collection, id_type, writes, spent: began.elapsed() }).await
     }
@@ -96,6 +100,10 @@ impl Service {
             Batch { collection, id_type: IdType::String, writes, spent: Duration::ZERO },
         )
         .await
+    }
+
+    fn count_unwritten(&self, name: &str, items: usize) -> impl Fn(&Error) {
+        move |error| self.count_failed(name, Traffic::Writes, items, error)
     }
 
     /// Validates a batch, and waits for the memory that writing it takes.
@@ -126,7 +134,10 @@ impl Service {
             }
         };
         let began = Instant::now();
-        let (collection, (id_type, valid)) = self.resolve(name, items.len(), check).await?;
+        let (collection, (id_type, valid)) = self
+            .resolve(name, items.len(), check)
+            .await
+            .inspect_err(self.count_unwritten(name, items.len()))?;
         let spent = began.elapsed();
         call.claim(copy_bytes + if copy_bytes > UNCLAIMED_BYTES { WRITE_PATH_BYTES } else { 0 })
             .await?;
@@ -152,7 +163,10 @@ impl Service {
                 .operate_after(batch.spent, batch.collection, Operation::Write(writes))
                 .await;
             self.metrics.time_write(began.elapsed());
-            let WritePathReply::Written(written) = written.map_err(about(name))? else {
+            let WritePathReply::Written(written) = written
+                .map_err(about(name))
+                .inspect_err(self.count_unwritten(name, results.len()))?
+            else {
                 unreachable!()
             };
             results.iter_mut().zip(written).for_each(|(result, written)| record(result, written));

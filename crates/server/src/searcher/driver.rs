@@ -180,10 +180,19 @@ impl Driver {
         engine.poll_timeout().min(self.stalls.poll(engine.endpoint(), due, time))
     }
 
+    /// Makes the engine once the server has an id, and again if it has rejoined under another. The
+    /// former engine first ends its searches.
     fn join(&mut self) {
-        if self.joined.is_none()
-            && let Some((cluster, server)) = self.shared.handle.identity()
+        let Some((cluster, server)) = self.shared.handle.identity() else { return };
+        if let Some((_, links, _)) = &self.joined
+            && !links.are_of(cluster, server)
         {
+            links.close();
+            if self.answers.is_empty() && self.lent == 0 {
+                self.joined = None;
+            }
+        }
+        if self.joined.is_none() {
             let handle = &self.shared.handle;
             let queue_bytes = (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize
                 / drivers_among(handle.threads());
@@ -206,7 +215,8 @@ impl Driver {
             self.stalls.record_search(arrived);
         }
         let (now, mark) = (self.turn_began, self.stalls.mark(arrived));
-        match (event, self.joined.as_mut().map(|(engine, _, spans)| (engine, spans))) {
+        let joined = self.joined.as_mut().filter(|(_, links, _)| !links.are_closed());
+        match (event, joined.map(|(engine, _, spans)| (engine, spans))) {
             (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
                 let is_for_client = !request.is_shadow;
                 let handle = &self.shared.handle;

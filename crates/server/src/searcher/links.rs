@@ -24,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
+use tokio_util::sync::CancellationToken;
 use trellis_search::{SearchMessage, ThreadId};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
@@ -73,6 +74,8 @@ pub(super) struct Links {
     current: Rc<RefCell<BTreeMap<ThreadId, Rc<BatonLink>>>>,
     /// The links that have been sent something since the last flush.
     unflushed: Rc<RefCell<Vec<Rc<BatonLink>>>>,
+    closing: CancellationToken,
+    is_closed: Rc<Cell<bool>>,
 }
 
 /// What is to be written to one connection.
@@ -90,7 +93,22 @@ struct BatonLink {
 
 impl Links {
     pub fn new(cluster: u64, me: ThreadId, handle: Arc<Handle>, searcher: Searcher) -> Self {
-        Self { cluster, me, handle, searcher, current: Rc::default(), unflushed: Rc::default() }
+        let (current, unflushed, closing, is_closed) = Default::default();
+        Self { cluster, me, handle, searcher, current, unflushed, closing, is_closed }
+    }
+
+    pub fn are_of(&self, cluster: u64, server: ServerId) -> bool {
+        (self.cluster, self.me.server) == (cluster, server) && !self.are_closed()
+    }
+
+    /// Ends every connection for good, so that peers stop sending here what is for another server.
+    pub fn close(&self) {
+        self.is_closed.set(true);
+        self.closing.cancel();
+    }
+
+    pub fn are_closed(&self) -> bool {
+        self.is_closed.get()
     }
 
     /// Queues a message until the next [`Self::flush`].
@@ -163,6 +181,7 @@ impl Links {
                 biased;
                 ended = link.transmit(writer) => ended,
                 ended = receive(reader, &self.searcher) => ended,
+                () = self.closing.cancelled() => Ok(()),
             }
         };
         let error = converse.await.err();

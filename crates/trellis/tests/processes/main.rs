@@ -23,6 +23,7 @@ mod import_memory;
 mod life_cycle;
 mod long_vectors;
 mod magnitudes;
+mod monitoring;
 mod operate;
 mod payloads;
 mod recovery;

@@ -22,6 +22,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::json::parse_body;
 use crate::api::call::Call;
+use crate::api::counts::Traffic;
 use crate::api::pieces::MAX_INLINE_FLOATS;
 use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, cursor_at};
 use crate::api::service::Service;
@@ -36,6 +37,8 @@ struct OwnCalls<'a> {
     call: &'a Call,
     body: Mutex<Bytes>,
     began: Instant,
+    /// What the call counts as if its collection cannot be looked up.
+    traffic: Option<Traffic>,
     /// For all the points that have been read. One request may make many calls, each of which replaces
     /// the charge of the one before.
     points: Mutex<Charge>,
@@ -49,8 +52,16 @@ pub async fn serve(
     body: Bytes,
 ) -> Response {
     let body = Mutex::new(if body.is_empty() { "{}".into() } else { body });
-    let own =
-        OwnCalls { service, call, body, began: Instant::now(), points: call.new_charge().into() };
+    let traffic = (route.is_search().then_some(Traffic::Searches))
+        .or(route.is_write_of_points().then_some(Traffic::Writes));
+    let own = OwnCalls {
+        service,
+        call,
+        traffic,
+        body,
+        began: Instant::now(),
+        points: call.new_charge().into(),
+    };
     let result = match trellis_qdrant::answer(&own, route, query).await {
         Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
         Err(error) => return refuse(error),
@@ -161,7 +172,11 @@ impl Backend for OwnCalls<'_> {
         let read = |stored: &CollectionMetadata| {
             ready(Ok((stored.name.clone(), stored.schema.metric, stored.point_schema.id_type)))
         };
-        let (id, (name, metric, id_type)) = self.service.resolve(name, 1, read).await?;
+        let found = self.service.resolve(name, 1, read).await;
+        if let (Err(error), Some(traffic)) = (&found, self.traffic) {
+            self.service.count_failed(name, traffic, 1, error);
+        }
+        let (id, (name, metric, id_type)) = found?;
         Ok(Target { name: format!("{name}@{}", id.0), id: id.0, metric, id_type })
     }
 

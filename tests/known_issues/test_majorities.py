@@ -1,0 +1,55 @@
+"""What a live majority of servers should be able to do."""
+
+import re
+import time
+
+from lab import known_issue, old_build, points, promised, within
+
+from harness import TRELLIS, random_vectors
+
+
+@known_issue(606)
+def test_a_server_that_was_away_while_the_cluster_grew_waits_for_no_dead_one(lab):
+    lab.up(3)
+    lab.create()
+    lab.kill(2)
+    for server in [3, 4, 5]:
+        lab.start(server, join=[lab.address(0)])
+        lab.await_ready(server)
+    time.sleep(15)
+    lab.kill(1)
+    lab.start(2)
+    promised(within(20, lambda: lab.saves("upsert", points([1]))))
+
+
+@known_issue(607)
+def test_a_partition_with_two_replicas_saves_though_three_of_nine_servers_are_dead(lab):
+    lab.up(9, memory="256MiB")
+    lab.create()
+    lab.await_whole()
+    time.sleep(5)
+    [replicas] = [set(partition["replicas"]) for partition in lab.status()["partitions"]]
+    via = min(replicas)
+    latest = re.findall(r"notaries servers=(.*)", lab.log(via).read_text())[-1]
+    notaries = set(map(int, re.findall(r"\d+", latest)))
+    lab.kill(min(notaries & replicas), *sorted(notaries - replicas)[:2])
+    time.sleep(3)
+    promised(within(20, lambda: lab.saves("upsert", points([1]), via=via)))
+
+
+@known_issue(610)
+def test_two_servers_of_three_take_an_import(lab):
+    lab.up(3)
+    lab.kill(2)
+    time.sleep(3)
+    rows = random_vectors(100).astype("<f4")
+    header = b"".join(size.to_bytes(4, "little") for size in rows.shape)
+    (lab.directory / "rows.fbin").write_bytes(header + rows.tobytes())
+    promised(lab.succeeds("import", "rows.fbin"))
+
+
+@known_issue(611)
+def test_an_empty_server_says_that_its_cluster_has_an_older_format(lab):
+    lab.up(3, program=old_build("e9ff9b4"))
+    lab.start(3, program=TRELLIS)
+    promised(within(10, lambda: "format" in lab.log(3).read_text().partition("\n")[2]))

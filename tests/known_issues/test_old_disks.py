@@ -11,7 +11,6 @@ from lab import known_issue, promised, run, within
 from harness import TRELLIS, eventually, random_vectors
 
 
-@known_issue(110)
 def test_the_founders_first_snapshot_founds_no_second_cluster(lab):
     lab.add_volume(0)
     lab.up(3, after_init=lambda: lab.snapshot(0))

@@ -195,7 +195,7 @@ fn check_memory(config: &Config, enrolment: &Enrolment, groups: &Groups) -> Resu
     }
 }
 
-fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {
+pub fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {
     if !disk.list()?.iter().any(|name| name == IDENTITY_FILE) {
         write_small_file(disk, IDENTITY_FILE, &[])?;
     }

@@ -3,14 +3,17 @@
 //! A server with an empty disk cannot tell whether it is new or has lost its disk, and its settings
 //! are the same either way. So the permission is kept on the disk itself. `trellis init` puts it
 //! there, the first cluster that the server belongs to uses it up, and it is lost with the disk.
+//!
+//! A snapshot or a copy would bring the mark back. So it holds only in the directory in which it was
+//! made, and only until the machine boots or the volume is attached again.
 
 use std::sync::Arc;
 
-use trellis_store::{Disk, Error, write_small_file};
+use trellis_store::{Disk, Error, read_small_file, write_small_file};
 
 use crate::enrolment;
 
-/// The name of the mark, which is an empty file.
+/// The name of the mark, which holds its [`circumstances`].
 pub const MARK: &str = "new-cluster";
 
 #[derive(Debug, thiserror::Error)]
@@ -26,10 +29,30 @@ pub fn init(disk: &Arc<dyn Disk>) -> Result<(), InitError> {
     if enrolment::has_remains(&**disk)? {
         return Err(InitError::InUse);
     }
-    Ok(write_small_file(disk, MARK, &[])?)
+    Ok(write_small_file(disk, MARK, &circumstances(disk)?)?)
 }
 
-pub fn is_marked(disk: &dyn Disk) -> Result<bool, Error> {
+fn circumstances(disk: &Arc<dyn Disk>) -> Result<Vec<u8>, Error> {
+    Ok([enrolment::directory_identity(disk)?, disk.attachment()?].map(u64::to_le_bytes).concat())
+}
+
+/// Whether the disk has a mark that cannot have been used before.
+pub fn is_permitted(disk: &Arc<dyn Disk>) -> Result<bool, Error> {
+    if !is_marked(&**disk)? || enrolment::has_remains(&**disk)? {
+        return Ok(false);
+    }
+    let holds = read_small_file(disk, MARK)? == Some(circumstances(disk)?);
+    if !holds {
+        tracing::warn!(
+            "this server founds no cluster: since `trellis init`, the machine has booted, the volume \
+             has been attached again or the directory has been copied, so it may be a snapshot. If its \
+             cluster has never run, stop it and run `trellis init` again"
+        );
+    }
+    Ok(holds)
+}
+
+fn is_marked(disk: &dyn Disk) -> Result<bool, Error> {
     Ok(disk.list()?.iter().any(|name| name == MARK))
 }
 

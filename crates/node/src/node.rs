@@ -136,9 +136,7 @@ impl Node {
             }
             recovered => recovered?,
         };
-        node.may_found = node.config.may_found()
-            && founding::is_marked(&*node.disk)?
-            && !enrolment::has_remains(&*node.disk)?;
+        node.may_found = node.config.may_found() && founding::is_permitted(&node.disk)?;
         node.start(recovered, now);
         Ok(node)
     }

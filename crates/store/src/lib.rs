@@ -31,7 +31,9 @@ pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
 pub use columns::{ColumnBuild, Columns, SlotMask, Verdict};
 pub use directory_share::directory_share;
-pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile};
+pub use disk::{
+    Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile, mount_point,
+};
 pub use error::{Error, Result};
 pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
 pub use gate::{Gate, NoGate};

@@ -66,6 +66,29 @@ fn the_mark_for_a_new_cluster_is_used_up_and_is_refused_to_a_disk_with_data() {
 }
 
 #[test]
+fn a_snapshot_or_a_copy_of_a_marked_disk_founds_nothing_and_is_taken_back() {
+    for restore in [MemoryDisk::image, MemoryDisk::copy] {
+        let (mut cluster, disk) = (Cluster::default(), marked_disk());
+        let snapshot = restore(&disk);
+        for (address, disk) in [("a", disk), ("b", Arc::default()), ("c", Arc::default())] {
+            cluster.start(address, config(address), disk);
+            cluster.until_ready(address);
+        }
+        let (id, collection) = (cluster.cluster_of("a"), cluster.create());
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        let others = ["b", "c"].map(|address| (address, cluster.kill(address)));
+        cluster.start("a", joining("a", &[]), snapshot.into());
+        cluster.run_for(10);
+        assert_eq!(cluster.cluster_of("a"), None);
+
+        others.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+        cluster.until_ready("a");
+        assert_eq!(cluster.cluster_of("a"), id);
+        assert_eq!(cluster.stored("a", collection), [1]);
+    }
+}
+
+#[test]
 fn a_marked_disk_founds_nothing_under_revive() {
     let mut cluster = Cluster::default();
     cluster.start("a", Config { revive: true, ..config("a") }, marked_disk());

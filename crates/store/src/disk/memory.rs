@@ -68,6 +68,8 @@ struct MemoryDirectory {
     temporaries: u64,
     /// How many copies separate this directory from the original. It serves as its files' identity.
     generation: u64,
+    /// The same, counting images of the whole volume too.
+    attachment: u64,
     capacity_bytes: Option<u64>,
     /// The blobs that were removed last, whose space a file system would reuse.
     freed: VecDeque<(String, Arc<MemoryFile>)>,
@@ -184,6 +186,7 @@ impl MemoryDisk {
     pub fn image(&self) -> Self {
         let copy = Self::new();
         copy.directory.lock().generation = self.directory.lock().generation;
+        copy.directory.lock().attachment = self.directory.lock().attachment + 1;
         copy.directory.lock().temporaries = self.directory.lock().temporaries;
         for (name, file) in &self.directory.lock().names {
             let bytes = file.contents.lock().bytes.clone();
@@ -338,6 +341,10 @@ impl Disk for MemoryDisk {
 
     fn identity(&self, name: &str) -> Result<u64> {
         self.open(name).map(|_| self.directory.lock().generation)
+    }
+
+    fn attachment(&self) -> Result<u64> {
+        Ok(self.directory.lock().attachment)
     }
 }
 

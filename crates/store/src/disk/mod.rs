@@ -9,6 +9,7 @@ mod memory;
 mod pages;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]
 mod real;
+mod volume;
 
 use std::os::fd::BorrowedFd;
 use std::path::Path;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub use memory::{Faults, MemoryDisk};
 pub use pages::{PAGE_BYTES, Pages};
 pub use real::RealDisk;
+pub use volume::mount_point;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
@@ -59,6 +61,12 @@ pub trait Disk: Send + Sync {
     /// What [`identity`](Self::identity) gave in formats 3 to 6.
     fn former_identity(&self, name: &str) -> Result<u64> {
         self.identity(name)
+    }
+
+    /// A number that changes when the machine boots or the volume is attached again, as it must be to
+    /// go back to a snapshot.
+    fn attachment(&self) -> Result<u64> {
+        Ok(0)
     }
 }
 

@@ -237,6 +237,10 @@ impl Disk for RealDisk {
         let marks = [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64];
         Ok(xxh3_64(marks.map(u64::to_le_bytes).as_flattened()))
     }
+
+    fn attachment(&self) -> Result<u64> {
+        super::volume::attachment(&self.directory).map_err(failure_of(self.path.display()))
+    }
 }
 
 struct RealFile {

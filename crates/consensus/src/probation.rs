@@ -10,7 +10,9 @@
 //! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
 //!
-//! The other peers are given a moment too, counting from the first reply, in case a second disk is bad.
+//! A second disk may be old too. The notaries that the log calls absent know nothing of what followed, so
+//! the quorum could then rest on that disk alone. So two of the others must vouch, or one that has run all
+//! along. And all peers are given a moment, counting from the first reply.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +21,7 @@ use trellis_types::timing::SILENCE_TICKS;
 
 use crate::notaries::{Committee, Committees};
 use crate::peers::Peers;
-use crate::witness::Incarnation;
+use crate::witness::{BootId, Claim, Incarnation};
 
 /// What the host adds to a restarted server's wait for its notaries, and takes from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,8 +57,10 @@ pub(crate) struct Probation {
     partners_of_copy: BTreeSet<ServerId>,
     /// The incarnation in which each server last vouched, or `None` if its own disk was old.
     vouched: BTreeMap<ServerId, Option<Incarnation>>,
-    /// The incarnations of other servers that the disk had heard of.
-    known: BTreeSet<(ServerId, Incarnation)>,
+    /// Those of them that are still in the boot that the disk had heard of, and so cannot have gone back.
+    unrestarted: BTreeSet<ServerId>,
+    /// The incarnations of other servers that the disk had heard of, each with its last boot.
+    known: BTreeMap<(ServerId, Incarnation), BootId>,
     /// A witness knew this server in another incarnation first.
     has_other_incarnation: bool,
     waited_ticks: u32,
@@ -65,7 +69,7 @@ pub(crate) struct Probation {
 impl Probation {
     pub fn new(
         partners_of_copy: BTreeSet<ServerId>,
-        known: BTreeSet<(ServerId, Incarnation)>,
+        known: BTreeMap<(ServerId, Incarnation), BootId>,
     ) -> Self {
         Self { partners_of_copy, known, ..Self::default() }
     }
@@ -81,14 +85,20 @@ impl Probation {
             let logged = jury.committees.and_then(|both| both.current.members.get(&server));
             match logged.filter(|&&logged| logged != Incarnation::default()) {
                 Some(&logged) => life.is_none_or(|life| life == logged),
-                None => life.is_none_or(|life| self.known.contains(&(server, life))),
+                None => life.is_none_or(|life| self.known.contains_key(&(server, life))),
             }
         };
         self.has_other_incarnation && !self.vouched.iter().any(is_contemporary)
     }
 
-    pub fn vouch(&mut self, witness: ServerId, incarnation: Option<Incarnation>) {
-        self.vouched.insert(witness, incarnation);
+    /// `claim` is the witness's own, or `None` if its disk is old.
+    pub fn vouch(&mut self, witness: ServerId, claim: Option<Claim>) {
+        self.vouched.insert(witness, claim.map(|claim| claim.incarnation));
+        if claim
+            .is_some_and(|own| self.known.get(&(witness, own.incarnation)) == Some(&own.boot_id))
+        {
+            self.unrestarted.insert(witness);
+        }
     }
 
     fn is_silent(&self, server: ServerId, jury: &Jury) -> bool {
@@ -106,6 +116,19 @@ impl Probation {
         let is_excused = |notary| jury.required.waived.contains(&notary);
         let unexcused = committee.count(|notary| !counts(notary) && !is_excused(notary));
         committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
+    }
+
+    /// The notaries that were up when the disk last ran, unless their word so far would stand even if one
+    /// of them had an old disk.
+    fn unconfirmed_notaries(&self, committees: &Committees) -> Vec<ServerId> {
+        let Committees { current, absent, .. } = committees;
+        let present = || current.servers().filter(|notary| !absent.contains(notary));
+        let vouched =
+            || present().filter(|id| self.vouched.get(id) == Some(&Some(current.members[id])));
+        let is_confirmed = absent.is_empty()
+            || vouched().count() >= 2
+            || vouched().any(|id| self.unrestarted.contains(&id));
+        if is_confirmed { Vec::new() } else { present().collect() }
     }
 
     /// Whether the disk is sure to have all that was notarised, without any word from an operator.
@@ -129,6 +152,7 @@ impl Probation {
         let short = committees.filter(|committee| self.shortfall(committee, jury) > 0);
         let mut needed = &self.partners_of_copy | &jury.required.servers;
         needed.extend(short.flat_map(Committee::servers));
+        needed.extend(jury.committees.into_iter().flat_map(|all| self.unconfirmed_notaries(all)));
         if self.waits_for_all(jury) {
             needed.extend(jury.peers.listed());
         }

@@ -123,9 +123,10 @@ impl Witness {
         later.iter().any(is_waiting).then_some(*first)
     }
 
-    pub fn incarnations(&self) -> BTreeSet<(ServerId, Incarnation)> {
-        let servers = self.claims.iter();
-        servers.flat_map(|(&id, claims)| claims.iter().map(move |c| (id, c.incarnation))).collect()
+    /// The last boot that is known of each incarnation of each peer.
+    pub fn boots(&self) -> BTreeMap<(ServerId, Incarnation), BootId> {
+        let claims = self.claims.iter().flat_map(|(&id, all)| all.iter().map(move |one| (id, one)));
+        claims.map(|(id, claim)| ((id, claim.incarnation), claim.boot_id)).collect()
     }
 
     pub fn restore(&mut self, server: ServerId, incarnations: Vec<Claim>) {

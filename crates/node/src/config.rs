@@ -9,10 +9,15 @@ use trellis_replica::EraseWithin;
 use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
+use crate::Location;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// What the cluster is told about this server.
     pub server: ServerMetadata,
+    /// Where the data directory is. `server` leaves that out, since a cluster of any format must be able
+    /// to read a request to join.
+    pub location: Location,
     /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
     /// Whether this is its cluster's only server. It then restarts without waiting for any other, and
@@ -81,7 +86,9 @@ impl Config {
                 memory_bytes: 1 << 30,
                 threads: 1,
                 build: Build::current(env!("CARGO_PKG_VERSION")),
+                volume: None,
             },
+            location: Location::default(),
             join: Vec::new(),
             alone: false,
             cluster: None,

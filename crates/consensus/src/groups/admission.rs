@@ -31,6 +31,12 @@ impl Groups {
         self.required = required;
     }
 
+    /// While this is set the server vouches for no disk, because its own may be standing in for one that
+    /// knows more.
+    pub fn set_abstaining(&mut self, is_abstaining: bool) {
+        self.is_abstaining = is_abstaining;
+    }
+
     /// The servers of which more must answer, with no time-out: after a restart to vouch for this
     /// one's disk, and later to notarise its log.
     pub fn awaited_witnesses(&self) -> Vec<ServerId> {
@@ -86,7 +92,7 @@ impl Groups {
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
-            self.handle_verdict(from, verdict.lacks.is_none().then_some(claim.incarnation), own);
+            self.handle_verdict(from, verdict.lacks.is_none().then_some(*claim), own);
         }
         if verdict.lacks.is_some() {
             return false;
@@ -109,13 +115,8 @@ impl Groups {
         true
     }
 
-    /// `incarnation` is that of the witness, or `None` if its own disk is old.
-    fn handle_verdict(
-        &mut self,
-        witness: ServerId,
-        incarnation: Option<Incarnation>,
-        verdict: DiskVerdict,
-    ) {
+    /// `claim` is that of the witness, or `None` if its own disk is old.
+    fn handle_verdict(&mut self, witness: ServerId, claim: Option<Claim>, verdict: DiskVerdict) {
         if verdict.boot_id != self.boot_id {
             return;
         }
@@ -129,7 +130,7 @@ impl Groups {
             self.begin_new_incarnation();
         } else if let (Admission::Restarted(probation), None) = (&mut self.admission, verdict.lacks)
         {
-            probation.vouch(witness, incarnation);
+            probation.vouch(witness, claim);
             self.admit_if_vouched_for();
         }
     }
@@ -204,6 +205,7 @@ impl Groups {
             is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
             dead_ticks: config.dead_after.div_duration_f32(TICK) as u32,
             is_leaving,
+            format: self.format,
         };
         self.notaries.revise(&candidates, &mut self.effects.log);
         self.notaries.advance(&mut self.effects.log);

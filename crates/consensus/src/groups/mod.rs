@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use self::admission::Admission;
@@ -53,6 +54,9 @@ pub struct Groups {
     owed_receipts: VecDeque<(u64, ServerId, Receipt)>,
     is_disk_full: bool,
     may_revive: bool,
+    format: FormatVersion,
+    /// This server vouches for no disk.
+    is_abstaining: bool,
     /// The group whose state every server keeps a copy of.
     copied_to_all: Option<GroupId>,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
@@ -94,9 +98,7 @@ impl Groups {
             started_at: log.synced_position(),
             doubt: recovery.doubt,
             admission: match incarnation {
-                Some(_) => {
-                    Admission::Restarted(Probation::new(partners_of_copy, witness.incarnations()))
-                }
+                Some(_) => Admission::Restarted(Probation::new(partners_of_copy, witness.boots())),
                 None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
             required: RequiredWitnesses::default(),
@@ -109,6 +111,8 @@ impl Groups {
             owed_receipts: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
+            format: FormatVersion::FLOOR,
+            is_abstaining: false,
             copied_to_all: None,
             is_removed: Box::new(|_| false),
             ticks: 0,
@@ -116,6 +120,11 @@ impl Groups {
             roles_stale: false,
             config,
         })
+    }
+
+    /// Says which format the cluster has finalized.
+    pub fn set_format(&mut self, format: FormatVersion) {
+        self.format = format;
     }
 
     /// The latest checkpoint of every local replica.

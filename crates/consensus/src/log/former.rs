@@ -20,7 +20,7 @@ impl WitnessList {
     pub fn into_committees(self) -> Committees {
         let committee = |members| Committee { members, write_quorum: 1 };
         let next = (!self.pending.is_empty()).then(|| committee(self.pending));
-        Committees { current: committee(self.confirmed), next }
+        Committees::new(committee(self.confirmed), next)
     }
 }
 

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::SILENCE_TICKS;
 
 use super::Committee;
@@ -16,6 +17,8 @@ const MAX_NOTARIES: usize = 5;
 const MAX_LOST_TOGETHER: usize = 2;
 /// A notary that is down gives way to a running server after this long.
 const BRIEF_TICKS: u32 = 2;
+/// It is logged as absent after this long, which is more than a power cut takes to reach every server.
+const AWAY_TICKS: u32 = 5;
 /// With nobody to take its place it is kept for this long, since it may return as another fails.
 const LONG_TICKS: u32 = 100;
 
@@ -33,6 +36,7 @@ pub(crate) struct Candidates<'a> {
     pub dead_ticks: u32,
     /// This server is about to stop.
     pub is_leaving: bool,
+    pub format: FormatVersion,
 }
 
 /// For how many ticks a notary has been down, and for how many it has been unable to save.
@@ -81,6 +85,10 @@ impl Choice {
             None => (server, current.members.get(&server).copied().unwrap_or_default()),
         };
         Committee::of(chosen.into_iter().map(incarnation).collect())
+    }
+
+    pub fn is_away(&self, server: ServerId) -> bool {
+        self.outage(server).down_ticks >= AWAY_TICKS
     }
 
     fn outage(&self, server: ServerId) -> Outage {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Since;
 
 use crate::witness::Incarnation;
 
@@ -62,9 +63,16 @@ impl Committee {
 pub(crate) struct Committees {
     pub current: Committee,
     pub next: Option<Committee>,
+    /// The current members that are down. They miss whatever this server does next.
+    #[serde(with = "Since::<8>")]
+    pub absent: BTreeSet<ServerId>,
 }
 
 impl Committees {
+    pub fn new(current: Committee, next: Option<Committee>) -> Self {
+        Self { current, next, absent: BTreeSet::new() }
+    }
+
     pub fn both(&self) -> impl Iterator<Item = &Committee> + Clone {
         [&self.current].into_iter().chain(&self.next)
     }

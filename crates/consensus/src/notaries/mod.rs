@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 
 pub(crate) use self::choice::Candidates;
 use self::choice::Choice;
@@ -114,18 +115,24 @@ impl Notaries {
         // To drop a notary in one step may be safe, but only two show that the rest have working disks.
         let is_immediate = current.covers(&best)
             && (best.members.len() == current.members.len() || candidates.is_leaving);
-        let revised = match &self.committees {
+        let mut revised = match &self.committees {
             None if !can_end => return,
             None => {
                 // A disk from before the first committee never leaps, so however long it runs alone,
                 // it stays behind what its peers learn from now on.
                 log.leap();
-                Committees { current: best, next: None }
+                Committees::new(best, None)
             }
-            Some(_) if !can_end => Committees { current, next: None },
-            Some(_) if is_immediate => Committees { current: best, next: None },
-            Some(_) => Committees { current, next: Some(best) },
+            Some(_) if !can_end => Committees::new(current, None),
+            Some(_) if is_immediate => Committees::new(best, None),
+            Some(_) => Committees::new(current, Some(best)),
         };
+        let was_absent =
+            |id| self.committees.as_ref().is_some_and(|last| last.absent.contains(&id));
+        let is_absent = |&id: &ServerId| !is_up(id) && (was_absent(id) || self.choice.is_away(id));
+        if candidates.format >= FormatVersion::PRECONDITIONS {
+            revised.absent = revised.current.servers().filter(is_absent).collect();
+        }
         if self.committees.as_ref() != Some(&revised) {
             (self.committees, self.record) = (Some(revised), Record::Unlogged);
         }
@@ -135,11 +142,12 @@ impl Notaries {
     /// boot.
     pub fn advance(&mut self, log: &mut LogBatcher) {
         let has_saved = |id| matches!(self.record, Record::SyncedAt(at) if self.saved_by(id) >= at);
-        if let Some(Committees { current, next: Some(next) }) = &self.committees
+        if let Some(Committees { current, next: Some(next), absent }) = &self.committees
             && current.may_retire(has_saved, |notary| self.gone.contains(&notary))
             && next.has_write_quorum(has_saved)
         {
-            self.committees = Some(Committees { current: next.clone(), next: None });
+            self.committees =
+                Some(Committees { current: next.clone(), next: None, absent: absent.clone() });
             self.record = Record::Unlogged;
             self.count_receipts();
         }

@@ -72,3 +72,52 @@ fn a_disk_that_no_witness_remembers_is_rebuilt() {
         assert_ne!(cluster.groups(0).incarnation(), incarnation);
     }
 }
+
+/// Servers 0 and 3 go back to `snapshots`, and meet only server 2, which has missed a write. They share no
+/// group, and server 1 starts last.
+fn roll_two_back(cluster: &mut Cluster, snapshots: [Disk; 2]) {
+    cluster.write();
+    [0, 1, 3].into_iter().for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    [0, 3].into_iter().zip(snapshots).for_each(|(at, disk)| cluster.restart_with(at, disk));
+    cluster.start(2);
+    cluster.assert_waits(0, &[1]);
+    cluster.start(1);
+    wait_for_three_voters(cluster);
+}
+
+fn four_at_rest() -> Cluster {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.run_for(ms(3000));
+    cluster
+}
+
+#[test]
+fn two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other() {
+    let mut cluster = four_at_rest();
+    cluster.hang_up(2);
+    cluster.run_for(ms(1000));
+    let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
+    roll_two_back(&mut cluster, snapshots);
+}
+
+/// The three disks are just what a power cut would leave, from which server 1 does not return.
+#[test]
+#[should_panic(expected = "it waits")]
+fn known_issue_109_two_old_disks_from_the_moment_that_a_third_server_stopped_go_unnoticed() {
+    let mut cluster = four_at_rest();
+    let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
+    cluster.hang_up(2);
+    roll_two_back(&mut cluster, snapshots);
+}
+
+#[test]
+fn a_notary_that_has_run_all_along_needs_no_second_beside_one_that_was_away() {
+    let mut cluster = four_at_rest();
+    for server in [2, 0, 1] {
+        cluster.hang_up(server);
+        cluster.run_for(ms(1000));
+    }
+    [0, 2].into_iter().for_each(|server| cluster.start(server));
+    assert!(cluster.write() < ms(3000));
+}

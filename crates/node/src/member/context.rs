@@ -142,6 +142,7 @@ impl MemberContext {
         if std::mem::replace(&mut self.format, format) != format {
             tracing::info!(%format, "the cluster has finalized an upgrade");
         }
+        self.groups.set_format(format);
         self.partitions.set_format(format);
         self.is_stale = true;
     }

@@ -89,6 +89,7 @@ impl Witnesses {
 
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
+        cx.groups.set_abstaining(missing_volume(cx).is_some());
         let MemberContext { me, metadata, config, groups, lone_wait, .. } = cx;
         if metadata.servers.len() > 1 {
             *lone_wait = Default::default();
@@ -107,4 +108,20 @@ impl Witnesses {
         };
         groups.require_witnesses(required);
     }
+}
+
+/// The mount point of this server's volume, if it has started empty without that. See [`crate::location`].
+fn missing_volume(cx: &MemberContext) -> Option<&str> {
+    let volume = cx.metadata.servers.get(&cx.me)?.volume.as_deref()?;
+    let is_empty = cx.groups.checkpoints().next().is_none();
+    (is_empty && !cx.config.moved && cx.config.location.lacks(volume)).then_some(volume)
+}
+
+pub fn warning(cx: &MemberContext) -> Option<String> {
+    let volume = missing_volume(cx)?;
+    Some(format!(
+        "server {} vouches for no other's disk, because its volume is not mounted at {volume}; stop \
+         it and mount that, or if the volume is lost for good, start it once with --moved",
+        cx.me
+    ))
 }

@@ -188,6 +188,7 @@ impl Cluster {
         let Server { disk, directory, tail_bytes, .. } = &self.servers[server];
         let mut process = Process::start(id, self.rng.random(), disk, *directory, *tail_bytes, now);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
+        process.groups.set_format(trellis_types::format::FormatVersion::NEWEST);
         let zone = |at: usize| Some((ServerId(at as u32), (at % self.zones?).to_string()));
         process.groups.set_zones((0..self.servers.len()).filter_map(zone).collect());
         self.servers[server].process = Some(process);

@@ -1,0 +1,21 @@
+# 109: two old volumes that shared no partition lost saved writes
+
+**Found by** an independent test of the admitted limits.
+
+**How it showed.** Of four servers, P, Q and R had a partition. R was stopped, P's and N's volumes were snapshotted, and writes were saved. After a power cut
+both volumes went back, and Q started last. R and N vouched for P, and the writes were gone.
+
+**Cause.** The quorums for notarising and for vouching overlap in one server. Here that was N, which was old too. R knew nothing, since it had been down.
+
+**Fix.** In format 8, a server logs which notaries have been down for half a second. If its log names any, a restart needs two of the others, or one that is
+still in the boot that the disk knew (`Probation::unconfirmed_notaries`).
+
+**What is left.** If both snapshots are from before R stopped, and R heard of nothing later, the three disks are just what a power cut leaves. If Q never
+returns from that, they must serve. If Q has later writes, they must not. No rule can do both. To always ask for a spare notary would close the hole, but four
+or five servers would then wait after any power cut that one did not survive, and six after one that a zone did not. That is far more common, so it is left to
+`require_witness`.
+
+**Cost.** A server waits if one notary was down before a power cut, and a different one does not return from it, in a cluster so small that only one other is left.
+A notary's going down or returning costs a sync.
+
+**Tests.** `two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other`, and `known_issue_109_*` for what is left.

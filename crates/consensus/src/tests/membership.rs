@@ -205,3 +205,24 @@ fn a_group_is_closed_even_if_its_leaders_disk_stalls_as_it_proposes_that() {
     close(&mut cluster);
     assert!(cluster.now - began < ms(2000));
 }
+
+/// If servers 0 and 1 share a zone, that set is the only one that could lose it.
+#[test]
+#[should_panic(expected = "nobody chose")]
+fn known_issue_114_a_move_that_loses_a_disk_passes_through_voters_that_nobody_chose() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 3]);
+    cluster.wait_until("the receiver answers", |c| {
+        c.set_roles(GROUP, &[0, 1, 3], &[2]);
+        c.answers(2)
+    });
+    cluster.restart_with(1, Default::default());
+    cluster.wait_until("its vote is gone", |c| {
+        c.status(0).unwrap().replicas.iter().filter(|replica| replica.voter).count() == 2
+    });
+    cluster.servers[1].sync_time = ms(300);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.keep("no voters are such as nobody chose", ms(10_000), |c| {
+        let replicas = c.status(0).unwrap().replicas;
+        !replicas.iter().filter(|r| r.voter).map(|r| r.server.0).eq([0, 3, 2])
+    });
+}

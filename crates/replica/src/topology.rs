@@ -57,6 +57,8 @@ pub(crate) struct TopologyCache {
     stranded: BTreeSet<PartitionId>,
     /// Until when each partition's linking is taken to be behind.
     busy_until: BTreeMap<PartitionId, Moment>,
+    /// Until when each partition is taken to have no room for more records.
+    congested_until: BTreeMap<PartitionId, Moment>,
 }
 
 impl TopologyCache {
@@ -68,6 +70,7 @@ impl TopologyCache {
             placement.is_some() && placement == self.topology.partitions.get(partition)
         });
         self.busy_until.retain(|partition, _| topology.partitions.contains_key(partition));
+        self.congested_until.retain(|_, until| now < *until);
         self.topology = topology;
 
         let leaderless = self.topology.partitions.iter().filter(|(_, p)| p.leader.is_none());
@@ -102,6 +105,14 @@ impl TopologyCache {
 
     pub fn set_busy(&mut self, partition: PartitionId, until: Moment) {
         self.busy_until.insert(partition, until);
+    }
+
+    pub fn set_congested(&mut self, partition: PartitionId, until: Moment) {
+        self.congested_until.insert(partition, until);
+    }
+
+    pub fn is_congested(&self, partition: PartitionId, now: Moment) -> bool {
+        self.congested_until.get(&partition).is_some_and(|&until| now < until)
     }
 
     pub fn is_busy(&self, partition: PartitionId, now: Moment) -> bool {

@@ -67,7 +67,15 @@ impl ResourceMonitor {
     pub fn handle_free_bytes(&mut self, cx: &mut MemberContext, measured: Option<u64>) {
         self.is_measuring = false;
         if let Some(free_bytes) = measured {
-            self.is_short_of_room = free_bytes < cx.config.reserved_disk_bytes;
+            // The log can be cut only once what is unsaved has been written again. The reserve has room
+            // for half a log of that, and any more is room that is already spoken for.
+            let (reserved_bytes, usual_bytes) =
+                (cx.config.reserved_disk_bytes, cx.config.log_bytes / 2);
+            let owed_bytes = cx.partitions.unsaved_entry_bytes().saturating_sub(usual_bytes);
+            self.is_short_of_room = free_bytes.saturating_sub(owed_bytes) < reserved_bytes;
+            // Writers are slowed well before they would be refused.
+            cx.partitions
+                .set_savable_bytes(usual_bytes + free_bytes.saturating_sub(reserved_bytes) / 4);
             self.has_room_for_deletes = free_bytes >= MIN_FREE_BYTES_FOR_DELETES;
             cx.free_disk_bytes = free_bytes;
         }

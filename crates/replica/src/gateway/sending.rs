@@ -112,6 +112,7 @@ impl Gateway {
         let now = cx.now;
         let until = |at_least| if level >= at_least { now + CONGESTION_LAPSES } else { now };
         self.congestion.entry(of).or_default().until = until(BacklogLevel::Congested);
+        cx.topology.set_congested(of, until(BacklogLevel::Congested));
         cx.topology.set_busy(of, until(BacklogLevel::Busy));
     }
 

@@ -10,6 +10,7 @@
 //! get a forwarding pointer to the id's new place.
 
 mod payloads;
+mod rewrites;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -20,6 +21,7 @@ use trellis_consensus::{Groups, ReadId};
 use trellis_store::{Result, WholeRecord};
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
+use self::rewrites::Rewrites;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
 use crate::edit::replaced;
@@ -56,6 +58,8 @@ struct IdQueue {
     coalesced_to: Option<PartitionId>,
     /// The partition that stores the id, if the first request waits for its disks to resume.
     hung: Option<PartitionId>,
+    /// Whether the first request is a change of payload that waits for congestion to end.
+    is_throttled: bool,
     /// How many gets were at the front when the present lookup began. It serves them all, or a flood
     /// of gets for one id would hold up its other requests for a lookup each.
     gets_looked_up: usize,
@@ -131,6 +135,7 @@ pub(super) struct DirectoryOwner {
     held: Option<RangeInclusive<PointKey>>,
     /// Whether [`Self::propose_frame`] has made its choice.
     has_seen_upserts: bool,
+    rewrites: Rewrites,
 }
 
 impl DirectoryOwner {
@@ -224,6 +229,7 @@ impl DirectoryOwner {
         if self.waiting_requests > 0 && turn.cx.due(self.next_expiry) {
             self.expire(turn.cx, turn.state);
         }
+        self.resume_changes(turn);
         self.propose_frame(turn);
         for id in std::mem::take(&mut self.ready) {
             if let Some(table) = self.advance(turn, id) {
@@ -335,7 +341,9 @@ impl DirectoryOwner {
         old: Option<DirectoryEntry>,
     ) -> bool {
         self.pause_for_hung_disk(turn, id, old)
-            || old.is_some_and(|old| self.fetch_record(turn, id, old))
+            || old.is_some_and(|old| {
+                self.hold_change(turn, id, old) || self.fetch_record(turn, id, old)
+            })
     }
 
     /// Leaves a write in its queue until the next expiry, if the partition of the `old` vector waits
@@ -511,6 +519,7 @@ impl DirectoryOwner {
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.topology.accepts(partition, true).err());
             let hung = queue.hung.take().inspect(|_| self.ready.push(id));
+            self.ready.extend(std::mem::take(&mut queue.is_throttled).then_some(id));
             let if_late = hung.map_or(Refusal::Overloaded, Refusal::NoMajority);
             queue.waiting.retain(|waiting| {
                 // A coalesced write begins when the surviving write does. From then on it cannot

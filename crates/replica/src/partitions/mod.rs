@@ -44,6 +44,8 @@ pub struct Partitions {
     checks: Vec<Check>,
     /// How far the replicas may still grow.
     spare_bytes: u64,
+    /// How much may be unsaved before the disk lacks the room to save it.
+    savable_bytes: u64,
     saving_until: Moment,
 }
 
@@ -63,6 +65,7 @@ impl Partitions {
             linker: Linker::default(),
             checks: Vec::new(),
             spare_bytes: u64::MAX,
+            savable_bytes: u64::MAX,
             saving_until: Moment::ZERO,
         }
     }
@@ -90,6 +93,16 @@ impl Partitions {
     /// Says how far the replicas are from filling the server's memory.
     pub fn set_spare_memory(&mut self, bytes: u64) {
         self.spare_bytes = bytes;
+    }
+
+    /// Says how many bytes of unsaved entries the disk has room to checkpoint.
+    pub fn set_savable_bytes(&mut self, bytes: u64) {
+        self.savable_bytes = bytes;
+    }
+
+    /// The size of all replicas' entries that checkpoints have yet to write again.
+    pub fn unsaved_entry_bytes(&self) -> u64 {
+        self.replicas.values().map(|r| r.saver.unsaved_entry_bytes(&r.state)).sum()
     }
 
     /// The budget that the write path shares with the rest of the server's upkeep.
@@ -415,16 +428,15 @@ impl Partitions {
     }
 
     /// New vectors stay in memory until a checkpoint has saved them, so writers must not outrun the
-    /// checkpoints by more than there is room for. They wait only while checkpoints are being taken,
-    /// or one that keeps failing would stop them for good.
+    /// checkpoints by more than memory and the disk have room for. They wait only while checkpoints
+    /// are being taken, or one that keeps failing would stop them for good.
     fn watch_saving(&mut self) {
         if self.replicas.values().any(|replica| !replica.saver.is_idle()) {
             self.saving_until = self.cx.now + SAVING_GAP;
         }
-        let unsaved = self.replicas.values().map(|r| r.saver.unsaved_entry_bytes(&r.state));
         let most_bytes = (self.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
-        self.cx.is_behind_with_saving =
-            self.cx.now < self.saving_until && unsaved.sum::<u64>() > most_bytes;
+        self.cx.is_behind_with_saving = self.cx.now < self.saving_until
+            && self.unsaved_entry_bytes() > most_bytes.min(self.savable_bytes);
     }
 
     /// Passes an event to a partition's leader. Returns `false` if that is not on this server.

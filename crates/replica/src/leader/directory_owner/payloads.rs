@@ -8,7 +8,7 @@ use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::{PointKey, payload};
 
-use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
+use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, Waiting, has_room};
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
@@ -18,6 +18,51 @@ use crate::{Edit, Precondition, Refusal};
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
 
 impl DirectoryOwner {
+    /// Leaves a change of payload in its queue while there is no room to write its record again.
+    pub(super) fn hold_change(
+        &mut self,
+        turn: &mut LeaderTurn,
+        id: PointKey,
+        old: DirectoryEntry,
+    ) -> bool {
+        let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
+        let Action::SetPayload(change) = &queue.waiting[0].request.action else { return false };
+        let needed = [turn.state.owner(old.address.cell), turn.state.partition];
+        if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
+            return false;
+        }
+        let record = queue.record.as_ref().filter(|record| record.revision == old.version);
+        let bytes = record.map(|record| record.vector.len() + record.payload.len() + change.len());
+        let is_congested = |&partition: &_| turn.cx.topology.is_congested(partition, turn.cx.now);
+        queue.is_throttled = record.is_none() && needed.iter().any(is_congested);
+        let is_first_to_wait = !queue.is_throttled && !self.rewrites.has_waiting();
+        if !queue.is_throttled && self.rewrites.admit(id, bytes) {
+            return false;
+        }
+        queue.record = None;
+        // Gets need not wait for a change that has not begun.
+        let is_get = |waiting: &Waiting| matches!(waiting.request.action, Action::Locate);
+        queue.waiting.make_contiguous().sort_by_key(|waiting| !is_get(waiting));
+        let has_gets = is_get(&queue.waiting[0]);
+        self.ready.extend(has_gets.then_some(id));
+        if has_gets || is_first_to_wait {
+            turn.cx.resume_soon();
+        }
+        true
+    }
+
+    /// Puts the changes that have waited for room, and now have it, ahead of new requests.
+    pub(super) fn resume_changes(&mut self, turn: &mut LeaderTurn) {
+        let is_under_way = |id| {
+            turn.state.protocol.intents.contains_key(&id)
+                || self.queues.get(&id).is_some_and(|queue| queue.step != QueueStep::Free)
+        };
+        self.ready.splice(..0, self.rewrites.release(is_under_way));
+        if self.rewrites.has_waiting() {
+            turn.proposals.hurry();
+        }
+    }
+
     /// Asks for the record that `old` names, if the id's first request needs it and it is not here.
     /// Returns whether that request cannot be decided now.
     pub(super) fn fetch_record(

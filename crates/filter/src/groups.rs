@@ -1,42 +1,75 @@
 //! Filters that a server adds to a client's own.
 
-use serde_json::Value;
-use trellis_types::PointKey;
+use std::collections::BTreeSet;
 
-use crate::keys::{KeySet, key_of};
+use serde_json::Value;
+use trellis_types::{FieldType, PointKey};
+
+use crate::keys::{KeySet, key_as, key_of};
+use crate::parse::MAX_VALUES;
 use crate::payload::{Document, any_at, items};
 use crate::tree::{Filter, Node, Test};
 
+/// The most ids that the filter for further groups may leave out. It has to fit in a baton.
+const MAX_SPENT_IDS: usize = 10 * MAX_VALUES;
+/// About what a key takes in a B-tree.
+const BYTES_PER_KEY: usize = 16;
+
 /// The values of one field that a search's hits have so far.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Groups {
     path: String,
-    seen: KeySet,
+    /// Their keys, by type.
+    seen: [BTreeSet<u64>; 4],
+    /// As many of the values as a filter may list.
+    listed: Vec<Value>,
+    /// The points that were looked at once that list was full. They are left out by their ids.
+    spent_ids: BTreeSet<PointKey>,
 }
 
 impl Groups {
     /// `None` if `path` is malformed.
     pub fn by(path: &str) -> Option<Self> {
-        Some(Self { path: crate::parse::path(Some(&path.into())).ok()?, seen: KeySet::default() })
+        Some(Self { path: crate::parse::path(Some(&path.into())).ok()?, ..Self::default() })
     }
 
-    /// Adds a stored payload's values, if it has some and all are new. Returns whether it has.
-    pub fn add(&mut self, stored: &[u8]) -> bool {
-        let mut values: Vec<Value> = Vec::new();
-        any_at(&Document::parse(stored).0, &self.path, &mut |value| {
-            values.extend(items(value).iter().filter(|item| key_of(item).is_some()).cloned());
+    /// Adds a stored payload's values. Returns whether any is new.
+    pub fn add(&mut self, id: PointKey, stored: &[u8]) -> bool {
+        let mut has_new = false;
+        any_at(&Document::parse(stored).0, &self.path, &mut |member| {
+            for value in items(member) {
+                // So 3 and 3.0 are one group.
+                let as_float = key_as(FieldType::Float, value).map(|key| (FieldType::Float, key));
+                if let Some((kind, key)) = as_float.or_else(|| key_of(value))
+                    && self.seen[kind as usize].insert(key)
+                {
+                    has_new = true;
+                    self.listed.extend((self.listed.len() < MAX_VALUES).then(|| value.clone()));
+                }
+            }
             false
         });
-        let is_new = !values.is_empty() && !values.iter().any(|value| self.seen.contains(value));
-        is_new && self.seen.add(&values).is_some()
+        self.spent_ids.extend((self.listed.len() == MAX_VALUES).then_some(id));
+        has_new
     }
 
-    /// Matches the points that `filter` does, and that [`Self::add`] would take.
-    pub fn others(&self, filter: Option<&Filter>) -> Filter {
-        let mut others = Filter::without(filter, Test::In(self.path.clone(), self.seen.clone()));
-        let has_any = Test::In(self.path.clone(), KeySet::default().complement());
-        others.nodes.push(Node { test: has_any, descendants: 0 });
-        others
+    /// Matches the points that `filter` does and that have a new value, and none that has been added.
+    /// `None` if that filter would be too large.
+    pub fn others(&self, filter: Option<&Filter>) -> Option<Filter> {
+        let mut others = match self.spent_ids.len() {
+            0 => filter.cloned().unwrap_or(Filter { nodes: Vec::new() }),
+            1..=MAX_SPENT_IDS => {
+                Filter::without(filter, Test::HasId(self.spent_ids.iter().copied().collect()))
+            }
+            _ => return None,
+        };
+        let has_new = Test::In(self.path.clone(), KeySet::of(&self.listed)?.complement());
+        others.nodes.push(Node { test: has_new, descendants: 0 });
+        Some(others)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        BYTES_PER_KEY * self.seen.iter().map(BTreeSet::len).sum::<usize>()
     }
 }
 

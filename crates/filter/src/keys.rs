@@ -120,25 +120,20 @@ impl KeySet {
     /// The set of these values, or `None` if one of them has no key.
     pub fn of(values: &[Value]) -> Option<Self> {
         let mut set = Self::default();
-        set.add(values).map(|()| set)
-    }
-
-    /// Adds to a set that holds only single values.
-    pub(crate) fn add(&mut self, values: &[Value]) -> Option<()> {
         for value in values {
             if let Value::Number(number) = value {
                 let Self(both, _) =
                     Self::between(&[Bound::Included(number)], &[Bound::Included(number)]);
-                self.0.iter_mut().zip(both).for_each(|(spans, more)| spans.extend(more));
+                set.0.iter_mut().zip(both).for_each(|(spans, more)| spans.extend(more));
             }
             let (kind, key) = key_of(value)?;
-            self.0[kind as usize].push(Span { first: key, last: key });
+            set.0[kind as usize].push(Span { first: key, last: key });
         }
-        for spans in &mut self.0 {
+        for spans in &mut set.0 {
             spans.sort();
             spans.dedup();
         }
-        Some(())
+        Some(set)
     }
 
     /// The numbers that are within all of these bounds.

@@ -19,5 +19,5 @@ pub use groups::Groups;
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
-pub use payload::Document;
+pub use payload::{COST_PER_TURN, Document};
 pub use tree::{Condition, Conditions, Filter, Test};

@@ -1,20 +1,37 @@
 //! Whether a point matches a filter, judged by its id and its payload. This is what a filter means.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
 use serde_json::Value;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, PointKey};
 
 use crate::json::Json;
 use crate::keys::key_as;
+use crate::text::Words;
 use crate::tree::{Condition, Filter, Test};
 
 /// The most keys that a column holds for one point. It bounds the memory and the time of a write.
 const MAX_KEYS: usize = 256;
 
+/// How much [`Filter::cost`] a thread may spend before it gives other work a turn.
+pub const COST_PER_TURN: usize = 1 << 20;
+/// Parsing a payload costs about as much as putting this many conditions to all of it.
+const PARSING_COST: usize = 4;
+
+/// The words of each item of the members that a text condition has looked at, by the member's address.
+type WordsByMember = BTreeMap<*const Value, Vec<OnceCell<Words>>>;
+
 impl Filter {
+    /// The most work that [`Self::matches`] does for a payload, in bytes looked at.
+    pub fn cost(&self, stored: &[u8]) -> usize {
+        (stored.len() + 1) * (PARSING_COST + self.nodes.len())
+    }
+
     /// `stored` is the payload in its stored form, which is empty if the point has none.
     pub fn matches(&self, id: PointKey, stored: &[u8]) -> bool {
-        holds(self.root(), id, &Document::parse(stored).0)
+        holds(self.root(), id, &Document::parse(stored).0, &mut WordsByMember::new())
     }
 }
 
@@ -45,8 +62,13 @@ impl Document {
     }
 }
 
-fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool {
-    let child_holds = |child| holds(child, id, object);
+fn holds(
+    (test, mut children): Condition,
+    id: PointKey,
+    object: &Value,
+    words: &mut WordsByMember,
+) -> bool {
+    let mut child_holds = |child| holds(child, id, object, words);
     let any = |path: &str, wanted: &mut dyn FnMut(&Value) -> bool| any_at(object, path, wanted);
     match test {
         Test::All => children.all(child_holds),
@@ -55,7 +77,9 @@ fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool 
             children.filter(|&at| child_holds(at)).take(least).count() == least
         }
         Test::Nested(path) => any(path, &mut |value| {
-            items(value).iter().any(|at| at.is_object() && holds((&Test::All, children), id, at))
+            items(value)
+                .iter()
+                .any(|at| at.is_object() && holds((&Test::All, children), id, at, words))
         }),
         Test::In(path, set) => {
             any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
@@ -65,7 +89,12 @@ fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool 
         }
         Test::IsNull(path) => any(path, &mut |value| items(value).iter().any(Value::is_null)),
         Test::Text(path, wanted) => any(path, &mut |value| {
-            items(value).iter().filter_map(Value::as_str).any(|text| wanted.holds_for(text))
+            let words =
+                words.entry(value).or_insert_with(|| vec![OnceCell::new(); items(value).len()]);
+            let mut texts = items(value).iter().zip(words);
+            texts.any(|(item, words)| {
+                item.as_str().is_some_and(|text| wanted.holds_for(text, words))
+            })
         }),
         Test::Count(path, set) => {
             let count = |value: &Value| if value.is_null() { 0 } else { items(value).len() };

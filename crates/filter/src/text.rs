@@ -1,5 +1,9 @@
 //! Matching a string by its words, or by a part of it.
 
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 /// In the order of their names in `parse`.
@@ -20,36 +24,76 @@ pub(crate) enum TextRule {
     Substring,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TextMatch {
     rule: TextRule,
     /// Under a rule about words, it is [`spaced`].
     pub(crate) text: String,
+    #[serde(skip)]
+    words: OnceLock<Box<Words>>,
+}
+
+impl PartialEq for TextMatch {
+    fn eq(&self, other: &Self) -> bool {
+        (self.rule, &self.text) == (other.rule, &other.text)
+    }
+}
+
+/// A text that has been cut into words.
+#[derive(Clone, Debug)]
+pub(crate) struct Words {
+    spaced: String,
+    /// Where each distinct word lies, in the order of the words.
+    places: Vec<Range<usize>>,
+}
+
+impl Words {
+    fn of(spaced: String) -> Self {
+        let gaps = Vec::from_iter(spaced.match_indices(' ').map(|(at, _)| at));
+        let mut places = Vec::from_iter(gaps.windows(2).map(|gaps| gaps[0] + 1..gaps[1]));
+        places.sort_unstable_by_key(|place| &spaced[place.clone()]);
+        places.dedup_by_key(|place| &spaced[place.clone()]);
+        places.shrink_to_fit();
+        Self { spaced, places }
+    }
+
+    /// For each of its words, whether `other` has it too.
+    fn shared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = bool> {
+        let word = |place: &Range<usize>| &other.spaced[place.clone()];
+        let own = self.places.iter().map(|place| &self.spaced[place.clone()]);
+        own.map(move |own| other.places.binary_search_by_key(&own, word).is_ok())
+    }
 }
 
 impl TextMatch {
     pub(crate) fn new(rule: TextRule, text: &str) -> Self {
         let is_literal = matches!(rule, TextRule::Prefix | TextRule::Substring);
-        Self { rule, text: if is_literal { text.to_owned() } else { spaced(text) } }
+        Self {
+            rule,
+            text: if is_literal { text.to_owned() } else { spaced(text) },
+            words: OnceLock::new(),
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.text == Self::new(self.rule, "").text
     }
 
-    pub(crate) fn holds_for(&self, value: &str) -> bool {
-        let (text, mut wanted) = (&self.text, self.text.split_whitespace());
+    /// `words` keeps those of `value` for the other conditions.
+    pub(crate) fn holds_for(&self, value: &str, words: &OnceCell<Words>) -> bool {
+        let text = &self.text;
+        let found = || words.get_or_init(|| Words::of(spaced(value)));
+        let wanted = || &**self.words.get_or_init(|| Words::of(text.clone()).into());
         match self.rule {
             TextRule::Prefix => value.starts_with(text),
             TextRule::Substring => value.contains(text),
             _ if text == " " => false,
-            TextRule::Phrase => spaced(value).contains(text),
-            rule => {
-                let value = spaced(value);
-                let mut words = Vec::from_iter(value.split_whitespace());
-                words.sort_unstable();
-                let has = |word| words.binary_search(&word).is_ok();
-                if rule == TextRule::AllWords { wanted.all(has) } else { wanted.any(has) }
+            TextRule::Phrase => found().spaced.contains(text),
+            TextRule::AllWords => wanted().shared_with(found()).all(|has| has),
+            TextRule::AnyWord => {
+                let mut both = [found(), wanted()];
+                both.sort_by_key(|words| words.places.len());
+                both[0].shared_with(both[1]).any(|has| has)
             }
         }
     }

@@ -102,6 +102,8 @@ pub(crate) struct Visit {
     pub finest: Option<f32>,
     /// The ids of the records in the last batch that failed the filter.
     pub rejected: Vec<PointKey>,
+    /// The [`Filter::cost`] of the payloads that have been judged in this turn at the thread.
+    pub filter_cost: usize,
     /// The last vector that went into `finest`.
     pub last_examined: Option<Vec<u8>>,
 }

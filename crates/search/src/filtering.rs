@@ -93,6 +93,7 @@ impl Baton {
     #[inline]
     pub fn rejects(&mut self, record: &Record<'_>) -> bool {
         let Some(filter) = &self.query.filter else { return false };
+        self.visit.filter_cost += record.payload().map_or(0, |stored| filter.cost(stored));
         let fails = record.payload().is_some_and(|stored| !filter.matches(record.id, stored));
         if fails {
             self.visit.rejected.push(record.id);

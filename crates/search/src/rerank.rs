@@ -144,7 +144,15 @@ impl Reranking {
         Walker { cache, record, work, .. }: &mut Walker,
         now: Moment,
     ) -> Need {
+        self.baton.visit.filter_cost = 0;
         loop {
+            if !self.shortlist.rank_postponed(&mut self.baton, &self.space) {
+                if now < self.ends_at() {
+                    return Need::Turn;
+                }
+                self.shortlist = Shortlist::default();
+                self.baton.mark_partial(Reason::Deadline);
+            }
             let mut batch = self.next_batch(cache.as_deref(), now);
             if batch.is_empty() {
                 // Memory is freed far more cheaply by the thread that has just used it.
@@ -210,7 +218,7 @@ impl Reranking {
             Read::Failed => self.has_failed_read = true,
         }
         if let Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) = read {
-            shortlist::rank(&mut self.baton, &self.space, record);
+            self.shortlist.rank(&mut self.baton, &self.space, record);
         }
         self.reads_out -= 1;
         self.reads_out == 0

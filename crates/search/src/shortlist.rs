@@ -1,7 +1,10 @@
 //! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
 //! out of first, so a record is read only if its code's error could make it a result.
 
-use trellis_store::{BlockCache, Located, Record, RecordHandle, Verdict};
+use std::collections::VecDeque;
+
+use trellis_filter::COST_PER_TURN;
+use trellis_store::{BlockCache, HeldRecord, Located, Record, RecordHandle, Verdict};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space, narrowed};
 
@@ -26,6 +29,8 @@ pub(crate) fn usual_length(k: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
+    /// Records that are at hand, and wait for a turn in which the filter can be put to them.
+    postponed: VecDeque<HeldRecord>,
     pub is_read_at_once: bool,
     /// A record may be read if its score is within so many standard deviations of the last result's.
     pub sigmas: f32,
@@ -76,11 +81,32 @@ impl Shortlist {
         verdict: Verdict,
     ) {
         match baton.with_payload(record, verdict) {
-            Located::Memory(record) => rank(baton, space, record),
+            Located::Memory(record) => self.rank(baton, space, record),
             Located::Disk(record) => {
                 self.contenders.push(Contender { score, sigma, partition, record })
             }
         }
+    }
+
+    /// Ranks a record, or postpones that if the filter has used this turn up.
+    #[inline]
+    pub fn rank(&mut self, baton: &mut Baton, space: &Space, record: Record) {
+        if baton.visit.filter_cost >= COST_PER_TURN
+            && let Some(held) = HeldRecord::of(record)
+        {
+            return self.postponed.push_back(held);
+        }
+        rank(baton, space, record);
+    }
+
+    /// Ranks as many postponed records as this turn allows. Returns whether that was all of them.
+    pub fn rank_postponed(&mut self, baton: &mut Baton, space: &Space) -> bool {
+        while baton.visit.filter_cost < COST_PER_TURN
+            && let Some(held) = self.postponed.pop_front()
+        {
+            rank(baton, space, held.record());
+        }
+        self.postponed.is_empty()
     }
 
     /// The next batch of records to read. It is empty when the ranking is final.
@@ -132,7 +158,7 @@ impl Shortlist {
 
 /// Measures a record's exact distance. The reranking later adds it to the hits, unless it is
 /// provisional.
-pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
+fn rank(baton: &mut Baton, space: &Space, record: Record) {
     if baton.rejects(&record) {
         return;
     }

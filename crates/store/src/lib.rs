@@ -43,8 +43,8 @@ pub use log::{Log, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    Cut, CutReader, CutRecord, Located, LostRecord, OwnedRecord, PayloadWish, Record, RecordHandle,
-    Records, RecordsInRam, SegmentEntry, SegmentWriter, Sought, Watch, WholeRecord,
+    Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, OwnedRecord, PayloadWish, Record,
+    RecordHandle, Records, RecordsInRam, SegmentEntry, SegmentWriter, Sought, Watch, WholeRecord,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -1,6 +1,7 @@
 //! Searches over a real graph on eight engines, with and without faults. This file builds the
 //! graph, and has the helpers with which tests change it.
 
+mod costly_filters;
 mod deadlines;
 mod effort;
 mod exact;

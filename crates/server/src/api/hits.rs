@@ -16,6 +16,7 @@ use trellis_types::payload::PayloadRef;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
+use super::paced_filter::PacedFilter;
 use super::presumption::Presumption;
 use super::reads::{PAYLOAD_COPIES, unpack};
 use super::refinements::Refinements;
@@ -132,11 +133,12 @@ impl Service {
             let wanted = answer.hits.iter().filter_map(|hit| shape.to_read(hit));
             let wanted = Vec::from_iter(wanted.filter(|(id, _)| !payloads.contains_key(id)));
             let wanted_count = payloads.len() + wanted.len();
-            let mut fetched = self.read_payloads(request.collection, wanted, ends_at).await?;
-            if let Some(filter) = &request.filter {
-                fetched.retain(|&id, stored| filter.matches(id, stored));
+            let fetched = self.read_payloads(request.collection, wanted, ends_at).await?;
+            let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
+            for (id, stored) in fetched {
+                let Some(matches) = filter.matches(id, &stored).await else { break };
+                payloads.extend(matches.then_some((id, stored)));
             }
-            payloads.append(&mut fetched);
             if payloads.len() == wanted_count {
                 return Ok((answer, payloads));
             }

@@ -23,6 +23,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
+use super::paced_filter::PacedFilter;
 use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, first_key};
 use super::search::{refusal, submit};
 use super::service::Service;
@@ -217,11 +218,17 @@ impl<'a> Matches<'a> {
     }
 
     async fn read_matches(&self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
-        let WritePathReply::Found(mut found) = self.operate(Operation::Get(keys)).await? else {
+        let WritePathReply::Found(found) = self.operate(Operation::Get(keys)).await? else {
             unreachable!()
         };
-        found.retain(|one| self.filter.as_ref().is_none_or(|it| it.matches(one.id, &one.payload)));
-        Ok(found)
+        let (mut filter, mut kept) =
+            (PacedFilter::new(self.filter.as_ref(), self.ends_at), Vec::new());
+        for point in found {
+            if filter.matches(point.id, &point.payload).await.ok_or_else(late)? {
+                kept.push(point);
+            }
+        }
+        Ok(kept)
     }
 
     async fn operate(&self, operation: Operation) -> Result<WritePathReply> {

@@ -17,6 +17,7 @@ mod latencies;
 mod maps;
 mod matches;
 mod metrics;
+mod paced_filter;
 mod pieces;
 mod presumption;
 mod reads;

@@ -17,6 +17,7 @@ use trellis_vector::{Space, narrowed};
 
 use super::call::Call;
 use super::hits::{Payloads, ReplyShape};
+use super::paced_filter::PacedFilter;
 use super::reads::POINTS_PER_READ;
 use super::service::Service;
 
@@ -90,20 +91,25 @@ impl Service {
         }
         shape.with_payload |= groups.is_some();
         let (mut all, mut payloads) = (Answer::default(), Payloads::new());
+        let mut charge = call.new_charge();
         loop {
             let mut round = request.clone();
             round.deadline = ends_at.saturating_duration_since(Instant::now());
             if let Some(groups) = &groups {
-                round.filter = Some(Arc::new(groups.others(request.filter.as_deref())));
+                let Some(others) = groups.others(request.filter.as_deref()) else {
+                    all.partial = true;
+                    break;
+                };
+                round.filter = Some(Arc::new(others));
                 round.k = HITS_PER_GROUP * (k - all.hits.len());
             }
             round.k = limits::MAX_K.min(round.k + excluded.len());
-            let asked = round.k;
+            let (asked, filter) = (round.k, round.filter.clone());
             let found = match round.filter.as_deref().and_then(Filter::listed_ids) {
                 Some(ids) => self.find_among(&ids, &round, &space, ends_at).await,
                 None => self.find_with_payloads(call, round, &shape).await,
             };
-            let (answer, mut stored) = match found {
+            let (mut answer, mut stored) = match found {
                 Err(_) if !all.hits.is_empty() => {
                     (Answer { partial: true, ..Answer::default() }, Payloads::new())
                 }
@@ -111,22 +117,32 @@ impl Service {
             };
             let near = answer.hits.partition_point(|hit| hit.distance <= max_distance);
             let mut hits = all.hits;
+            let mut pace = PacedFilter::new(filter.as_deref(), ends_at);
             for hit in answer.hits[..near].iter().filter(|hit| !excluded.contains(&hit.id)) {
                 let payload = stored.remove(&hit.id).unwrap_or_default();
-                if hits.len() < k
-                    && !payloads.contains_key(&hit.id)
-                    && groups.as_mut().is_none_or(|groups| groups.add(&payload))
-                {
-                    hits.push(*hit);
-                    payloads.insert(hit.id, payload);
+                if hits.len() == k || payloads.contains_key(&hit.id) {
+                    continue;
                 }
+                if let Some(groups) = &mut groups {
+                    if pace.pay_for(&payload).await.is_none() {
+                        answer.partial = true;
+                        break;
+                    }
+                    charge.resize(groups.memory_bytes())?;
+                    if !groups.add(hit.id, &payload) {
+                        continue;
+                    }
+                }
+                hits.push(*hit);
+                payloads.insert(hit.id, payload);
             }
             all = Answer { hits, ..answer };
             if groups.is_none() || all.partial || near < asked || all.hits.len() == k {
-                all.hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-                return Ok((all, payloads));
+                break;
             }
         }
+        all.hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        Ok((all, payloads))
     }
 
     /// No column has the ids, but the directory does. So it is far cheaper to get these points than to
@@ -161,6 +177,7 @@ impl Service {
             self.handle.operate(request.collection, Operation::GetWithin(part, patience))
         });
         let (mut reads, mut best) = (reads.buffer_unordered(READS_AT_ONCE), Vec::new());
+        let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
         loop {
             let Ok(read) = timeout_at(ends_at.into(), reads.try_next()).await else {
                 partial = true;
@@ -171,7 +188,11 @@ impl Service {
             partial |= !unanswered.is_empty();
             missing.extend(unanswered.into_iter().filter(is_out_of_reach));
             for StoredVector { id, vector, payload, .. } in found {
-                if request.filter.as_ref().is_none_or(|filter| filter.matches(id, &payload)) {
+                let Some(matches) = filter.matches(id, &payload).await else {
+                    partial = true;
+                    break;
+                };
+                if matches {
                     let stored =
                         space.restore(&vector).map_err(|bad| Error::internal(bad.to_string()))?;
                     best.push((space.precise_distance(&request.vector, &stored), id, payload));

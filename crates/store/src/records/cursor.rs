@@ -54,7 +54,7 @@ impl<'a> RecordCursor<'a> {
         match self.segments.iter_mut().find(|at| at.segment.entry.number == number) {
             Some(cursor) => cursor.payload(row),
             None => match self.records.tail.get(row).filter(|_| number == TAIL) {
-                Some(Record { payload: PayloadAt::Memory(bytes), .. }) => Ok(bytes),
+                Some(record) => record.payload.bytes().map_err(|_| no_record()),
                 _ => Err(no_record()),
             },
         }
@@ -106,7 +106,7 @@ impl<'a> SegmentCursor<'a> {
     pub fn payload_range(&mut self, row: u32) -> Result<Range<u64>> {
         Ok(match self.seek(row)?.ok_or_else(no_record)?.payload {
             PayloadAt::Disk { offset, len } => offset..offset + u64::from(len),
-            PayloadAt::Memory(_) => 0..0,
+            PayloadAt::Memory(_) | PayloadAt::Tail(_) => 0..0,
         })
     }
 

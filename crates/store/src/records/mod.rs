@@ -29,7 +29,7 @@ pub use self::in_ram::RecordsInRam;
 use self::lengths::EqualLengths;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::parts::PayloadWish;
-pub use self::record::{OwnedRecord, Record, WholeRecord};
+pub use self::record::{HeldRecord, OwnedRecord, Record, WholeRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};

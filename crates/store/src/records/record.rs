@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_types::payload::PayloadRef;
@@ -33,14 +35,58 @@ pub struct Record<'a> {
     pub(super) address: Address,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub(super) enum PayloadAt<'a> {
     Memory(&'a [u8]),
+    /// In the tail, which can share it.
+    Tail(&'a Arc<[u8]>),
     /// Among the payloads that follow the records of a segment.
     Disk {
         offset: u64,
         len: u32,
     },
+}
+
+impl<'a> PayloadAt<'a> {
+    /// Its bytes, or else their offset and length on disk.
+    #[inline]
+    pub(super) fn bytes(self) -> std::result::Result<&'a [u8], (u64, u32)> {
+        match self {
+            Self::Memory(bytes) => Ok(bytes),
+            Self::Tail(bytes) => Ok(bytes),
+            Self::Disk { offset, len } => Err((offset, len)),
+        }
+    }
+}
+
+impl PartialEq for PayloadAt<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+/// A record with its payload, kept for later. It shares a payload that is in the tail.
+pub struct HeldRecord {
+    header: Record<'static>,
+    vector: Vec<u8>,
+    payload: Arc<[u8]>,
+}
+
+impl HeldRecord {
+    /// `None` if the payload has not been read.
+    pub fn of(record: Record<'_>) -> Option<Self> {
+        let Record { id, version, revision, vector, payload, address } = record;
+        let payload = match payload {
+            PayloadAt::Tail(shared) => shared.clone(),
+            other => other.bytes().ok()?.into(),
+        };
+        let header = Record { revision, address, ..Record::new(id, version, &[], &[]) };
+        Some(Self { header, vector: vector.to_vec(), payload })
+    }
+
+    pub fn record(&self) -> Record<'_> {
+        Record { vector: &self.vector, payload: PayloadAt::Memory(&self.payload), ..self.header }
+    }
 }
 
 /// A record without its payload.
@@ -120,18 +166,18 @@ impl<'a> Record<'a> {
 
     #[inline]
     pub fn payload_len(&self) -> usize {
-        match self.payload {
-            PayloadAt::Memory(bytes) => bytes.len(),
-            PayloadAt::Disk { len, .. } => len as usize,
+        match self.payload.bytes() {
+            Ok(bytes) => bytes.len(),
+            Err((_, len)) => len as usize,
         }
     }
 
     /// The stored payload, which is empty if there is none, unless it has been left on the disk.
     #[inline]
     pub fn payload(&self) -> Option<&'a [u8]> {
-        match self.payload {
-            PayloadAt::Memory(bytes) => Some(bytes),
-            PayloadAt::Disk { len, .. } => (len == 0).then_some(&[]),
+        match self.payload.bytes() {
+            Ok(bytes) => Some(bytes),
+            Err((_, len)) => (len == 0).then_some(&[]),
         }
     }
 
@@ -145,10 +191,10 @@ impl<'a> Record<'a> {
         self,
         read: impl FnOnce(Range<u64>) -> Result<Vec<u8>, E>,
     ) -> Result<WholeRecord, E> {
-        let payload = match self.payload {
-            PayloadAt::Memory(bytes) => Bytes::copy_from_slice(bytes),
-            PayloadAt::Disk { len: 0, .. } => Bytes::new(),
-            PayloadAt::Disk { offset, len } => read(offset..offset + u64::from(len))?.into(),
+        let payload = match self.payload.bytes() {
+            Ok(bytes) => Bytes::copy_from_slice(bytes),
+            Err((_, 0)) => Bytes::new(),
+            Err((offset, len)) => read(offset..offset + u64::from(len))?.into(),
         };
         let Self { id, version, revision, vector, .. } = self;
         Ok(WholeRecord { id, version, revision, vector: Bytes::copy_from_slice(vector), payload })

@@ -84,7 +84,7 @@ impl RecordTail {
         let plain = Record::parse(chunk.bytes.get(start..start + self.record_bytes)?, false);
         Some(match chunk.extensions.get(index % CHUNK_ROWS) {
             Some(&Some(Extension { id, revision, address, ref payload })) => {
-                Record { id, revision, address, payload: PayloadAt::Memory(payload), ..plain }
+                Record { id, revision, address, payload: PayloadAt::Tail(payload), ..plain }
             }
             _ => plain,
         })
@@ -123,8 +123,8 @@ impl RecordTail {
 impl Chunk {
     /// Adds the extension of the record in this row, and returns how much memory that took.
     fn extend(&mut self, row: usize, record: &Record<'_>) -> usize {
-        let Record { id, revision, address, payload: PayloadAt::Memory(payload), .. } = *record
-        else {
+        let Record { id, revision, address, payload, .. } = *record;
+        let Ok(payload) = payload.bytes() else {
             panic!("a record from a segment comes without its payload");
         };
         let bytes = (row + 1 - self.extensions.len()) * size_of::<Extension>() + payload.len();

@@ -104,6 +104,8 @@ pub(crate) struct Visit {
     pub rejected: Vec<PointKey>,
     /// The [`Filter::cost`] of the payloads that have been judged in this turn at the thread.
     pub filter_cost: usize,
+    /// How many whole turns such payloads have taken.
+    pub filter_turns: u32,
     /// The last vector that went into `finest`.
     pub last_examined: Option<Vec<u8>>,
 }

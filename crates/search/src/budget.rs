@@ -25,6 +25,8 @@ const STEPS_PER_BACKLOG: f32 = 50.0;
 const TIGHT_DEADLINE: Duration = Duration::from_millis(200);
 /// How many steps a read counts for.
 const STEPS_PER_READ: f32 = 4.0;
+/// How many steps a turn of putting a filter to payloads counts for.
+const STEPS_PER_FILTER_TURN: f32 = 1000.0;
 
 /// How many slots are scanned in the time of one step. Much of a step is a fixed wait for memory,
 /// which is worth fewer slots when codes are long.
@@ -59,7 +61,8 @@ impl Baton {
         }
         let trace = &self.progress.results.trace;
         let reads = trace.reads as f32 + trace.cache_hits as f32;
-        let spent = self.time_for(self.walked() + STEPS_PER_READ * reads);
+        let filtered = STEPS_PER_FILTER_TURN * self.visit.filter_turns as f32;
+        let spent = self.time_for(self.walked() + STEPS_PER_READ * reads + filtered);
         spent.min(self.deadline().mul_f32(RESERVE_SHARE))
     }
 

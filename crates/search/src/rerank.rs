@@ -147,6 +147,7 @@ impl Reranking {
         self.baton.visit.filter_cost = 0;
         loop {
             if !self.shortlist.rank_postponed(&mut self.baton, &self.space) {
+                self.baton.visit.filter_turns += 1;
                 if now < self.ends_at() {
                     return Need::Turn;
                 }

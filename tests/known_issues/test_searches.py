@@ -11,7 +11,6 @@ from harness import random_vectors
 PATIENT = {"deadline_ms": 20_000}
 
 
-@known_issue(209)
 def test_each_value_of_a_list_has_its_nearest_point_in_a_group(lab):
     lab.up(1)
     lab.create(fields={"tags": "keyword"})

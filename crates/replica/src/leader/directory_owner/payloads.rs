@@ -26,7 +26,12 @@ impl DirectoryOwner {
         old: DirectoryEntry,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let Action::SetPayload(change) = &queue.waiting[0].request.action else { return false };
+        let (Action::SetPayload(change)
+        | Action::Edit(Edit::Merge(change) | Edit::Replace(change), _)) =
+            &queue.waiting[0].request.action
+        else {
+            return false;
+        };
         let needed = [turn.state.owner(old.address.cell), turn.state.partition];
         if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
             return false;

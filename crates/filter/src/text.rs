@@ -4,6 +4,10 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use icu_casemap::CaseMapper;
+use icu_normalizer::DecomposingNormalizer;
+use icu_properties::CodePointMapData;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use serde::{Deserialize, Serialize};
 
 /// In the order of their names in `parse`.
@@ -49,6 +53,7 @@ pub(crate) struct Words {
 
 impl Words {
     fn of(spaced: String) -> Self {
+        let spaced = folded(spaced);
         let gaps = Vec::from_iter(spaced.match_indices(' ').map(|(at, _)| at));
         let mut places = Vec::from_iter(gaps.windows(2).map(|gaps| gaps[0] + 1..gaps[1]));
         places.sort_unstable_by_key(|place| &spaced[place.clone()]);
@@ -88,7 +93,7 @@ impl TextMatch {
             TextRule::Prefix => value.starts_with(text),
             TextRule::Substring => value.contains(text),
             _ if text == " " => false,
-            TextRule::Phrase => found().spaced.contains(text),
+            TextRule::Phrase => found().spaced.contains(&wanted().spaced),
             TextRule::AllWords => wanted().shared_with(found()).all(|has| has),
             TextRule::AnyWord => {
                 let mut both = [found(), wanted()];
@@ -99,8 +104,26 @@ impl TextMatch {
     }
 }
 
-/// A text's runs of letters and digits, in lower case, with one space on either side of each.
+/// A text's words in lower case, with one space on either side of each. A word is a run of letters and
+/// digits, with the combining marks that follow them.
 fn spaced(text: &str) -> String {
-    let words = text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
-    words.fold(" ".to_owned(), |all, word| all + word + " ").to_lowercase()
+    let is_mark =
+        |c| GeneralCategoryGroup::Mark.contains(CodePointMapData::<GeneralCategory>::new().get(c));
+    let words = text.split(|c: char| !c.is_alphanumeric() && (c.is_ascii() || !is_mark(c)));
+    let words = words.map(|word| word.trim_start_matches(|c: char| !c.is_alphanumeric()));
+    words
+        .filter(|word| !word.is_empty())
+        .fold(" ".to_owned(), |all, word| all + word + " ")
+        .to_lowercase()
+}
+
+/// One spelling for all those of a text in lower case: Unicode's canonical caseless form, in which
+/// "große" is "grosse". The dot that Turkish "İ" leaves on its "i" is dropped too.
+fn folded(text: String) -> String {
+    if text.is_ascii() {
+        return text;
+    }
+    let decomposer = DecomposingNormalizer::new_nfd();
+    let decomposed = decomposer.normalize(&text);
+    decomposer.normalize(&CaseMapper::new().fold_string(&decomposed)).replace("i\u{307}", "i")
 }

@@ -73,6 +73,29 @@ fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
 }
 
 #[test]
+fn a_word_keeps_its_marks_and_matches_in_any_case_or_spelling() {
+    for (title, word, has_it) in [
+        ("सूती कुर्ता", "कुर", false),
+        ("सूती कुर्ता", "कुर्ता", true),
+        ("ไม้", "ไม่", false),
+        ("re\u{301}sume\u{301}", "sume", false),
+        ("re\u{301}sume\u{301}", "RÉSUMÉ", true),
+        ("résumé", "resume", false),
+        ("İstanbul", "istanbul", true),
+        ("Große Vase", "GROSSE", true),
+        ("GROSSE Vase", "große", true),
+        ("ΟΔΟΣ", "οδοσ", true),
+        ("❤\u{fe0f}love", "love", true),
+    ] {
+        let stored = Payload { id_text: "", json: &json!({"t": title}).to_string() }.encode();
+        for rule in ["text", "text_any", "phrase"] {
+            let filter = parse(json!({"must": {"key": "t", "match": {rule: word}}})).unwrap();
+            assert_eq!(filter.matches(1.into(), &stored), has_it, "{rule} {word} in {title}");
+        }
+    }
+}
+
+#[test]
 fn an_error_names_its_place() {
     for (condition, place) in [
         (json!({"key": "a", "range": {"lt": "2020"}}), ".range`"),

@@ -104,11 +104,15 @@ impl RecordTail {
         self.end_row
     }
 
-    /// Frees the chunks that lie wholly before a row.
+    /// Frees the chunks that lie wholly before a row, and the payloads of all rows before it.
     pub fn release_before(&mut self, row: u64) {
         while self.first_row + CHUNK_ROWS as u64 <= row {
             self.extension_bytes -= self.chunks.pop_front().map_or(0, |old| old.extension_bytes);
             self.first_row += CHUNK_ROWS as u64;
+        }
+        if let Some(first) = self.chunks.front_mut().filter(|chunk| chunk.extension_bytes > 0) {
+            let rows = row.saturating_sub(self.first_row) as usize;
+            self.extension_bytes -= Arc::make_mut(first).release_extensions(rows);
         }
     }
 
@@ -121,6 +125,17 @@ impl RecordTail {
 }
 
 impl Chunk {
+    /// Drops the extensions of so many rows, and returns how much memory that freed.
+    fn release_extensions(&mut self, rows: usize) -> usize {
+        let released = self.extensions.iter_mut().take(rows).filter_map(Option::take);
+        let mut bytes = released.map(|extension| extension.payload.len()).sum();
+        if rows >= self.extensions.len() {
+            (self.extensions, bytes) = (Vec::new(), self.extension_bytes);
+        }
+        self.extension_bytes -= bytes;
+        bytes
+    }
+
     /// Adds the extension of the record in this row, and returns how much memory that took.
     fn extend(&mut self, row: usize, record: &Record<'_>) -> usize {
         let Record { id, revision, address, payload, .. } = *record;
@@ -146,6 +161,20 @@ mod tests {
             tail.push(Record::new(1.into(), 1, &[7], &[]));
             assert!((17 * rows..2 * 17 * rows).contains(&tail.memory_bytes()), "at {rows} rows");
         }
+    }
+
+    #[test]
+    fn saved_payloads_are_freed_though_their_chunk_is_not_full() {
+        let mut tail = RecordTail::new(17);
+        let push = |tail: &mut RecordTail| tail.push(Record::new(1.into(), 1, &[7], &[9; 10_000]));
+        let rows = Vec::from_iter((0..60).map(|_| push(&mut tail)));
+        tail.release_before(59);
+        assert!(tail.memory_bytes() < 20_000);
+        assert_eq!(tail.get(rows[59]).unwrap().payload_len(), 10_000);
+        tail.release_before(60);
+        assert_eq!(tail.extension_bytes(), 0);
+        let next = push(&mut tail);
+        assert_eq!(tail.get(next).unwrap().payload_len(), 10_000);
     }
 
     #[test]

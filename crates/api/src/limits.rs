@@ -172,7 +172,7 @@ pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<
     bounded_list(list, MAX_BATCH, |point: &mut Point| point.vector.shrink_to_fit())
 }
 
-pub fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+pub(crate) fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     list: D,
 ) -> Result<Vec<T>, D::Error> {
     bounded_list(list, MAX_BATCH, |_| {})

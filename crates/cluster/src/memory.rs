@@ -50,6 +50,13 @@ pub fn full_at_bytes(memory_bytes: u64) -> u64 {
     memory_bytes - (memory_bytes / HEADROOM_DIVISOR).clamp(working_bytes, MAX_HEADROOM_BYTES)
 }
 
+/// What a server's replicas may take before their columns stop growing. It is a little beyond
+/// [`full_at_bytes`], so that the upserts which were let in before that still have columns.
+pub fn columns_stop_at_bytes(memory_bytes: u64) -> u64 {
+    let full_bytes = full_at_bytes(memory_bytes);
+    full_bytes + (memory_bytes - full_bytes) / 8
+}
+
 /// The part of `fixed_bytes`, which is what collections take apart from their vectors, that counts towards
 /// [`full_at_bytes`]. Half of the headroom that the work does not need is there for them.
 pub fn beyond_headroom_bytes(memory_bytes: u64, fixed_bytes: u64) -> u64 {

@@ -9,6 +9,8 @@ use trellis_api::{
     Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply,
 };
 
+use crate::Selection;
+
 /// The collection that a request's name or alias stood for.
 pub struct Target {
     /// As `NAME@ID`, which stands for no later collection.
@@ -78,11 +80,26 @@ pub trait Backend: Sync {
     fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
     fn count(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
     /// Fails if an absent point may have been lost.
-    fn get(&self, target: &Target, ids: Vec<Id>) -> impl Pending<Vec<StoredPoint>>;
+    fn get(
+        &self,
+        target: &Target,
+        ids: Vec<Id>,
+        selection: &Selection,
+    ) -> impl Pending<Vec<StoredPoint>>;
     /// The `from` of a page that begins at this id.
     fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id>;
-    fn scroll(&self, target: &Target, request: ScrollRequest) -> impl Pending<PointPage>;
-    fn search(&self, target: &Target, search: SearchRequest) -> impl Pending<SearchReply>;
+    fn scroll(
+        &self,
+        target: &Target,
+        request: ScrollRequest,
+        selection: &Selection,
+    ) -> impl Pending<PointPage>;
+    fn search(
+        &self,
+        target: &Target,
+        search: SearchRequest,
+        selection: &Selection,
+    ) -> impl Pending<SearchReply>;
     /// Says that the points read so far have been dropped, so that their memory no longer counts.
     fn release_points(&self);
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use percent_encoding::percent_decode_str;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use trellis_api::{
     Collection, CollectionSettings, CollectionUpdate, Datatype, Error, ErrorCode, FieldType,
@@ -13,7 +13,7 @@ use trellis_api::{
 };
 
 use crate::route::CollectionCall;
-use crate::values::{Unsupported, plain_path};
+use crate::values::{Unsupported, by_first_byte, plain_path};
 use crate::writes::completed;
 use crate::{Backend, aliases, unsupported};
 
@@ -49,11 +49,22 @@ struct NewIndex {
     field_schema: IndexSchema,
 }
 
+/// Its type is given alone, or among settings that only tune Qdrant's own index.
 #[derive(Deserialize)]
-#[serde(untagged)]
-enum IndexSchema {
-    Named(String),
-    Tuned { r#type: String },
+#[serde(remote = "Self")]
+struct IndexSchema {
+    r#type: String,
+}
+
+impl<'de> Deserialize<'de> for IndexSchema {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        by_first_byte(deserializer, "give a type, or an object with a `type`", |first, raw| {
+            match first {
+                b'{' => Self::deserialize(raw),
+                _ => Ok(Self { r#type: String::deserialize(raw)? }),
+            }
+        })
+    }
 }
 
 pub async fn list(backend: &impl Backend) -> Result<Value> {
@@ -130,9 +141,7 @@ fn settings(config: Config) -> Result<CollectionSettings> {
     })
 }
 
-fn field_type(
-    (IndexSchema::Named(name) | IndexSchema::Tuned { r#type: name }): IndexSchema,
-) -> Result<FieldType> {
+fn field_type(IndexSchema { r#type: name }: IndexSchema) -> Result<FieldType> {
     Ok(match &*name {
         "keyword" | "uuid" => FieldType::Keyword,
         "integer" => FieldType::Integer,

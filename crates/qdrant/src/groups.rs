@@ -8,6 +8,7 @@ use trellis_filter::Json;
 
 use crate::query::{AT_ONCE, Request};
 use crate::reads::DEFAULT_LIMIT;
+use crate::selection::Selection;
 use crate::values::plain_path;
 use crate::{Answer, Backend, Points};
 
@@ -29,9 +30,8 @@ impl<B: Backend> Points<'_, B> {
         let (selection, threshold) = (&request.take_selection()?, request.score_threshold);
         let search = &self.search_for(&mut request).await?;
         let fill = |id: Value| async move {
-            let mut search = narrowed(search, key, json!({"value": id}), size);
-            search.with_payload = selection.has_payload;
-            Ok::<_, Error>((id, self.find(search, threshold, selection.has_vector).await?))
+            let search = narrowed(search, key, json!({"value": id}), size);
+            Ok::<_, Error>((id, self.find(search, threshold, selection).await?))
         };
         let values = self.nearest_values(search, key, threshold, limit).await?;
         let mut groups: Vec<_> =
@@ -53,8 +53,7 @@ impl<B: Backend> Points<'_, B> {
         loop {
             let k = limits::MAX_K.min(HITS_PER_GROUP * (limit - values.len()));
             let search = narrowed(search, key, json!({"except": values}), k).without(&seen);
-            let found =
-                self.find(SearchRequest { with_payload: true, ..search }, threshold, false).await?;
+            let found = self.find(search, threshold, &Selection::of_member(key)).await?;
             for (_, hit) in &found {
                 let payload = Json::parse(hit.payload()).map_err(Error::internal)?.value;
                 add_values(&payload, &Vec::from_iter(key.split('.')), &mut values, limit);

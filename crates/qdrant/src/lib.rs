@@ -28,6 +28,7 @@ pub use self::backend::{Backend, PayloadEdit, Target};
 use self::reads::Shown;
 pub use self::route::Route;
 use self::route::{Call, PointCall};
+pub use self::selection::Selection;
 use self::values::PointId;
 
 /// The oldest and the newest release 1.x of Qdrant's clients that the tests use.

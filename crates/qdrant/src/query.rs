@@ -9,7 +9,7 @@ use trellis_api::{Error, Hit, Result, SearchRequest, StoredPoint, limits};
 use crate::reads::{DEFAULT_LIMIT, Shown};
 use crate::route::Form;
 use crate::selection::{Selection, WithPayload, WithVector};
-use crate::values::{Filter, PointId, Unsupported};
+use crate::values::{Filter, List, PointId, Unsupported, by_first_byte};
 use crate::{Answer, Backend, Points, scores, unsupported};
 
 /// A search is made again this often if it was partial.
@@ -37,8 +37,8 @@ pub struct Request {
     pub group_by: Option<String>,
     pub group_size: Option<usize>,
     /// `recommend` has these three in place of `query`.
-    positive: Option<Vec<Example>>,
-    negative: Option<Vec<Example>>,
+    positive: Option<Examples>,
+    negative: Option<Examples>,
     strategy: Option<String>,
     using: Unsupported,
     prefetch: Unsupported,
@@ -58,8 +58,7 @@ struct Params {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Batch {
-    #[serde(deserialize_with = "bounded")]
-    searches: Vec<Request>,
+    searches: List<Request, { limits::MAX_BATCH_SEARCHES }>,
 }
 
 #[derive(Default, Deserialize)]
@@ -80,20 +79,26 @@ struct Mmr {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Recommend {
-    positive: Option<Vec<Example>>,
-    negative: Option<Vec<Example>>,
+    positive: Option<Examples>,
+    negative: Option<Examples>,
     strategy: Option<String>,
 }
 
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "anything but a dense vector or a point's id is not supported")]
 enum Example {
     Vector(Vec<f32>),
     Stored(PointId),
 }
 
-fn bounded<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Request>, D::Error> {
-    limits::bounded_list(list, limits::MAX_BATCH_SEARCHES, |_| {})
+type Examples = List<Example, MAX_EXAMPLES>;
+
+impl<'de> Deserialize<'de> for Example {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "anything but a dense vector or a point's id is not supported";
+        by_first_byte(deserializer, expected, |first, raw| match first {
+            b'[' => Vec::deserialize(raw).map(Self::Vector),
+            _ => PointId::deserialize(raw).map(Self::Stored),
+        })
+    }
 }
 
 /// A bare vector or id stands for `nearest`.
@@ -122,7 +127,7 @@ pub type Found = (f32, StoredPoint);
 impl<B: Backend> Points<'_, B> {
     pub async fn query_batch(&self, form: Form) -> Result<Answer> {
         let Batch { searches } = self.backend.body().await?;
-        let answers = stream::iter(searches).map(|request| self.query(request, form));
+        let answers = stream::iter(searches.0).map(|request| self.query(request, form));
         answers.buffered(AT_ONCE).try_collect().await.map(Answer::Each)
     }
 
@@ -135,7 +140,8 @@ impl<B: Backend> Points<'_, B> {
             return Err(Error::invalid("send `group_by` to the call for groups"));
         }
         if form == Form::Query && request.query.is_none() && request.positive.is_none() {
-            let found = Box::pin(self.first_matches(request.filter, None, count)).await?;
+            let found =
+                Box::pin(self.first_matches(request.filter, None, count, &selection)).await?;
             let points =
                 found.into_iter().skip(offset).map(|point| self.show(point, Some(1.0), &selection));
             return Ok(Answer::Found { points: points.collect::<Result<_>>()? });
@@ -144,10 +150,10 @@ impl<B: Backend> Points<'_, B> {
         let k = mmr.as_ref().map_or(count, |mmr| mmr.candidates_limit.unwrap_or(limit));
         limits::within("candidates_limit", k, 1..=limits::MAX_K)?;
         let mut search = self.search_for(&mut request).await?;
-        (search.k, search.with_payload) = (k as u32, selection.has_payload);
-        let mut found = self
-            .find(search, request.score_threshold, selection.has_vector || mmr.is_some())
-            .await?;
+        search.k = k as u32;
+        let needed =
+            Selection { has_vector: selection.has_vector || mmr.is_some(), ..selection.clone() };
+        let mut found = self.find(search, request.score_threshold, &needed).await?;
         if let Some(mmr) = mmr {
             found = Box::pin(self.diversify(found, mmr.diversity.unwrap_or(0.5), count)).await?;
         }
@@ -198,8 +204,8 @@ impl<B: Backend> Points<'_, B> {
         if recommend.strategy.is_some_and(|strategy| strategy != "average_vector") {
             return Err(unsupported("a `strategy` other than `average_vector`"));
         }
-        let [mut examples, negative] =
-            [recommend.positive, recommend.negative].map(Option::unwrap_or_default);
+        let [mut examples, negative] = [recommend.positive, recommend.negative]
+            .map(|list| list.map_or_else(Vec::new, |list| list.0));
         let positives = examples.len();
         examples.extend(negative);
         if positives == 0 || examples.len() > MAX_EXAMPLES {
@@ -213,7 +219,10 @@ impl<B: Backend> Points<'_, B> {
                 Example::Vector(vector) => vector,
                 Example::Stored(id) => {
                     ids.push(id.to_own());
-                    scores::as_stored(self.target.metric, self.existing(&id).await?.vector)
+                    scores::as_stored(
+                        self.target.metric,
+                        self.existing(&id, &Selection::VECTOR).await?.vector,
+                    )
                 }
             });
         }
@@ -226,22 +235,29 @@ impl<B: Backend> Points<'_, B> {
 
     pub async fn find(
         &self,
-        mut search: SearchRequest,
+        search: SearchRequest,
         threshold: Option<f32>,
-        with_vectors: bool,
+        selection: &Selection,
     ) -> Result<Vec<Found>> {
         let metric = self.target.metric;
         let passes = |&(distance, _): &Found| {
             threshold.is_none_or(|at| scores::passes(metric, scores::score(metric, distance), at))
         };
-        if with_vectors {
-            search.with_payload = search.filter.is_some();
-        }
+        // Only a whole payload that has not changed shows that its point still passes a filter.
+        let (of_hits, of_points) = match selection.has_vector {
+            false => (selection, None),
+            true if search.filter.is_some() => {
+                (&Selection::whole(true, false), Some(&Selection::whole(true, true)))
+            }
+            true => (&Selection::whole(false, false), Some(selection)),
+        };
         for _ in 0..TRIES_FOR_VECTORS {
-            let mut found = self.all_hits(&search).await?;
+            let mut found = self.all_hits(&search, of_hits).await?;
             found.retain(passes);
-            if !with_vectors || Box::pin(self.read_whole(&search, &mut found)).await? {
+            let Some(of_points) = of_points else { return Ok(found) };
+            if Box::pin(self.read_whole(&search, &mut found, of_points)).await? {
                 found.retain(passes);
+                found.iter_mut().for_each(|(_, point)| selection.trim(point));
                 return Ok(found);
             }
         }
@@ -249,11 +265,11 @@ impl<B: Backend> Points<'_, B> {
     }
 
     /// The hits of a full reply. A client could not tell a partial one from that, so it is an error.
-    async fn all_hits(&self, search: &SearchRequest) -> Result<Vec<Found>> {
+    async fn all_hits(&self, search: &SearchRequest, selection: &Selection) -> Result<Vec<Found>> {
         let mut missing = Vec::new();
         for _ in 0..TRIES {
             let attempt = SearchRequest { deadline_ms: self.time_left_ms()?, ..search.clone() };
-            let reply = self.backend.search(&self.target, attempt).await?;
+            let reply = self.backend.search(&self.target, attempt, selection).await?;
             if reply.partial {
                 missing = reply.missing_partitions;
                 continue;
@@ -271,10 +287,15 @@ impl<B: Backend> Points<'_, B> {
 
     /// Replaces each hit by its point as that is now, so that its score, vector and payload are of one
     /// version. Returns false if that version might not have been a hit.
-    async fn read_whole(&self, search: &SearchRequest, found: &mut Vec<Found>) -> Result<bool> {
+    async fn read_whole(
+        &self,
+        search: &SearchRequest,
+        found: &mut Vec<Found>,
+        selection: &Selection,
+    ) -> Result<bool> {
         let Some(&(farthest, _)) = found.last() else { return Ok(true) };
         let ids = found.iter().map(|(_, hit)| hit.id()).chain(search.id.clone());
-        let mut stored = self.backend.get(&self.target, ids.collect()).await?;
+        let mut stored = self.backend.get(&self.target, ids.collect(), selection).await?;
         if stored.len() < found.len() + usize::from(search.id.is_some()) {
             return Ok(false);
         }

@@ -76,22 +76,23 @@ impl<B: Backend> Points<'_, B> {
             id: PointId::stored(Id::of(id, string_id)),
             version: score.map(|_| 0),
             score,
-            payload: selection.payload(payload),
+            payload: selection
+                .has_payload
+                .then(|| JsonText(payload.unwrap_or_else(|| "{}".into()))),
             vector: selection.has_vector.then(|| as_stored(self.target.metric, vector)),
         })
     }
 
-    pub async fn existing(&self, id: &PointId) -> Result<StoredPoint> {
-        let found = self.backend.get(&self.target, vec![id.to_own()]).await?.pop();
+    pub async fn existing(&self, id: &PointId, selection: &Selection) -> Result<StoredPoint> {
+        let found = self.backend.get(&self.target, vec![id.to_own()], selection).await?.pop();
         found.ok_or_else(|| {
             Error::new(ErrorCode::NotFound, format!("there is no point {:.60}", id.to_own()))
         })
     }
 
     pub async fn get(&self, id: &str) -> Result<Answer> {
-        let point = self.existing(&Id::from(id).into()).await?;
-        self.show(point, None, &Selection::new(None, true, Some(WithVector::All(true)))?)
-            .map(Answer::Point)
+        let all = &Selection::whole(true, true);
+        self.show(self.existing(&Id::from(id).into(), all).await?, None, all).map(Answer::Point)
     }
 
     pub async fn retrieve(&self) -> Result<Answer> {
@@ -99,7 +100,7 @@ impl<B: Backend> Points<'_, B> {
         let (selection, mut seen) =
             (Selection::new(with_payload, true, with_vector)?, BTreeSet::new());
         let ids = ids.0.iter().filter(|&id| seen.insert(id)).map(PointId::to_own).collect();
-        let found = self.backend.get(&self.target, ids).await?.into_iter();
+        let found = self.backend.get(&self.target, ids, &selection).await?.into_iter();
         found
             .map(|point| self.show(point, None, &selection))
             .collect::<Result<_>>()
@@ -114,7 +115,7 @@ impl<B: Backend> Points<'_, B> {
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         let from =
             offset.map(|id| self.backend.cursor_at(&self.target, &id.to_own())).transpose()?;
-        let mut found = self.first_matches(filter, from, limit + 1).await?.into_iter();
+        let mut found = self.first_matches(filter, from, limit + 1, &selection).await?.into_iter();
         let points = found.by_ref().take(limit).map(|point| self.show(point, None, &selection));
         let points = points.collect::<Result<_>>()?;
         Ok(Answer::Page {
@@ -129,6 +130,7 @@ impl<B: Backend> Points<'_, B> {
         filter: Option<Filter>,
         from: Option<Id>,
         count: usize,
+        selection: &Selection,
     ) -> Result<Vec<StoredPoint>> {
         let mut request =
             ScrollRequest { filter: filter.map(|it| it.0), from, ..Default::default() };
@@ -136,7 +138,7 @@ impl<B: Backend> Points<'_, B> {
         loop {
             request.limit = Some((count - points.len()).min(limits::MAX_BATCH) as u32);
             request.deadline_ms = Some(self.time_left_ms()?);
-            let page = self.backend.scroll(&self.target, request.clone()).await?;
+            let page = self.backend.scroll(&self.target, request.clone(), selection).await?;
             points.extend(page.points);
             request.from = page.next.map(Id::String);
             if request.from.is_none() || points.len() == count {

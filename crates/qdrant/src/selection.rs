@@ -2,73 +2,117 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
-use trellis_api::{Result, limits};
-use trellis_types::json_text::{self, JsonText};
+use serde::{Deserialize, Deserializer, de};
+use trellis_api::{Result, StoredPoint};
+use trellis_types::json_text;
 
 use crate::unsupported;
-use crate::values::plain_path;
+use crate::values::{List, by_first_byte, plain_path};
 
 /// Each member of each payload is compared with every key.
 const MAX_KEYS: usize = 256;
 
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "give true, false, a list of keys, `include` or `exclude`")]
-pub enum WithPayload {
-    All(bool),
-    Listed(Vec<String>),
-    Include { include: Vec<String> },
-    Exclude { exclude: Vec<String> },
-}
+type Keys = List<String, MAX_KEYS>;
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "give true or false")]
+#[serde(remote = "Self")]
+pub struct WithPayload {
+    #[serde(skip)]
+    all: bool,
+    include: Option<Keys>,
+    exclude: Option<Keys>,
+}
+
+impl<'de> Deserialize<'de> for WithPayload {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        const EXPECTED: &str = "give true, false, a list of up to 256 keys, `include` or `exclude`";
+        by_first_byte(deserializer, EXPECTED, |first, raw| match first {
+            b'[' => Ok(Self { all: false, include: Some(Keys::deserialize(raw)?), exclude: None }),
+            b'{' => match Self::deserialize(raw)? {
+                Self { include: None, exclude: None, .. } => Err(de::Error::custom(EXPECTED)),
+                listed => Ok(listed),
+            },
+            _ => Ok(Self { all: bool::deserialize(raw)?, include: None, exclude: None }),
+        })
+    }
+}
+
 pub enum WithVector {
     All(bool),
-    Named(Vec<String>),
+    Named(Keys),
 }
 
+impl<'de> Deserialize<'de> for WithVector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        by_first_byte(deserializer, "give true or false", |first, raw| match first {
+            b'[' => Keys::deserialize(raw).map(Self::Named),
+            _ => bool::deserialize(raw).map(Self::All),
+        })
+    }
+}
+
+/// Which parts of a point are wanted. The rest is dropped as soon as it has been read, so that it counts
+/// against no limit.
+#[derive(Clone)]
 pub struct Selection {
     pub has_payload: bool,
     pub has_vector: bool,
     /// The paths of the members to include, or else to exclude.
-    paths: Vec<String>,
-    includes: bool,
+    pub(crate) paths: Vec<String>,
+    pub(crate) includes: bool,
 }
 
 impl Selection {
+    pub(crate) const VECTOR: Self = Self::whole(false, true);
+
+    pub(crate) const fn whole(has_payload: bool, has_vector: bool) -> Self {
+        Self { has_payload, has_vector, paths: Vec::new(), includes: false }
+    }
+
+    pub(crate) fn of_member(path: &str) -> Self {
+        Self { has_payload: true, has_vector: false, paths: vec![path.to_owned()], includes: true }
+    }
+
     /// `by_default` says whether there is a payload if the request does not say.
-    pub fn new(
+    pub(crate) fn new(
         payload: Option<WithPayload>,
         by_default: bool,
         vector: Option<WithVector>,
     ) -> Result<Self> {
-        let (has_payload, paths, includes) = match payload.unwrap_or(WithPayload::All(by_default)) {
-            WithPayload::All(all) => (all, Vec::new(), false),
-            WithPayload::Listed(include) | WithPayload::Include { include } => {
-                (true, include, true)
-            }
-            WithPayload::Exclude { exclude } => (true, exclude, false),
+        let (has_payload, paths, includes) = match payload {
+            Some(WithPayload { include: Some(List(paths)), .. }) => (true, paths, true),
+            Some(WithPayload { exclude: Some(List(paths)), .. }) => (true, paths, false),
+            _ => (payload.map_or(by_default, |it| it.all), Vec::new(), false),
         };
         let has_vector = match vector.unwrap_or(WithVector::All(false)) {
             WithVector::All(all) => all,
-            WithVector::Named(names) if names.iter().all(String::is_empty) => !names.is_empty(),
+            WithVector::Named(List(names)) if names.iter().all(String::is_empty) => {
+                !names.is_empty()
+            }
             WithVector::Named(_) => return Err(unsupported("a named vector")),
         };
-        limits::within("with_payload.length", paths.len(), 0..=MAX_KEYS)?;
         let paths = paths.iter().map(|path| plain_path(path)).collect::<Result<_>>()?;
         Ok(Self { has_payload, has_vector, paths, includes })
     }
 
-    pub fn payload(&self, json: Option<String>) -> Option<JsonText<String>> {
-        self.has_payload.then(|| {
-            let whole = json.unwrap_or_else(|| "{}".into());
-            let paths = Vec::from_iter(self.paths.iter().map(String::as_str));
-            if paths.is_empty() && !self.includes {
-                return JsonText(whole);
-            }
-            JsonText(self.select(&whole, &paths).unwrap_or(whole))
-        })
+    /// Whether it takes some members of a payload and not others.
+    pub fn picks_members(&self) -> bool {
+        self.includes || !self.paths.is_empty()
+    }
+
+    pub fn of_payload(&self, json: String) -> Option<String> {
+        if !self.picks_members() || json.is_empty() {
+            return self.has_payload.then_some(json);
+        }
+        let paths = Vec::from_iter(self.paths.iter().map(String::as_str));
+        Some(self.select(&json, &paths).unwrap_or(json))
+    }
+
+    pub fn trim(&self, point: &mut StoredPoint) {
+        point.payload = point.payload.take().and_then(|json| self.of_payload(json));
+        if !self.has_vector {
+            point.vector = Vec::new();
+        }
     }
 
     /// What is left of a value, whose members the `paths` name. Numbers stay as they were written.

@@ -4,7 +4,7 @@ use std::fmt::{self, Formatter};
 use std::marker::PhantomData;
 
 use serde::de::value::SeqAccessDeserializer;
-use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -59,10 +59,41 @@ impl Serialize for PointId {
     }
 }
 
-/// A list of at most as many items as Trellis takes in one call.
-#[derive(Deserialize)]
-#[serde(transparent, bound = "T: Deserialize<'de>")]
-pub struct List<T>(#[serde(deserialize_with = "limits::batch_of")] pub Vec<T>);
+/// A list of a bounded length, which is usually what Trellis takes in one call.
+pub struct List<T, const MOST: usize = { limits::MAX_BATCH }>(pub Vec<T>);
+
+impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for List<T, MOST> {
+    fn deserialize<D: Deserializer<'de>>(list: D) -> Result<Self, D::Error> {
+        limits::bounded_list(list, MOST, |_| {}).map(Self)
+    }
+}
+
+/// The text of a value that is known to be a `T`. Parsed, it could take twenty times as much.
+pub struct Checked<T>(Box<RawValue>, PhantomData<T>);
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Checked<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let raw = <&RawValue>::deserialize(deserializer)?;
+        T::deserialize(raw).map(|_| Self(raw.to_owned(), PhantomData)).map_err(de::Error::custom)
+    }
+}
+
+impl<T: DeserializeOwned> Checked<T> {
+    pub fn parse(self) -> Result<T> {
+        T::deserialize(&*self.0).map_err(Error::internal)
+    }
+}
+
+/// Parses a value that has several forms, given its first byte. An untagged enum would first make a
+/// tree of it, which can take over a hundred times its size.
+pub fn by_first_byte<'de, D: Deserializer<'de>, T>(
+    deserializer: D,
+    expected: &str,
+    parse: impl FnOnce(u8, &'de RawValue) -> serde_json::Result<T>,
+) -> Result<T, D::Error> {
+    let raw = <&RawValue>::deserialize(deserializer)?;
+    parse(raw.get().as_bytes()[0], raw).map_err(|_| de::Error::custom(expected))
+}
 
 /// One or more dense vectors, given bare or under the empty name.
 pub struct Unnamed<T>(pub T);

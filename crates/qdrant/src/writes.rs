@@ -10,8 +10,8 @@ use trellis_api::{
 };
 
 use crate::route::WriteKind;
-use crate::values::{Filter, List, PointId, Unnamed, Unsupported};
-use crate::{Backend, PayloadEdit, Points, unsupported};
+use crate::values::{Checked, Filter, List, PointId, Unnamed, Unsupported};
+use crate::{Backend, PayloadEdit, Points, Selection, unsupported};
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
@@ -30,7 +30,7 @@ enum Operation {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Operations {
-    operations: List<Operation>,
+    operations: List<Checked<Operation>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -93,7 +93,11 @@ impl<B: Backend> Points<'_, B> {
     async fn write_batch(&self) -> Result<Value> {
         let (Operations { operations }, mut results) = (self.backend.body().await?, Vec::new());
         for operation in operations.0 {
-            self.carry_out(operation).await.map_err(after_changes(!results.is_empty()))?;
+            let carry_out = async {
+                self.backend.release_points();
+                self.carry_out(self.backend.compute(|| operation.parse()).await??).await
+            };
+            carry_out.await.map_err(after_changes(!results.is_empty()))?;
             results.push(completed());
         }
         Ok(results.into())
@@ -151,7 +155,8 @@ impl<B: Backend> Points<'_, B> {
 
     async fn all_existing(&self, ids: &[PointId]) -> Result<Vec<StoredPoint>> {
         let ids = Vec::from_iter(ids.iter().map(PointId::to_own));
-        let found = self.backend.get(&self.target, ids.clone()).await?;
+        let found =
+            self.backend.get(&self.target, ids.clone(), &Selection::whole(false, false)).await?;
         let is_at = |at: usize, id: &Id| {
             found.get(at).is_some_and(|one| one.id().to_string() == id.to_string())
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{
-    BlobId, Blobs, CheckpointOptions, Component, Error, Manifest, Result, VectorIndex,
+    BlobId, Blobs, CheckpointOptions, ColumnRoom, Component, Error, Manifest, Result, VectorIndex,
 };
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Address, Moment, PointKey};
@@ -82,18 +82,27 @@ pub struct Stored {
 
 impl Stored {
     /// Reads a checkpoint, blocking on the disk. With no manifest, returns an empty partition.
-    pub fn load(blobs: &Blobs, layout: &WriteLayout, manifest: Option<&Manifest>) -> Result<Self> {
+    pub fn load(
+        blobs: &Blobs,
+        layout: &WriteLayout,
+        manifest: Option<&Manifest>,
+        room: &ColumnRoom,
+    ) -> Result<Self> {
         let schema = layout.space.schema();
+        let with_columns = |mut index: VectorIndex| {
+            index.reset_columns(room);
+            index.with_columns(&layout.fields)
+        };
         let Some(manifest) = manifest else {
             let index = VectorIndex::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
             let (directory, protocol) = Default::default();
-            return Ok(Self { index: index.with_columns(&layout.fields), directory, protocol });
+            return Ok(Self { index: with_columns(index), directory, protocol });
         };
         let table = manifest.component(Component::DirectoryTable)?;
         let sidecar = manifest.component(Component::Sidecar)?;
         let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
         let directory = Directory::open(blobs, table, delta)?;
-        let index = VectorIndex::load(blobs, schema, manifest)?.with_columns(&layout.fields);
+        let index = with_columns(VectorIndex::load(blobs, schema, manifest)?);
         Ok(Self { index, directory, protocol })
     }
 }

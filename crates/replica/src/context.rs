@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::Gate;
+use trellis_store::{ColumnRoom, Gate};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -60,6 +60,7 @@ pub(crate) struct WriteContext {
     /// The memory that the results of their linking searches may take, and again the vectors that
     /// they have read to reassign.
     pub work_bytes: usize,
+    pub column_room: ColumnRoom,
     /// Whether upserts and reassignments must wait for this server's checkpoints.
     pub is_behind_with_saving: bool,
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
@@ -97,6 +98,7 @@ impl WriteContext {
             outbox_windows: ServerWindows::default(),
             linking_backlog: 0,
             work_bytes: usize::MAX,
+            column_room: ColumnRoom::default(),
             is_behind_with_saving: false,
             reassign_batches: Vec::new(),
             new_searches: Vec::new(),

@@ -28,6 +28,7 @@ mod beat;
 mod by_partition;
 mod check;
 mod checkpoint;
+mod column_refill;
 mod context;
 mod declared_fields;
 mod edit;
@@ -65,7 +66,7 @@ pub use message::ReplicaPacket;
 pub use partitions::Partitions;
 pub use request::{
     CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
-    StoredVector, Write, WriteOutcome, WritePathReply, Written,
+    StoredVector, Wanted, Write, WriteOutcome, WritePathReply, Written,
 };
 pub use state::{IdPage, may_begin_a_write};
 pub use topology::{KnownPlacement, Topology};

@@ -13,6 +13,7 @@ use trellis_types::{Address, Moment, PartitionId};
 
 use crate::check::{Auditor, CheckRequest};
 use crate::checkpoint::{Saver, Stored};
+use crate::column_refill::ColumnRefill;
 use crate::context::WriteContext;
 use crate::fetch::Fetch;
 use crate::job::{Asker, Lane, Product};
@@ -50,6 +51,7 @@ pub(crate) struct Replica {
     column_build: Option<u64>,
     /// Whether the columns may be for other fields than the layout's.
     are_fields_new: bool,
+    column_refill: ColumnRefill,
     /// How often the partition's group has been revived.
     revivals: u32,
     /// When the latest turn began.
@@ -102,6 +104,7 @@ impl Replica {
             auditor: Auditor::default(),
             column_build: None,
             are_fields_new: true,
+            column_refill: ColumnRefill::default(),
             revivals: 0,
             turn_at: cx.now,
         }
@@ -237,8 +240,9 @@ impl Replica {
     fn follow_fields(&mut self, cx: &mut WriteContext) {
         let PartitionState { partition, index, layout, .. } = &self.state;
         if self.column_build.is_none()
-            && std::mem::take(&mut self.are_fields_new)
-            && !index.read().columns.are_for(&layout.fields)
+            && (std::mem::take(&mut self.are_fields_new)
+                && !index.read().columns.are_for(&layout.fields)
+                || self.column_refill.make_ready(cx, &self.state))
         {
             let (number, build) = (cx.number(), index.write().begin_columns(&layout.fields));
             cx.gate.open();

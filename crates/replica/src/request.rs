@@ -35,16 +35,34 @@ pub enum Operation {
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
     Get(Vec<PointKey>),
-    /// The same, but after this long it gives up on the ids that are left, and does not fail.
-    GetWithin(Vec<PointKey>, Duration),
-    /// Reads the payloads of a search's hits, without their vectors. A hit is left out if its vector
-    /// has been deleted, overwritten or moved since.
-    Payloads(Vec<(PointKey, PayloadRef)>),
+    /// Reads points, and fails as too large as soon as their payloads come to more than this.
+    Read { wanted: Wanted, most_payload_bytes: usize },
     /// Lists a page of ids, starting at this one. The page has every id in its range that exists
     /// from the request until the reply, and none that is absent for all that time.
     List(PointKey),
     /// Waits for the collection's backlogs to drain, and audits its graph.
     Check,
+}
+
+/// The points that a read is for.
+#[derive(Clone, Debug)]
+pub enum Wanted {
+    /// As in [`Operation::Get`].
+    Points(Vec<PointKey>),
+    /// The same, but after this long it gives up on the ids that are left, and does not fail.
+    PointsWithin(Vec<PointKey>, Duration),
+    /// The payloads of a search's hits, without their vectors. A hit is left out if its vector has been
+    /// deleted, overwritten or moved since.
+    Payloads(Vec<(PointKey, PayloadRef)>),
+}
+
+impl Wanted {
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Points(ids) | Self::PointsWithin(ids, _) => ids.len(),
+            Self::Payloads(hits) => hits.len(),
+        }
+    }
 }
 
 /// A request for a collection that this server has.

@@ -9,6 +9,7 @@
 //! begins again with more, and in the end as an exact search.
 
 use serde::{Deserialize, Serialize};
+use trellis_filter::COST_PER_TURN;
 use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
 use trellis_types::{Address, CellId, PartitionId};
 use trellis_vector::Space;
@@ -99,6 +100,17 @@ impl Baton {
             self.visit.rejected.push(record.id);
         }
         fails
+    }
+
+    /// Whether the filter has used up this turn at the thread.
+    #[inline]
+    pub fn has_filtered_enough(&self) -> bool {
+        self.visit.filter_cost >= COST_PER_TURN
+    }
+
+    pub fn begin_filter_turn(&mut self) {
+        self.visit.filter_turns += u32::from(self.has_filtered_enough());
+        self.visit.filter_cost = 0;
     }
 
     /// Whether so many listed vertices have failed the filter that an unlisted one may be a result.

@@ -144,15 +144,17 @@ impl Reranking {
         Walker { cache, record, work, .. }: &mut Walker,
         now: Moment,
     ) -> Need {
-        self.baton.visit.filter_cost = 0;
+        self.baton.begin_filter_turn();
         loop {
-            if !self.shortlist.rank_postponed(&mut self.baton, &self.space) {
-                self.baton.visit.filter_turns += 1;
+            self.shortlist.rank_postponed(&mut self.baton, &self.space);
+            if self.baton.has_filtered_enough() {
                 if now < self.ends_at() {
                     return Need::Turn;
                 }
-                self.shortlist = Shortlist::default();
-                self.baton.mark_partial(Reason::Deadline);
+                self.baton.begin_filter_turn();
+                if self.shortlist.drop_postponed() {
+                    self.baton.mark_partial(Reason::Deadline);
+                }
             }
             let mut batch = self.next_batch(cache.as_deref(), now);
             if batch.is_empty() {
@@ -163,12 +165,20 @@ impl Reranking {
             }
             if let Some(cache) = cache {
                 cache.prefetch(batch.iter().map(|(_, handle)| handle));
-                batch.retain(|(_, handle)| {
+                let mut unasked = Vec::new();
+                batch.retain(|entry @ (_, handle)| {
+                    if self.baton.has_filtered_enough() {
+                        unasked.push(entry.clone());
+                        return false;
+                    }
                     let Some(cached) = cache.get(handle, record) else { return true };
                     work.cache_hits += 1;
                     self.handle_read(Read::Cached(cached));
                     false
                 });
+                self.reads_out -= unasked.len();
+                self.reads_asked -= unasked.len();
+                unasked.into_iter().rev().for_each(|entry| self.round.push_front(entry));
             }
             if !batch.is_empty() {
                 return Need::Reads(batch);
@@ -219,7 +229,7 @@ impl Reranking {
             Read::Failed => self.has_failed_read = true,
         }
         if let Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) = read {
-            self.shortlist.rank(&mut self.baton, &self.space, record);
+            shortlist::rank(&mut self.baton, &self.space, record);
         }
         self.reads_out -= 1;
         self.reads_out == 0

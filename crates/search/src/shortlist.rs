@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 
-use trellis_filter::COST_PER_TURN;
 use trellis_store::{BlockCache, HeldRecord, Located, Record, RecordHandle, Verdict};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space, narrowed};
@@ -29,7 +28,7 @@ pub(crate) fn usual_length(k: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
-    /// Records that are at hand, and wait for a turn in which the filter can be put to them.
+    /// Records of the tail that wait for a turn in which the filter can be put to them.
     postponed: VecDeque<HeldRecord>,
     pub is_read_at_once: bool,
     /// A record may be read if its score is within so many standard deviations of the last result's.
@@ -88,10 +87,10 @@ impl Shortlist {
         }
     }
 
-    /// Ranks a record, or postpones that if the filter has used this turn up.
+    /// Ranks a record of the tail, or postpones that if the filter has used this turn up.
     #[inline]
-    pub fn rank(&mut self, baton: &mut Baton, space: &Space, record: Record) {
-        if baton.visit.filter_cost >= COST_PER_TURN
+    fn rank(&mut self, baton: &mut Baton, space: &Space, record: Record) {
+        if baton.has_filtered_enough()
             && let Some(held) = HeldRecord::of(record)
         {
             return self.postponed.push_back(held);
@@ -99,14 +98,18 @@ impl Shortlist {
         rank(baton, space, record);
     }
 
-    /// Ranks as many postponed records as this turn allows. Returns whether that was all of them.
-    pub fn rank_postponed(&mut self, baton: &mut Baton, space: &Space) -> bool {
-        while baton.visit.filter_cost < COST_PER_TURN
+    /// Ranks as many postponed records as this turn allows.
+    pub fn rank_postponed(&mut self, baton: &mut Baton, space: &Space) {
+        while !baton.has_filtered_enough()
             && let Some(held) = self.postponed.pop_front()
         {
             rank(baton, space, held.record());
         }
-        self.postponed.is_empty()
+    }
+
+    /// Returns whether there were any.
+    pub fn drop_postponed(&mut self) -> bool {
+        !std::mem::take(&mut self.postponed).is_empty()
     }
 
     /// The next batch of records to read. It is empty when the ranking is final.
@@ -158,7 +161,7 @@ impl Shortlist {
 
 /// Measures a record's exact distance. The reranking later adds it to the hits, unless it is
 /// provisional.
-fn rank(baton: &mut Baton, space: &Space, record: Record) {
+pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     if baton.rejects(&record) {
         return;
     }

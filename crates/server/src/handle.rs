@@ -254,8 +254,7 @@ impl Handle {
     ) -> Result<WritePathReply> {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
-            Operation::Get(_) | Operation::Payloads(_) | Operation::List(_) => REQUEST_TIMEOUT,
-            Operation::GetWithin(..) => REQUEST_TIMEOUT,
+            Operation::Get(_) | Operation::Read { .. } | Operation::List(_) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
         let timeout = timeout.saturating_sub(spent);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trellis_node::{Operation, Request};
+use trellis_replica::Wanted;
 use trellis_search::{KeyTag, has_room};
 
 const MAX_REQUESTS: usize = 8192;
@@ -52,7 +53,9 @@ impl Permits {
             }
             Request::Operate(
                 _,
-                Operation::Get(_) | Operation::GetWithin(..) | Operation::List(_),
+                Operation::Get(_)
+                | Operation::Read { wanted: Wanted::Points(_) | Wanted::PointsWithin(..), .. }
+                | Operation::List(_),
                 _,
             )
             | Request::Lookup { .. }

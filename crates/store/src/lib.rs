@@ -29,7 +29,7 @@ mod tiers;
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
-pub use columns::{ColumnBuild, Columns, SlotMask, Verdict};
+pub use columns::{ColumnBuild, ColumnRoom, Columns, SlotMask, Verdict};
 pub use directory_share::directory_share;
 pub use disk::{
     Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile, mount_point,

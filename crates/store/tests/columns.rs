@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use trellis_filter::Filter;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
-    Blobs, Columns, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter, VectorIndex, Verdict,
+    Blobs, ColumnRoom, Columns, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter,
+    VectorIndex, Verdict,
 };
 use trellis_types::payload::Payload;
-use trellis_types::{CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
+use trellis_types::{Address, CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
 
 const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::F32 };
 const VECTOR: [u8; 8] = [0; 8];
@@ -155,4 +156,51 @@ fn a_damaged_block_gives_no_point_the_values_of_another() {
             "row {row}"
         );
     }
+}
+
+/// Adds a point with 250 tags, from `250 * n` on.
+fn add_tagged(index: &mut VectorIndex, n: u64) -> Address {
+    let json = &json!({"tags": Vec::from_iter(250 * n..250 * (n + 1))}).to_string();
+    let stored = Payload { id_text: "", json }.encode();
+    let place = index.records.push(Record::new(n.into(), 1, &VECTOR, &stored));
+    let at = index.graph.insert(CellId(0), &[0.0; 2], place);
+    index.note_payload(at, &stored);
+    at
+}
+
+fn tags() -> Fields {
+    Fields::from([("tags".to_owned(), FieldType::Integer)])
+}
+
+#[test]
+fn deletes_give_back_the_memory_of_lists() {
+    let mut index =
+        VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE)).with_columns(&tags());
+    let points = Vec::from_iter((0..100).map(|n| add_tagged(&mut index, n)));
+    let full_bytes = index.columns.memory_bytes();
+    points[10..].iter().for_each(|&at| index.note_payload(at, &[]));
+    assert!(index.columns.memory_bytes() < full_bytes / 7);
+}
+
+#[test]
+fn keys_that_find_no_room_are_left_to_their_payloads_until_there_is_some() {
+    const LIMIT_BYTES: usize = 100_000;
+    let room = ColumnRoom::default();
+    room.set_limit(LIMIT_BYTES as u64);
+    let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    index.reset_columns(&room);
+    let mut index = index.with_columns(&tags());
+    let points = Vec::from_iter((0..100).map(|n| add_tagged(&mut index, n)));
+    let any = json!({"must": {"key": "tags", "range": {"gte": 0}}}).to_string();
+    let any = Filter::parse(&any, &|_| unreachable!()).unwrap();
+    let verdicts = |index: &VectorIndex| [0, 99].map(|n| index.columns.verdict(&any, points[n]));
+    for _built_again in 0..2 {
+        assert_eq!(verdicts(&index), [Verdict::Yes, Verdict::Maybe]);
+        assert_eq!(index.columns.memory_bytes() + room.free_bytes(), LIMIT_BYTES);
+        index.reset_columns(&room);
+        index = index.with_columns(&tags());
+    }
+    room.set_limit((2 * LIMIT_BYTES + index.columns.lacking_bytes()) as u64);
+    index.reset_columns(&room);
+    assert_eq!(verdicts(&index.with_columns(&tags())), [Verdict::Yes; 2]);
 }

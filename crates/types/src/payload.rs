@@ -13,6 +13,8 @@ pub const MAX_JSON_BYTES: usize = 64 << 10;
 /// The longest string id.
 pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_STORED_BYTES: usize = size_of::<u16>() + MAX_ID_BYTES + MAX_JSON_BYTES;
+/// The most bytes of stored payloads in one reply.
+pub const MAX_REPLY_BYTES: usize = 8 << 20;
 
 /// What a point stores beside its vector. Either part may be empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -378,7 +378,12 @@ impl Member {
         self.witnesses.save_lapses(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
-        self.resource_monitor.inspect_memory(cx, &usage, self.summaries.memory_bytes());
+        self.resource_monitor.inspect_memory(
+            cx,
+            &usage,
+            &self.replicas,
+            self.summaries.memory_bytes(),
+        );
         self.log.read_back_if_wanted(cx, &self.replicas);
         self.log.erase_if_due(cx);
         self.scrub.read_on(cx, &self.replicas, &self.routers);

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::memory::{
-    REPLICA_BYTES, all_collections_bytes, beyond_headroom_bytes, full_at_bytes, long_work_bytes,
+    REPLICA_BYTES, all_collections_bytes, beyond_headroom_bytes, columns_stop_at_bytes,
+    full_at_bytes, long_work_bytes,
 };
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::read_replicas::Usage;
@@ -118,7 +119,13 @@ impl ResourceMonitor {
 
     /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they
     /// need nearly the whole budget, only refusing new vectors keeps the server within it.
-    pub fn inspect_memory(&mut self, cx: &mut MemberContext, usage: &Usage, list_bytes: u64) {
+    pub fn inspect_memory(
+        &mut self,
+        cx: &mut MemberContext,
+        usage: &Usage,
+        replicas: &Replicas,
+        list_bytes: u64,
+    ) {
         let fixed_bytes = REPLICA_BYTES * usage.replicas.len() as u64
             + all_collections_bytes(&cx.metadata)
             + list_bytes;
@@ -131,6 +138,12 @@ impl ResourceMonitor {
         let most_bytes = full_at_bytes(cx.config.server.memory_bytes);
         self.is_short_of_memory = replica_bytes > most_bytes;
         cx.partitions.set_spare_memory(most_bytes.saturating_sub(replica_bytes));
+
+        let of_columns = |&id| Some(cx.partitions.index(id)?.read().columns.memory_bytes() as u64);
+        let column_bytes: u64 = usage.replicas.keys().filter_map(of_columns).sum();
+        let other_bytes = replica_bytes.saturating_sub(column_bytes) + replicas.unloaded_bytes();
+        let limit_bytes = columns_stop_at_bytes(cx.config.server.memory_bytes);
+        cx.partitions.column_room().set_limit(limit_bytes.saturating_sub(other_bytes));
     }
 
     /// Sets room aside for the log, and looks for blobs that belong to no replica.

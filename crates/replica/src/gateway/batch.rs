@@ -7,9 +7,6 @@ use trellis_types::{PartitionId, PointKey};
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
-/// The most bytes of payloads in one reply.
-pub(super) const MAX_REPLY_PAYLOAD_BYTES: usize = 8 << 20;
-
 pub(super) struct RequestBatch {
     pub request: AcceptedRequest,
     /// The numbers of the request's items, finished or not.
@@ -20,6 +17,7 @@ pub(super) struct RequestBatch {
     pub results: Results,
     /// The size of the payloads among the results.
     pub payload_bytes: usize,
+    pub most_payload_bytes: usize,
     /// For a read that may lack some ids, the partitions that those were waiting for.
     pub unanswered: Option<Vec<PartitionId>>,
     /// Whether the request comes from a leader's reassigner instead of a client.
@@ -42,6 +40,7 @@ impl RequestBatch {
             ids,
             results,
             payload_bytes: 0,
+            most_payload_bytes: 0,
             unanswered: None,
             is_reassign_batch: false,
         }
@@ -80,7 +79,7 @@ impl RequestBatch {
                 let found: Vec<_> = self.ids.iter().enumerate().filter_map(take).collect();
                 // An id that comes again was read, and so counted, only once.
                 if found.iter().map(|one| one.payload.len()).sum::<usize>()
-                    > MAX_REPLY_PAYLOAD_BYTES
+                    > self.most_payload_bytes
                 {
                     return Err(Error::TooLarge);
                 }

@@ -8,7 +8,7 @@ use trellis_store::WholeRecord;
 use trellis_types::{PartitionId, ServerId};
 
 use super::Gateway;
-use super::batch::{MAX_REPLY_PAYLOAD_BYTES, Results};
+use super::batch::Results;
 use super::item::PendingItem;
 use crate::context::WriteContext;
 use crate::request::AcceptedRequest;
@@ -128,7 +128,7 @@ impl Gateway {
         *usual = record.payload.len().max(*usual * 15 / 16);
         let batch = self.batches.get_mut(&request).expect("an item has a batch");
         batch.payload_bytes += record.payload.len();
-        if batch.payload_bytes <= MAX_REPLY_PAYLOAD_BYTES {
+        if batch.payload_bytes <= batch.most_payload_bytes {
             return self.end_get(cx, number, Some(record));
         }
         self.withdraw(cx, request);

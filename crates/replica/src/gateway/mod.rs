@@ -34,7 +34,7 @@ use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
 use crate::state::DirectoryEntry;
 use crate::window::SharedWindows;
-use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
+use crate::{Error, IdPage, Refusal, RequestId, Wanted, Write, WriteLayout, WriteOutcome};
 
 /// Once writes take this much memory, new ones are refused. So are gets, unless their key has few.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -103,55 +103,36 @@ impl Gateway {
         }
     }
 
-    pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<PointKey>) {
-        let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
-        self.read(cx, request, ids, tasks);
-    }
-
-    pub fn get_some(
+    pub fn read(
         &mut self,
         cx: &mut WriteContext,
-        request: AcceptedRequest,
-        ids: Vec<PointKey>,
-    ) {
-        let id = request.id;
-        self.get(cx, request, ids);
-        if let Some(batch) = self.batches.get_mut(&id) {
-            batch.unanswered = Some(Vec::new());
-        }
-    }
-
-    pub fn read_payloads(
-        &mut self,
-        cx: &mut WriteContext,
-        request: AcceptedRequest,
-        hits: &[(PointKey, PayloadRef)],
-    ) {
-        let task = |&(id, PayloadRef { address, revision })| {
-            (id, ItemTask::Payload(DirectoryEntry { address, version: revision }))
-        };
-        self.read(
-            cx,
-            request,
-            hits.iter().map(|&(id, _)| id).collect(),
-            hits.iter().map(task).collect(),
-        );
-    }
-
-    fn read(
-        &mut self,
-        cx: &mut WriteContext,
-        request: AcceptedRequest,
-        ids: Vec<PointKey>,
-        tasks: Tasks,
+        mut request: AcceptedRequest,
+        wanted: Wanted,
+        most_payload_bytes: usize,
     ) {
         let gets = self.waiting_bytes.iter().filter(|(flow, _)| matches!(flow, Flow::Gets(_)));
         let (used, own) = (gets.map(|(_, bytes)| bytes).sum(), Flow::Gets(request.id.key()));
         if !has_room(used, MAX_WAITING_BYTES, |much| self.holds(own, much)) {
             return cx.reply(request.id, Err(Error::Overloaded));
         }
-        let results = Results::Found(FxHashMap::default());
-        self.start(cx, RequestBatch::new(request, ids, results), tasks);
+        let mut unanswered = None;
+        if let Wanted::PointsWithin(_, patience) = wanted {
+            request.deadline = request.deadline.min(cx.now + patience);
+            unanswered = Some(Vec::new());
+        }
+        let (ids, tasks) = match wanted {
+            Wanted::Points(ids) | Wanted::PointsWithin(ids, _) => {
+                ids.into_iter().map(|id| (id, (id, ItemTask::Get))).unzip()
+            }
+            Wanted::Payloads(hits) => {
+                let task = |(id, PayloadRef { address, revision })| {
+                    (id, (id, ItemTask::Payload(DirectoryEntry { address, version: revision })))
+                };
+                hits.into_iter().map(task).unzip()
+            }
+        };
+        let batch = RequestBatch::new(request, ids, Results::Found(FxHashMap::default()));
+        self.start(cx, RequestBatch { unanswered, most_payload_bytes, ..batch }, tasks);
     }
 
     /// Asks every directory for its ids from `from` on, and merges their pages.

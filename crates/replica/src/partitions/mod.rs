@@ -85,6 +85,11 @@ impl Partitions {
         self
     }
 
+    /// The memory that the replicas' columns share. The host sets its limit.
+    pub fn column_room(&self) -> &trellis_store::ColumnRoom {
+        &self.cx.column_room
+    }
+
     pub fn erasing(mut self, within: EraseWithin) -> Self {
         self.cx.erase_within = within;
         self

@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
+use trellis_types::payload::MAX_REPLY_BYTES;
 use trellis_types::{CollectionId, Moment};
 
 use super::Partitions;
 use crate::check::Check;
 use crate::request::AcceptedRequest;
-use crate::{Error, Operation, RequestId};
+use crate::{Error, Operation, RequestId, Wanted};
 
 const MAX_CHECKS: usize = 16;
 
@@ -30,12 +31,12 @@ impl Partitions {
         let request = AcceptedRequest { id, layout, deadline: now + timeout };
         match operation {
             Operation::Write(writes) => self.gateway.write(cx, request, writes),
-            Operation::Get(ids) => self.gateway.get(cx, request, ids),
-            Operation::GetWithin(ids, patience) => {
-                let deadline = request.deadline.min(now + patience);
-                self.gateway.get_some(cx, AcceptedRequest { deadline, ..request }, ids)
+            Operation::Get(ids) => {
+                self.gateway.read(cx, request, Wanted::Points(ids), MAX_REPLY_BYTES)
             }
-            Operation::Payloads(hits) => self.gateway.read_payloads(cx, request, &hits),
+            Operation::Read { wanted, most_payload_bytes } => {
+                self.gateway.read(cx, request, wanted, most_payload_bytes)
+            }
             Operation::List(from) => self.gateway.list(cx, request, from),
             Operation::Check if self.checks.len() >= MAX_CHECKS => {
                 cx.reply(id, Err(Error::Overloaded))

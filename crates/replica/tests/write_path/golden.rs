@@ -66,7 +66,7 @@ fn start(layout: &Arc<WriteLayout>, blobs: &Blobs, manifest: Option<&Manifest>) 
         layout.collection,
         PARTITION,
         1,
-        Stored::load(blobs, layout, manifest).unwrap(),
+        Stored::load(blobs, layout, manifest, &Default::default()).unwrap(),
     );
     partitions
 }

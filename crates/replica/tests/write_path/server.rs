@@ -69,7 +69,13 @@ impl Server {
 
     fn load(&mut self, partition: PartitionId, checkpoint: &consensus::Checkpoint) {
         let manifest = manifest_of(checkpoint);
-        let stored = Stored::load(&self.blobs(partition), &self.layout, manifest.as_ref()).unwrap();
+        let stored = Stored::load(
+            &self.blobs(partition),
+            &self.layout,
+            manifest.as_ref(),
+            &Default::default(),
+        )
+        .unwrap();
         self.partitions.start(self.layout.collection, partition, checkpoint.index, stored);
     }
 

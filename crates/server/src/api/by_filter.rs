@@ -28,7 +28,7 @@ impl Service {
         let mut matches =
             Matches::of((self, call), name, filter.as_deref(), from.as_ref(), deadline_ms).await?;
         let (first, id_type) = (matches.cursor(), matches.id_type);
-        let (mut points, mut bytes, mut charge) = (Vec::new(), 0, call.new_charge());
+        let (mut points, mut bytes, mut held) = (Vec::new(), 0, 0);
         let next = 'page: loop {
             if points.len() == limit || matches.cursor().is_none() {
                 break matches.cursor();
@@ -46,13 +46,15 @@ impl Service {
                 if bytes > MAX_PAGE_BYTES {
                     break 'page Some(point.id);
                 }
-                let held =
-                    BYTES_PER_FLOAT * point.vector.len() + PAYLOAD_COPIES * point.payload.len();
-                charge.resize(charge.bytes() + BYTES_PER_ID + held)?;
+                held += BYTES_PER_ID
+                    + BYTES_PER_FLOAT * point.vector.len()
+                    + PAYLOAD_COPIES * point.payload.len();
                 points.push(stored_point(point, id_type)?);
             }
+            matches.hold(held)?;
         };
-        call.keep(charge);
+        matches.hold(held)?;
+        call.keep(matches.into_charge());
         Ok(PointPage { points, next: next.map(|key| cursor_at(key, id_type)) })
     }
 

@@ -31,7 +31,7 @@ const STATUS_BYTES_PER_SERVER: usize = 4 << 10;
 /// What a header takes beyond its text. HTTP/2 can name one in a single byte.
 const HEADER_BYTES: usize = 128;
 /// How long a call whose request has arrived waits for the memory for its reply.
-const REPLY_PATIENCE: Duration = Duration::from_secs(3);
+pub const REPLY_PATIENCE: Duration = Duration::from_secs(3);
 /// Even the smallest pool has this much for large requests, so a call may allocate it with no claim.
 pub const UNCLAIMED_BYTES: usize = 6 << 20;
 const CLAIM_PAUSE: Duration = Duration::from_millis(50);
@@ -244,6 +244,11 @@ impl Call {
         };
         *self.0.claim.lock() = Some(claim);
         Ok(())
+    }
+
+    /// A claim of any size that is the caller's to keep. It fails without waiting.
+    pub fn claim_apart(&self, bytes: usize) -> Result<Claim> {
+        self.0.base.memory().claim(bytes as u64).map_err(|spare_bytes| no_room(bytes, spare_bytes))
     }
 
     /// Runs `work` on another thread.

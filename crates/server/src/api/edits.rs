@@ -3,19 +3,21 @@
 //! The id's directory checks that where the write commits, so a write that came in between is kept.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use trellis_api::{Error, ErrorCode, Id, Outcome, Result, WriteResult};
 use trellis_filter::Filter;
-use trellis_node::{Operation, WritePathReply};
-use trellis_replica::{Edit, Precondition, StoredVector, Write};
+use trellis_replica::{Edit, Precondition, StoredVector, Wanted, Write};
 use trellis_types::format::FormatVersion;
 use trellis_types::json_text;
 use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, PointKey};
 
-use super::call::Call;
+use super::call::{Call, REPLY_PATIENCE};
+use super::paid_reads::PaidReads;
 use super::reads::{BYTES_PER_ID, POINTS_PER_READ};
 use super::service::{Service, about};
+use crate::connections::Charge;
 
 /// A larger filter is too dear to send with every id, and to test on a control thread. It is tested
 /// here, and the directory is asked only whether the payload is still the same.
@@ -53,10 +55,8 @@ impl Editor<'_> {
             return self.edit_matches(keys).await;
         }
         for keys in keys.chunks(POINTS_PER_READ) {
-            let points = self.read_matches(keys).await?;
             let mut charge = self.call.new_charge();
-            charge.resize(points.iter().map(|point| point.payload.len()).sum())?;
-            let points = points.into_iter();
+            let points = self.read_matches(keys, &mut charge).await?.into_iter();
             if has_preconditions {
                 let write = |StoredVector { id, payload, .. }| Write::Edit {
                     id,
@@ -90,11 +90,16 @@ impl Editor<'_> {
         self.write(keys.into_iter().map(write).collect()).await.map(drop)
     }
 
-    async fn read_matches(&self, keys: &[PointKey]) -> Result<Vec<StoredVector>> {
-        let read = self.service.handle.operate(self.collection, Operation::Get(keys.to_vec()));
-        let WritePathReply::Found(mut found) = read.await.map_err(about(self.name))? else {
-            unreachable!()
-        };
+    async fn read_matches(
+        &self,
+        keys: &[PointKey],
+        charge: &mut Charge,
+    ) -> Result<Vec<StoredVector>> {
+        let Self { service, call, collection, .. } = *self;
+        let (bytes_per_point, pay_by) = (BYTES_PER_ID, Instant::now() + REPLY_PATIENCE);
+        let reads = PaidReads { service, call, collection, bytes_per_point, pay_by };
+        let read = reads.read(Wanted::Points(keys.to_vec()), charge);
+        let mut found = read.await.map_err(about(self.name))?.points;
         let Some(filter) = self.filter.clone() else { return Ok(found) };
         let keep_matches = move || {
             found.retain(|point| filter.matches(point.id, &point.payload));

@@ -17,16 +17,18 @@ use trellis_api::{Error, Id, Result, limits, matching_time, parse_filter, parse_
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
-use trellis_replica::{IdPage, StoredVector};
+use trellis_replica::{IdPage, StoredVector, Wanted};
 use trellis_search::{EngineRequest, SearchError};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
 use super::paced_filter::PacedFilter;
-use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, first_key};
+use super::paid_reads::PaidReads;
+use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
 use super::search::{refusal, submit};
 use super::service::Service;
+use crate::connections::Charge;
 
 /// Matches are common if one read has this many, or if no more keys than this are left.
 const COMMON_MATCHES: usize = 2;
@@ -48,6 +50,9 @@ pub struct Matches<'a> {
     /// The next keys that may match, and where those after them begin.
     queue: VecDeque<PointKey>,
     rest: Option<PointKey>,
+    /// For the points of the last read, and for the bytes that the caller holds.
+    charge: Charge,
+    held_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,7 +103,20 @@ impl<'a> Matches<'a> {
             }
         };
         let queue = queue.into();
-        Ok(Self { service, call, collection, id_type, dim, filter, ends_at, method, queue, rest })
+        Ok(Self {
+            service,
+            call,
+            collection,
+            id_type,
+            dim,
+            filter,
+            ends_at,
+            method,
+            queue,
+            rest,
+            charge: call.new_charge(),
+            held_bytes: 0,
+        })
     }
 
     pub fn has_filter(&self) -> bool {
@@ -146,7 +164,8 @@ impl<'a> Matches<'a> {
         if self.has_only_matches() {
             return Ok(std::mem::take(&mut self.queue).into());
         }
-        Ok(self.next_points(usize::MAX).await?.iter().map(|point| point.id).collect())
+        let keys = self.next_points(usize::MAX).await?.iter().map(|point| point.id).collect();
+        self.hold(self.held_bytes).map(|()| keys)
     }
 
     fn has_only_matches(&self) -> bool {
@@ -217,10 +236,23 @@ impl<'a> Matches<'a> {
         }
     }
 
-    async fn read_matches(&self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
-        let WritePathReply::Found(found) = self.operate(Operation::Get(keys)).await? else {
-            unreachable!()
-        };
+    /// Charges for all that the caller has kept of the points so far. The next read adds to that.
+    pub fn hold(&mut self, bytes: usize) -> Result<()> {
+        self.held_bytes = bytes;
+        self.charge.resize(bytes)
+    }
+
+    pub fn into_charge(self) -> Charge {
+        self.charge
+    }
+
+    async fn read_matches(&mut self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
+        let Self { service, call, collection, ends_at, .. } = *self;
+        let bytes_per_point = bytes_to_read(self.dim);
+        let reads = PaidReads { service, call, collection, bytes_per_point, pay_by: ends_at };
+        self.charge.resize(self.held_bytes)?;
+        let read = reads.read(Wanted::Points(keys), &mut self.charge);
+        let found = timeout_at(ends_at.into(), read).await.map_err(|_| late())??.points;
         let (mut filter, mut kept) =
             (PacedFilter::new(self.filter.as_ref(), self.ends_at), Vec::new());
         for point in found {

@@ -9,10 +9,12 @@ use std::time::Instant;
 
 use trellis_api::{Result, SearchReply, SearchRequest};
 use trellis_cluster::Metadata;
+use trellis_qdrant::Selection;
 use trellis_search::{Answer, SearchError};
 
 use super::call::Call;
 use super::counts::Traffic;
+use super::hits::ReplyShape;
 use super::service::Service;
 use crate::connections::Charge;
 
@@ -51,6 +53,7 @@ impl Service {
         &self,
         call: &Call,
         Presumption { copy, mut search, ends_at }: Presumption,
+        selection: Option<Arc<Selection>>,
         began: Instant,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
@@ -59,8 +62,8 @@ impl Service {
         let count = |error: &_| self.count_failed(&copy.alias, Traffic::Searches, 1, error);
         let target = target.inspect_err(count)?;
         let (request, shape) = target.admit(&mut search, time_left())?;
-        let collection = request.collection;
-        let found = self.find(call, request, shape.clone()).await;
-        self.complete(collection, found, &shape, began, charge)
+        let (collection, shape) = (request.collection, ReplyShape { selection, ..shape });
+        let found = self.find(call, request, shape.clone(), charge).await;
+        self.complete(collection, found, &shape, began)
     }
 }

@@ -8,12 +8,14 @@ use trellis_api::{
 };
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
-use trellis_replica::StoredVector;
+use trellis_replica::{StoredVector, Wanted};
 use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, IdType, PointKey, Schema};
 
-use super::call::Call;
+use super::call::{Call, REPLY_PATIENCE};
+use super::paid_reads::PaidReads;
 use super::service::{Service, about};
+use crate::connections::Charge;
 
 /// The memory that a get or a write holds for each id, on the control thread and in its reply.
 pub const BYTES_PER_ID: usize = 512;
@@ -44,15 +46,12 @@ impl Service {
         };
         let (id, (id_type, schema, keys)) = self.resolve_ids(name, &ids, reply_fits).await?;
         let (id_bytes, floats) = (ids.len() * BYTES_PER_ID, ids.len() * schema.dim);
-        call.reserve(id_bytes + floats * BYTES_PER_FLOAT).await?;
+        drop(call.take_charge());
         // A reply that is large enough for this to matter is sent in pieces.
         call.claim(id_bytes + floats * size_of::<f32>()).await?;
-        let found = self.read(call, id, keys).await.map_err(about(name))?;
-        let payload_bytes: usize = found.iter().map(|found| found.payload.len()).sum();
-        if payload_bytes > 0 {
-            call.reserve(id_bytes + floats * BYTES_PER_FLOAT + PAYLOAD_COPIES * payload_bytes)
-                .await?;
-        }
+        let mut charge = call.new_charge();
+        let found = self.read(call, (id, schema), keys, &mut charge).await.map_err(about(name))?;
+        call.keep(charge);
         let point = |found| stored_point(found, id_type);
         let metadata = self.handle.metadata()?;
         let partial = metadata.partitions_of(id).any(|id| metadata.losses(id) > 0).then_some(true);
@@ -68,9 +67,9 @@ impl Service {
     ) -> Result<IdPage> {
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
-            ready(first_key(from.as_ref(), id_type).map(|first| (id_type, first)))
+            ready(first_key(from.as_ref(), id_type).map(|first| (id_type, stored.schema, first)))
         };
-        let (id, (id_type, first)) = self.resolve(name, 1, check).await?;
+        let (id, (id_type, schema, first)) = self.resolve(name, 1, check).await?;
         let listed = self.handle.operate(id, Operation::List(first)).await;
         let WritePathReply::Listed(mut page) = listed.map_err(about(name))? else { unreachable!() };
         if page.is_partial && !allow_partial {
@@ -95,12 +94,15 @@ impl Service {
                     None => hashed.push(key),
                 }
             }
-            let mut text_bytes = 0;
-            for found in self.read(call, id, hashed).await.map_err(about(name))? {
+            let (mut text_bytes, mut charge) = (0, call.new_charge());
+            for found in
+                self.read(call, (id, schema), hashed, &mut charge).await.map_err(about(name))?
+            {
                 let text = unpack(found.id, id_type, &found.payload)?.0.to_string();
                 text_bytes += text.len();
                 string_ids.push(text);
             }
+            drop(charge);
             call.reserve_now(2 * text_bytes)?;
         }
         page.next = rest.next().or(page.next);
@@ -128,15 +130,20 @@ impl Service {
     async fn read(
         &self,
         call: &Call,
-        id: CollectionId,
+        (collection, schema): (CollectionId, Schema),
         keys: Vec<PointKey>,
+        charge: &mut Charge,
     ) -> Result<Vec<StoredVector>> {
-        let handle = self.handle.clone();
-        let found =
-            call.detach(async move { handle.operate(id, Operation::Get(keys)).await }).await??;
-        let WritePathReply::Found(found) = found else { unreachable!() };
-        Ok(found)
+        let bytes_per_point = BYTES_PER_ID + schema.dim * BYTES_PER_FLOAT;
+        let pay_by = Instant::now() + REPLY_PATIENCE;
+        let reads = PaidReads { service: self, call, collection, bytes_per_point, pay_by };
+        Ok(reads.read(Wanted::Points(keys), charge).await?.points)
     }
+}
+
+/// What a point of so many components takes while it is read, beside its payload.
+pub fn bytes_to_read(dim: usize) -> usize {
+    BYTES_PER_ID + dim * size_of::<f32>()
 }
 
 /// The key at which a page begins.
@@ -169,10 +176,13 @@ pub fn stored_point(found: StoredVector, id_type: IdType) -> Result<StoredPoint>
     Ok(StoredPoint { id, string_id, vector: found.vector, payload, partition: found.partition.0 })
 }
 
+pub fn decode(stored: &[u8]) -> Result<Payload<'_>> {
+    Payload::decode(stored).ok_or_else(|| Error::internal("a stored payload is malformed"))
+}
+
 /// A point's id as its writer gave it, and the JSON of its payload.
 pub fn unpack(key: PointKey, id_type: IdType, stored: &[u8]) -> Result<(Id, Option<String>)> {
-    let Payload { id_text, json } =
-        Payload::decode(stored).ok_or_else(|| Error::internal("a stored payload is malformed"))?;
+    let Payload { id_text, json } = decode(stored)?;
     let id = match id_type {
         IdType::Integer => Id::Integer(key.to_integer()),
         IdType::String => {

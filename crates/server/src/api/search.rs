@@ -10,6 +10,7 @@ use trellis_api::{
     BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
     SearchRequest, Trace, limits, parse_filter_in,
 };
+use trellis_qdrant::Selection;
 use trellis_search::{Answer, EngineHit, EngineRequest, SearchError};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType};
@@ -22,6 +23,7 @@ use super::presumption::{AliasCopy, Presumption};
 use super::refinements::Refinements;
 use super::service::Service;
 use super::target::note_target;
+use crate::connections::Charge;
 use crate::handle::from_node;
 
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
@@ -71,6 +73,7 @@ impl SearchTarget {
         let shape = ReplyShape {
             id_type: self.id_type,
             with_payload: search.with_payload,
+            selection: None,
             trace: search.trace,
             refinements,
             presumption: self.presumed.clone().map(presume),
@@ -110,7 +113,19 @@ impl<'a> CallSearches<'a> {
         Self { service, call, name, began, known, looked_up: OnceCell::new() }
     }
 
-    async fn run(&self, mut search: SearchRequest) -> Result<SearchReply> {
+    async fn run(&self, search: SearchRequest) -> Result<SearchReply> {
+        let mut charge = self.call.new_charge();
+        let reply = self.run_charging(search, None, &mut charge).await;
+        self.call.keep(charge);
+        reply
+    }
+
+    async fn run_charging(
+        &self,
+        mut search: SearchRequest,
+        selection: Option<Arc<Selection>>,
+        charge: &mut Charge,
+    ) -> Result<SearchReply> {
         let Self { service, call, name, began, .. } = *self;
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
@@ -126,18 +141,16 @@ impl<'a> CallSearches<'a> {
             }
         };
         note_target(request.collection, shape.id_type);
-        let mut charge = call.new_charge();
-        let reply = if shape.is_plain() {
+        if shape.is_plain() {
             let (collection, answer) = (request.collection, submit(call, request)?.await);
             let Some(unproved) = shape.presumption.filter(|it| !it.allows(&answer)) else {
                 return service.conclude(collection, answer, shape.trace, began);
             };
-            Box::pin(service.search_again(call, *unproved, began, &mut charge)).await
+            Box::pin(service.search_again(call, *unproved, None, began, charge)).await
         } else {
-            Box::pin(service.search_and_read(call, request, shape, began, &mut charge)).await
-        };
-        call.keep(charge);
-        reply
+            let shape = ReplyShape { selection, ..shape };
+            Box::pin(service.search_and_read(call, request, shape, began, charge)).await
+        }
     }
 }
 
@@ -164,6 +177,18 @@ impl Service {
         search: SearchRequest,
     ) -> Result<SearchReply> {
         CallSearches::new(self, call, name).run(search).await
+    }
+
+    /// The same, but the reply has only some members of the payloads. The caller gets their charge.
+    pub async fn search_selecting(
+        &self,
+        call: &Call,
+        name: &str,
+        search: SearchRequest,
+        selection: Option<Arc<Selection>>,
+    ) -> Result<(SearchReply, Charge)> {
+        let (searches, mut charge) = (CallSearches::new(self, call, name), call.new_charge());
+        Ok((searches.run_charging(search, selection, &mut charge).await?, charge))
     }
 
     /// Runs a batch. Each search ends as it would have alone, but the call fails as a whole if it is

@@ -9,6 +9,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 use super::aliases::AliasLookups;
 use super::counts::Metrics;
 use super::maps::Maps;
+use super::paid_reads::UsualPayloads;
 use super::usage::UsageClients;
 use crate::Handle;
 
@@ -18,6 +19,7 @@ pub struct Service {
     pub peers: UsageClients,
     pub maps: Maps,
     pub alias_lookups: AliasLookups,
+    pub usual_payloads: UsualPayloads,
 }
 
 impl Service {
@@ -28,6 +30,7 @@ impl Service {
             peers: UsageClients::default(),
             maps: Maps::default(),
             alias_lookups: AliasLookups::default(),
+            usual_payloads: UsualPayloads::default(),
         }
     }
 

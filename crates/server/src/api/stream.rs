@@ -287,7 +287,7 @@ impl Starter {
             };
             tokio::spawn(starter.call.clone().scope(async move {
                 let Self { service, call, .. } = &*starter;
-                let reply = service.search_again(call, *unproved, began, &mut charge).await;
+                let reply = service.search_again(call, *unproved, None, began, &mut charge).await;
                 starter.answer(tag, reply, charge);
             }));
         });

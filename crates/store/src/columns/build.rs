@@ -6,8 +6,9 @@ use trellis_filter::{Document, coarse_key};
 use trellis_graph::Graph;
 use trellis_types::Fields;
 
-use super::Columns;
 use super::column::Column;
+use super::room::KEY_BYTES;
+use super::{ColumnRoom, Columns};
 use crate::records::RecordCursor;
 use crate::{Records, VectorIndex};
 
@@ -19,11 +20,20 @@ pub struct ColumnBuild {
 }
 
 impl VectorIndex {
+    /// Drops the columns, and has any that are built from now on share this room.
+    pub fn reset_columns(&mut self, room: &ColumnRoom) -> Arc<Columns> {
+        std::mem::replace(&mut self.columns, Arc::new(Columns::new(&Fields::new(), room.clone())))
+    }
+
     /// Begins a build, in place of any that is under way. [`Self::install_columns`] ends it.
     pub fn begin_columns(&mut self, fields: &Fields) -> ColumnBuild {
         self.changes_since_build = Some(Default::default());
         let (graph, records) = (self.graph.clone(), self.records.clone());
-        ColumnBuild { columns: Columns::new(fields), graph, records }
+        ColumnBuild {
+            columns: Columns::new(fields, self.columns.share.room.clone()),
+            graph,
+            records,
+        }
     }
 
     /// Returns the former columns, which take a while to free.
@@ -54,33 +64,36 @@ impl ColumnBuild {
         let slabs = Vec::from_iter(graph.all_slabs().filter(|_| has_work).cloned());
         drop(graph);
         let (mut cursor, mut keys) = (RecordCursor::new(&records), Vec::new());
-        let mut found = vec![(Vec::new(), Vec::new()); columns.fields.len()];
         for slab in slabs {
+            let number = columns.number(slab.id());
+            let other_bytes = columns.share.bytes() - columns.bytes_with(number);
+            let mut found = vec![(Vec::new(), Vec::new()); columns.fields.len()];
             for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
                 let document = cursor.payload(slab.place(slot)).ok().map(Document::parse);
                 for (field, (entries, odd)) in columns.fields.iter().zip(&mut found) {
                     match document
                         .as_ref()
                         .and_then(|it| it.keys(&field.path, field.kind, &mut keys))
+                        .filter(|keys| columns.share.admits(keys, 0))
                     {
-                        Some(keys) => entries.extend(keys.iter().map(|&key| (key, slot as u16))),
+                        Some(keys) => {
+                            columns.share.resize(columns.share.bytes() + KEY_BYTES * keys.len());
+                            entries.extend(keys.iter().map(|&key| (key, slot as u16)));
+                        }
                         None => odd.push(slot as u16),
                     }
                 }
             }
-            let number = columns.number(slab.id());
-            for (field, (entries, odd)) in columns.fields.iter_mut().zip(&mut found) {
-                field.columns[number as usize] = Column::of(entries, odd);
+            for (field, (mut entries, odd)) in columns.fields.iter_mut().zip(found) {
+                let column = Column::of(&mut entries, &odd);
+                let coarse = column.all_keys().filter_map(|key| coarse_key(field.kind, key));
+                let mut last = None;
+                let distinct = coarse.filter(|&key| last.replace(key) != Some(key));
+                field.holders.extend(distinct.map(|key| (key, number)));
                 field.odd_slabs.extend(odd.first().map(|_| number));
-                odd.clear();
+                field.columns[number as usize] = column;
             }
-        }
-        for field in &mut columns.fields {
-            let kind = field.kind;
-            let entries = (0..).zip(&field.columns).flat_map(|(number, column)| {
-                column.all_keys().filter_map(move |key| Some((coarse_key(kind, key)?, number)))
-            });
-            field.holders = entries.collect();
+            columns.share.resize(other_bytes + columns.bytes_with(number));
         }
         columns
     }

@@ -41,6 +41,8 @@ struct Listed {
 }
 
 impl Column {
+    pub const EMPTY_BYTES: usize = size_of::<(Self, Listed)>();
+
     /// Makes a column at once, from each key with its slot.
     pub fn of(entries: &mut Vec<(u64, u16)>, odd: &[u16]) -> Self {
         let mut column = Self { odd_slots: odd.len() as u32, ..Self::default() };
@@ -91,9 +93,10 @@ impl Column {
         }
     }
 
-    /// Empties a slot, and appends the keys that the slab may thereby have lost.
-    pub fn clear(&mut self, slot: usize, lost: &mut Vec<u64>) {
-        let Some(rank) = self.ranks.get_mut(slot) else { return };
+    /// Empties a slot, and appends the keys that the slab may thereby have lost. Returns how many it had.
+    pub fn clear(&mut self, slot: usize, lost: &mut Vec<u64>) -> usize {
+        let Some(rank) = self.ranks.get_mut(slot) else { return 0 };
+        let mut had = 0;
         match std::mem::replace(rank, NONE) {
             NONE => {}
             ODD => self.odd_slots -= 1,
@@ -101,12 +104,17 @@ impl Column {
                 let (Listed { keys, slots }, slot) = (&mut *self.listed, slot as u16);
                 let mut owners = slots.iter();
                 lost.extend(keys.extract_if(.., |_| owners.next() == Some(&slot)));
+                had = slots.len() - keys.len();
                 slots.retain(|&owner| owner != slot);
+                release(keys);
+                release(slots);
                 self.listed_slots -= 1;
             }
             rank => {
+                had = 1;
                 if self.postings.remove(rank.into(), slot as u16) {
                     lost.push(self.keys.remove(rank.into()));
+                    release(&mut self.keys);
                     shift_ranks(&mut self.ranks, rank, -1);
                     self.pivots = Pivots::of(&self.keys);
                 }
@@ -115,6 +123,7 @@ impl Column {
         if self.keys.is_empty() && self.listed_slots + self.odd_slots == 0 {
             *self = Self::default();
         }
+        had
     }
 
     /// Gives an empty slot its distinct keys, in order. `None` makes it odd.
@@ -146,8 +155,8 @@ impl Column {
         }
     }
 
-    pub fn has_odd_slots(&self) -> bool {
-        self.odd_slots > 0
+    pub fn odd_slots(&self) -> usize {
+        self.odd_slots as usize
     }
 
     /// Every key of the slab, some of them more than once.
@@ -269,7 +278,7 @@ impl Column {
             self.keys.capacity() + self.listed.keys.capacity(),
             self.ranks.capacity() + self.listed.slots.capacity(),
         );
-        size_of::<(Self, Listed)>()
+        Self::EMPTY_BYTES
             + self.postings.memory_bytes()
             + keys * size_of::<u64>()
             + shorts * size_of::<u16>()
@@ -297,6 +306,13 @@ impl Listed {
 pub(super) fn reserve<T>(list: &mut Vec<T>, more: usize) {
     if list.capacity() - list.len() < more {
         list.reserve_exact(more + list.len() / 8);
+    }
+}
+
+/// Gives back the memory of removed items, once that is twice what [`reserve`] would add.
+pub(super) fn release<T>(list: &mut Vec<T>) {
+    if list.capacity() - list.len() > 16 + list.len() / 4 {
+        list.shrink_to_fit();
     }
 }
 

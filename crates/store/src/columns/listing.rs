@@ -55,7 +55,7 @@ fn candidates(
 ) -> Vec<Candidate> {
     let mut narrow = Vec::with_capacity(slabs.len());
     for (at, found) in columns_for(first, slabs).into_iter().enumerate() {
-        let Some((column, spans)) = found.filter(|(column, _)| !column.has_odd_slots()) else {
+        let Some((column, spans)) = found.filter(|(column, _)| column.odd_slots() == 0) else {
             is_broad(at);
             continue;
         };

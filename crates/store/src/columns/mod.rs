@@ -12,6 +12,7 @@ mod mask;
 mod matching;
 mod pivots;
 mod postings;
+mod room;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ pub use self::build::ColumnBuild;
 use self::column::Column;
 pub use self::mask::SlotMask;
 pub use self::matching::Verdict;
+pub use self::room::ColumnRoom;
+use self::room::{KEY_BYTES, Share};
 use crate::VectorIndex;
 
 /// What an entry of a B-tree of eight-byte keys takes, with its share of the half-empty nodes.
@@ -36,6 +39,7 @@ pub struct Columns {
     /// The slabs that have had a payload. A slab's *number* is its position here.
     slabs: Vec<SlabId>,
     numbers: FxHashMap<SlabId, u32>,
+    share: Share,
 }
 
 #[derive(Clone)]
@@ -52,7 +56,7 @@ struct Field {
 }
 
 impl Columns {
-    fn new(fields: &Fields) -> Self {
+    fn new(fields: &Fields, room: ColumnRoom) -> Self {
         let field = |(path, &kind): (&String, _)| Field {
             path: path.clone(),
             kind,
@@ -60,7 +64,11 @@ impl Columns {
             holders: BTreeSet::new(),
             odd_slabs: BTreeSet::new(),
         };
-        Self { fields: fields.iter().map(field).collect(), ..Self::default() }
+        Self {
+            fields: fields.iter().map(field).collect(),
+            share: Share::of(room),
+            ..Self::default()
+        }
     }
 
     pub fn are_for(&self, fields: &Fields) -> bool {
@@ -68,9 +76,21 @@ impl Columns {
     }
 
     pub fn memory_bytes(&self) -> usize {
+        self.share.bytes()
+    }
+
+    /// The most that the keys which found no room would take. It visits every slab, if there are any.
+    pub fn lacking_bytes(&self) -> usize {
+        let Share { refused_slots, refused_keys, .. } = self.share;
+        let Some(keys_per_slot) = refused_keys.checked_div(refused_slots) else { return 0 };
+        let columns = self.fields.iter().flat_map(|field| &field.columns);
+        KEY_BYTES * keys_per_slot * refused_slots.min(columns.map(Column::odd_slots).sum())
+    }
+
+    /// What the columns of one slab take, with all fields' holders.
+    fn bytes_with(&self, number: u32) -> usize {
         let of_field = |field: &Field| {
-            let columns = field.columns.iter().map(Column::memory_bytes);
-            columns.sum::<usize>() + ENTRY_BYTES * field.holders.len()
+            field.columns[number as usize].memory_bytes() + ENTRY_BYTES * field.holders.len()
         };
         self.fields.iter().map(of_field).sum()
     }
@@ -78,6 +98,8 @@ impl Columns {
     fn number(&mut self, slab: SlabId) -> u32 {
         *self.numbers.entry(slab).or_insert_with(|| {
             self.fields.iter_mut().for_each(|field| field.columns.push(Column::default()));
+            let empty_bytes = self.fields.len() * Column::EMPTY_BYTES;
+            self.share.resize(self.share.bytes() + empty_bytes);
             self.slabs.push(slab);
             self.slabs.len() as u32 - 1
         })
@@ -93,6 +115,7 @@ impl Columns {
         columns().for_each(|column| column.prefetch_rank(slot));
         let document = Document::parse(stored);
         columns().for_each(|column| column.prefetch_key(slot));
+        let other_bytes = self.share.bytes() - self.bytes_with(number);
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
         for Field { path, kind, columns, holders, odd_slabs } in &mut self.fields {
             let (column, keys) =
@@ -100,9 +123,10 @@ impl Columns {
             if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {
                 continue;
             }
-            column.clear(slot, &mut lost);
+            let had = column.clear(slot, &mut lost);
+            let keys = keys.filter(|keys| self.share.admits(keys, had));
             column.fill(slot, keys);
-            _ = if column.has_odd_slots() {
+            _ = if column.odd_slots() > 0 {
                 odd_slabs.insert(number)
             } else {
                 odd_slabs.remove(&number)
@@ -116,6 +140,7 @@ impl Columns {
                 .for_each(|old| _ = holders.remove(&old));
             holders.extend(keys.into_iter().flatten().copied().filter_map(entry));
         }
+        self.share.resize(other_bytes + self.bytes_with(number));
     }
 }
 

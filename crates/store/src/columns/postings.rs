@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trellis_vector::prefetch;
 
-use super::column::reserve;
+use super::column::{release, reserve};
 
 #[derive(Clone, Default)]
 pub(super) struct Postings {
@@ -63,6 +63,8 @@ impl Postings {
         if was_last {
             self.ends.remove(rank);
         }
+        release(&mut self.slots);
+        release(&mut self.ends);
         was_last
     }
 

@@ -30,6 +30,9 @@ pub fn read_depth(threads: usize) -> usize {
 /// A thread that will not look at its reads for a while keeps this many times as many in flight.
 const AHEAD: usize = 4;
 
+/// The most requests that gather payloads at once, each of which may hold 64 KiB.
+const MOST_GATHERING: usize = 32;
+
 /// One read, which a backend owns until it has finished.
 struct BlockRead {
     handle: RecordHandle,
@@ -78,6 +81,9 @@ pub struct Reader<T> {
     /// arrival.
     queue: BTreeMap<(Moment, u64), RecordHandle>,
     queued: u64,
+    gathering: usize,
+    /// The requests that wait to gather payloads, in the order of the queue. They hold no bytes.
+    parked: BTreeMap<(Moment, u64), (RecordHandle, T)>,
     /// The requests for each block that is queued or in flight. They share one read.
     waiters: FxHashMap<BlockKey, Waiters<T>>,
     spare_waiters: Vec<Vec<Request<T>>>,
@@ -116,6 +122,8 @@ impl<T> Reader<T> {
             in_flight: 0,
             queue: BTreeMap::new(),
             queued: 0,
+            gathering: 0,
+            parked: BTreeMap::new(),
             waiters: FxHashMap::default(),
             spare_waiters: Vec::new(),
             spare_buffers: Vec::new(),
@@ -137,6 +145,12 @@ impl<T> Reader<T> {
     pub fn request(&mut self, handle: RecordHandle, since: Moment, tag: T) {
         let (mut gathered, mut block) = (Vec::new(), handle.block);
         if handle.wish != PayloadWish::None {
+            if self.gathering == MOST_GATHERING {
+                self.queued += 1;
+                self.parked.insert((since, self.queued), (handle, tag));
+                return;
+            }
+            self.gathering += 1;
             match self.cache.gather(&handle, &mut gathered) {
                 Some(missing) => block = missing,
                 None => gathered.clear(),
@@ -206,13 +220,15 @@ impl<T> Reader<T> {
                         gathered.extend(&contents[part]);
                         match self.cache.gather(&handle, &mut gathered) {
                             Some(next) => {
-                                self.await_block(next, since, Request { handle, gathered, tag })
+                                self.await_block(next, since, Request { handle, gathered, tag });
+                                continue;
                             }
                             None => answer(tag, Ok(handle.assemble(&gathered))),
                         }
                     }
                     payload => answer(tag, payload.map(|payload| handle.record_in(payload))),
                 }
+                self.gathering -= usize::from(handle.wish != PayloadWish::None);
             }
             if self.spare_waiters.len() < self.depth {
                 self.spare_waiters.push(waiters);
@@ -220,6 +236,11 @@ impl<T> Reader<T> {
             self.spare_buffers.push(buffer);
         }
         self.finished = finished;
+        while self.gathering < MOST_GATHERING
+            && let Some(((since, _), (handle, tag))) = self.parked.pop_first()
+        {
+            self.request(handle, since, tag);
+        }
         self.submit();
     }
 

@@ -98,6 +98,16 @@ impl Replicas {
         self.all.iter().filter(|(_, replica)| is_wanted(replica)).map(|(&id, _)| id).collect()
     }
 
+    /// About how much memory the graphs that have yet to be loaded will take.
+    pub fn unloaded_bytes(&self) -> u64 {
+        let graph_bytes = |replica: &LocalReplica| {
+            let manifest = Manifest::decode(&replica.checkpoints.newest()?.1).ok()?;
+            manifest.layers.iter().map(|layer| layer.len).max()
+        };
+        let unloaded = self.all.values().filter(|replica| replica.presence() == Presence::OnDisk);
+        unloaded.filter_map(graph_bytes).sum()
+    }
+
     pub fn is_replaying(&self) -> bool {
         self.all.values().any(|replica| replica.presence() == Presence::Replaying)
     }
@@ -281,9 +291,10 @@ impl Replicas {
 fn read_checkpoint(cx: &mut MemberContext, id: PartitionId, manifest: Bytes, source: Source) {
     let (blobs, layout) = (cx.blobs(id), layout_of(cx, id));
     let lane = if manifest.is_empty() { Lane::Quick } else { Lane::Slow };
+    let room = cx.partitions.column_room().clone();
     let read = move |layout: Arc<WriteLayout>| {
         let manifest = (!manifest.is_empty()).then(|| Manifest::decode(&manifest)).transpose()?;
-        Stored::load(&blobs, &layout, manifest.as_ref()).map(Box::new)
+        Stored::load(&blobs, &layout, manifest.as_ref(), &room).map(Box::new)
     };
     cx.spawn(lane, move || JobResult::Replica(id, Done::Read(source, layout.map(read))));
 }

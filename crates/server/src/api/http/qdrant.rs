@@ -2,20 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, Error, FilterRequest, Id, Point,
-    PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply, payload,
+    Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, FilterRequest, Id,
+    Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply,
+    payload,
 };
 use trellis_cluster::CollectionMetadata;
-use trellis_qdrant::{ADVICE, Backend, PayloadEdit, Route, Target};
+use trellis_qdrant::{ADVICE, Backend, PayloadEdit, Route, Selection, Target};
 use trellis_replica::Edit;
 use trellis_types::CollectionId;
 use trellis_types::timing::LOOKUP_TIMEOUT;
@@ -24,13 +27,16 @@ use super::json::parse_body;
 use crate::api::call::Call;
 use crate::api::counts::Traffic;
 use crate::api::pieces::MAX_INLINE_FLOATS;
-use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, cursor_at};
+use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, POINTS_PER_READ, cursor_at};
 use crate::api::service::Service;
 use crate::connections::Charge;
 use crate::handle::from_node;
+use crate::memory::Claim;
 
 /// What a point in a reply takes, with its JSON, apart from its vector and its payload.
 const POINT_BYTES: usize = 256;
+/// Points that take more than this are claimed, and not charged.
+const MAX_CHARGED_BYTES: usize = 1 << 20;
 
 struct OwnCalls<'a> {
     service: &'a Service,
@@ -41,7 +47,16 @@ struct OwnCalls<'a> {
     traffic: Option<Traffic>,
     /// For all the points that have been read. One request may make many calls, each of which replaces
     /// the charge of the one before.
-    points: Mutex<Charge>,
+    points: Mutex<Held>,
+}
+
+/// The memory of the points for a reply, and of their JSON.
+#[derive(Default)]
+struct Held {
+    bytes: usize,
+    charge: Option<Charge>,
+    /// In place of the charge, once that is large. A pool would count only a part of it.
+    claim: Option<Claim>,
 }
 
 pub async fn serve(
@@ -54,21 +69,23 @@ pub async fn serve(
     let body = Mutex::new(if body.is_empty() { "{}".into() } else { body });
     let traffic = (route.is_search().then_some(Traffic::Searches))
         .or(route.is_write_of_points().then_some(Traffic::Writes));
-    let own = OwnCalls {
-        service,
-        call,
-        traffic,
-        body,
-        began: Instant::now(),
-        points: call.new_charge().into(),
-    };
+    let own =
+        OwnCalls { service, call, traffic, body, began: Instant::now(), points: Mutex::default() };
     let result = match trellis_qdrant::answer(&own, route, query).await {
         Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
         Err(error) => return refuse(error),
     };
-    let (print, charge) = (move || Json(result).into_response(), own.points.into_inner());
-    let is_small = charge.bytes() <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
-    call.keep(charge);
+    let Held { bytes, charge, claim } = own.points.into_inner();
+    charge.into_iter().for_each(|charge| call.keep(charge));
+    let is_small = bytes <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
+    let print = move || {
+        // A buffer that grew would be held twice while it moved.
+        let (mut json, _claim) = (Vec::with_capacity(bytes), claim);
+        match serde_json::to_writer(&mut json, &result) {
+            Ok(()) => ([(CONTENT_TYPE, "application/json")], json).into_response(),
+            Err(error) => refuse(Error::internal(error)),
+        }
+    };
     if is_small { print() } else { call.offload(print).await.unwrap_or_else(refuse) }
 }
 
@@ -96,14 +113,31 @@ impl OwnCalls<'_> {
         let bytes = |(floats, json): (usize, &str)| {
             POINT_BYTES + BYTES_PER_FLOAT * floats + PAYLOAD_COPIES * json.len()
         };
-        let mut charge = self.points.lock();
-        let total = charge.bytes() + points.map(bytes).sum::<usize>();
-        charge.resize(total)
+        let mut held = self.points.lock();
+        held.bytes += points.map(bytes).sum::<usize>();
+        let Held { bytes, charge, claim } = &mut *held;
+        if *bytes <= MAX_CHARGED_BYTES {
+            return charge.get_or_insert_with(|| self.call.new_charge()).resize(*bytes);
+        }
+        (*charge, *claim) = (None, None);
+        *claim = Some(self.call.claim_apart(*bytes)?);
+        Ok(())
     }
 
-    fn hold_stored(&self, points: &[StoredPoint]) -> Result<()> {
+    /// Keeps and charges for only what is selected of the points.
+    async fn hold_stored(
+        &self,
+        mut points: Vec<StoredPoint>,
+        selection: &Selection,
+    ) -> Result<Vec<StoredPoint>> {
+        for point in &mut points {
+            selection.trim(point);
+            if selection.picks_members() {
+                tokio::task::coop::consume_budget().await;
+            }
+        }
         drop(self.call.take_charge());
-        self.hold(points.iter().map(|point| (point.vector.len(), point.payload())))
+        self.hold(points.iter().map(|point| (point.vector.len(), point.payload()))).map(|()| points)
     }
 }
 
@@ -224,31 +258,64 @@ impl Backend for OwnCalls<'_> {
         Ok(self.service.count(self.call, &target.name, request).await?.count)
     }
 
-    async fn get(&self, target: &Target, ids: Vec<Id>) -> Result<Vec<StoredPoint>> {
-        let (wanted, reply) = (ids.len(), self.service.get(self.call, &target.name, ids).await?);
-        if reply.partial() && reply.points.len() < wanted {
-            return Err(Error::unavailable(
-                "the collection has lost a partition, which may have had some of the points",
-            ));
+    async fn get(
+        &self,
+        target: &Target,
+        ids: Vec<Id>,
+        selection: &Selection,
+    ) -> Result<Vec<StoredPoint>> {
+        let (mut rest, mut at_once, mut points) = (&ids[..], ids.len(), Vec::new());
+        loop {
+            let (part, later) = rest.split_at(at_once.min(rest.len()));
+            let reply = match self.service.get(self.call, &target.name, part.to_vec()).await {
+                // Trellis's own get returns whole points, and limits their size.
+                Err(error) if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ => {
+                    at_once = POINTS_PER_READ;
+                    continue;
+                }
+                reply => reply?,
+            };
+            if reply.partial() && reply.points.len() < part.len() {
+                return Err(Error::unavailable(
+                    "the collection has lost a partition, which may have had some of the points",
+                ));
+            }
+            points.extend(self.hold_stored(reply.points, selection).await?);
+            rest = later;
+            if rest.is_empty() {
+                return Ok(points);
+            }
         }
-        self.hold_stored(&reply.points).map(|()| reply.points)
     }
 
     fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id> {
         Ok(cursor_at(id.key(target.id_type)?, target.id_type).into())
     }
 
-    async fn scroll(&self, target: &Target, request: ScrollRequest) -> Result<PointPage> {
+    async fn scroll(
+        &self,
+        target: &Target,
+        request: ScrollRequest,
+        selection: &Selection,
+    ) -> Result<PointPage> {
         let page = self.service.scroll(self.call, &target.name, request).await?;
-        self.hold_stored(&page.points).map(|()| page)
+        Ok(PointPage { points: self.hold_stored(page.points, selection).await?, ..page })
     }
 
-    async fn search(&self, target: &Target, search: SearchRequest) -> Result<SearchReply> {
-        let reply = self.service.search(self.call, &target.name, search).await?;
+    async fn search(
+        &self,
+        target: &Target,
+        search: SearchRequest,
+        selection: &Selection,
+    ) -> Result<SearchReply> {
+        let search = SearchRequest { with_payload: selection.has_payload, ..search };
+        let members = selection.picks_members().then(|| Arc::new(selection.clone()));
+        let (reply, _charge) =
+            self.service.search_selecting(self.call, &target.name, search, members).await?;
         self.hold(reply.hits.iter().map(|hit| (0, hit.payload()))).map(|()| reply)
     }
 
     fn release_points(&self) {
-        *self.points.lock() = self.call.new_charge();
+        *self.points.lock() = Held::default();
     }
 }

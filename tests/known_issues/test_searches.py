@@ -20,7 +20,6 @@ def test_each_value_of_a_list_has_its_nearest_point_in_a_group(lab):
     promised([hit["id"] for hit in hits] == [1, 2, 3], hits)
 
 
-@known_issue(210)
 def test_a_text_filter_keeps_marks_within_words_and_folds_case(lab):
     lab.up(1)
     lab.create()
@@ -55,7 +54,6 @@ def test_a_count_goes_round_a_broken_link(lab):
         promised(reply.get("count") == 20_000, reply)
 
 
-@known_issue(213)
 def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
     lab.up(1)
     lab.create(id_type="string")

@@ -42,7 +42,6 @@ def revive_without(lab, lost):
         lab.start(server, "--revive")
 
 
-@known_issue(111)
 def test_a_partition_whose_survivor_has_no_files_is_given_up(lab):
     lab.up(5)
     lab.load(random_vectors(3000))

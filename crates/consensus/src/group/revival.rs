@@ -4,8 +4,8 @@
 //! lost. A replica does this only when it has just heard all of the following:
 //!
 //! 1. So many of its voters will never run again that no quorum is left.
-//! 2. No server of its membership or of the host's placement has a later replica than it knows of.
-//!    Otherwise it may have missed its own removal, and the group may live on elsewhere.
+//! 2. No server of the cluster has a later replica than it knows of, and the host is sure which servers
+//!    those are. Otherwise it may have missed its own removal, and the group may live on elsewhere.
 //! 3. No surviving replica has a later log. If one has, that one is asked to revive the group.
 //!
 //! Survivors with equal logs may all do so at once. They choose the same voters, and then hold an
@@ -35,8 +35,10 @@ pub(crate) struct RevivalTerms<'a> {
     /// An operator has asked this server to revive its groups.
     pub is_wanted: bool,
     pub leader: Option<ServerId>,
-    /// A server that is down, and that this group must hear from although it is no member.
-    pub awaited: Option<ServerId>,
+    /// The cluster's servers, but for those that are down and that an operator has said to do without.
+    pub servers: &'a dyn Fn() -> BTreeSet<ServerId>,
+    /// Why the host allows no revival yet.
+    pub hold: Option<&'a str>,
     pub incarnation: Incarnation,
     /// Whether a server has left the cluster for good.
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
@@ -65,7 +67,7 @@ pub(super) struct Revival {
     pub unlogged: Option<LogEnd>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 enum Declined {
     #[error("it has a leader, so it needs no revival")]
     HasLeader,
@@ -82,6 +84,8 @@ enum Declined {
          with --without-witness {0}"
     )]
     Awaited(ServerId),
+    #[error("{0}")]
+    Held(String),
     #[error("a majority of its voters still have their disks")]
     HasQuorum,
     #[error("server {0} has a later replica; restart that server with --revive")]
@@ -147,7 +151,7 @@ impl Group {
                 self.adopt_membership(next, effects);
                 self.expect_leader_soon();
             }
-            Err(why) if self.revival.declined.replace(why) == Some(why) => {}
+            Err(ref why) if self.revival.declined.replace(why.clone()).as_ref() == Some(why) => {}
             Err(why @ Declined::HasLeader) => {
                 tracing::info!(group = %self.id, "not reviving the group: {why}")
             }
@@ -165,7 +169,10 @@ impl Group {
         let mut servers = placed | &self.desired_read_replicas;
         servers.extend(self.membership.servers().into_iter().chain(latest.servers()));
         servers.retain(|&server| server != self.me.server && !(terms.is_removed)(server));
-        self.inquire(&servers, &latest, terms, effects);
+        // A placement says where replicas should be. One may be left anywhere.
+        let mut others = &(terms.servers)() - &servers;
+        others.retain(|&server| server != self.me.server && !(terms.is_removed)(server));
+        self.inquire(&(&servers | &others), &latest, terms, effects);
 
         let was_voter = |id| self.membership.is_voter(id) || latest.is_voter(id);
         // Voters with equal logs rank equally. A replica with no vote is not among the voters that
@@ -202,8 +209,14 @@ impl Group {
         if self.membership.majority_value(|id| !is_lost(id)) {
             return Err(Declined::HasQuorum);
         }
-        if let Some(server) = terms.awaited {
+        let is_unheard = |&server: &ServerId| {
+            !self.has_survivor_on(server) && self.answer(latest.next_member_on(server)).is_none()
+        };
+        if let Some(server) = others.into_iter().find(is_unheard) {
             return Err(Declined::Awaited(server));
+        }
+        if let Some(why) = terms.hold {
+            return Err(Declined::Held(why.into()));
         }
         let me = GroupMember { id: self.me, incarnation: terms.incarnation };
         Ok(latest.revived(me, is_running, was_voter))
@@ -224,18 +237,28 @@ impl Group {
         let next = |&server| (latest.next_member_on(server), (terms.incarnation_of)(server));
         let unheard = servers.iter().filter(|&&server| !self.has_survivor_on(server));
         for (to, incarnation) in unapplied.chain(unheard.map(next)) {
-            let heartbeat = GroupHeartbeat {
-                incarnation,
-                term: self.node.raft.term,
-                sender_role: SenderRole::Neither,
-                log_end: self.log_end(),
-                asked: None,
-                grant: None,
-                report: self.leases.report(&self.membership),
-                is_urgent: false,
-            };
-            self.send(to, GroupMessage::Heartbeat(heartbeat), effects);
+            self.introduce(to, incarnation, effects);
         }
+    }
+
+    /// Sends a heartbeat that says only that this replica runs, and how far its log has got.
+    pub fn introduce(&self, to: MemberId, incarnation: Option<Incarnation>, effects: &mut Effects) {
+        let heartbeat = GroupHeartbeat {
+            incarnation,
+            term: self.node.raft.term,
+            sender_role: SenderRole::Neither,
+            log_end: self.log_end(),
+            asked: None,
+            grant: None,
+            report: self.leases.report(&self.membership),
+            is_urgent: false,
+        };
+        self.send(to, GroupMessage::Heartbeat(heartbeat), effects);
+    }
+
+    /// Whether only the host keeps this replica from reviving the group.
+    pub fn is_revival_held(&self) -> bool {
+        matches!(self.revival.declined, Some(Declined::Held(_)))
     }
 
     /// The last membership in the log, whether or not it is known to be committed. The lost voters

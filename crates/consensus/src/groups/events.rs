@@ -13,7 +13,7 @@ use crate::lease::Stamp;
 use crate::log::LogRecord;
 use crate::membership::Refounded;
 use crate::output::{GroupEvent, Output};
-use crate::wire::{GroupEnvelope, GroupMessage, Notes, Packet, Roles};
+use crate::wire::{GroupEnvelope, GroupMessage, Notes, Packet, Roles, SenderRole};
 use crate::witness::BootId;
 
 const KEPT_OUTPUTS: usize = 256;
@@ -69,6 +69,15 @@ impl Groups {
         }
 
         let Some(member) = envelope.addressee() else { return };
+        // The sender may be about to revive the group, and too far behind to know of the replica here.
+        if let (Some(later), GroupMessage::Heartbeat(beat)) =
+            (self.groups.get(&id), &envelope.message)
+            && hosted_serial > Some(to.serial)
+            && self.predates_loss(id)
+            && matches!(beat.sender_role, SenderRole::Neither)
+        {
+            later.introduce(from, None, &mut self.effects);
+        }
         let answer = if !self.may_host(id, member) || hosted_serial > Some(member.id.serial) {
             GroupMessage::Lost(self.incarnation)
         } else if let GroupMessage::Offer(snapshot) = envelope.message {
@@ -163,10 +172,10 @@ impl Groups {
             group.tick(slow, now, &mut self.effects);
             group.hand_over_if_stuck(self.is_disk_full);
             group.forget_returned(&incarnation_of);
-            let is_awaited = |id: &_| !self.peers.is_up(*id) && !self.required.waived.contains(id);
-            let needs_all = self.copied_to_all.filter(|&id| id == group.id());
+            let counts = |id: &_| self.peers.is_up(*id) || !self.required.waived.contains(id);
             let terms = RevivalTerms {
-                awaited: needs_all.and_then(|_| self.peers.listed().find(is_awaited)),
+                servers: &|| self.peers.listed().filter(counts).collect(),
+                hold: self.revival_hold.as_deref(),
                 is_wanted: self.may_revive,
                 leader: self.peers.leader(group.id()),
                 incarnation: self.incarnation,

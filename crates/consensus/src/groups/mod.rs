@@ -57,8 +57,8 @@ pub struct Groups {
     format: FormatVersion,
     /// This server vouches for no disk.
     is_abstaining: bool,
-    /// The group whose state every server keeps a copy of.
-    copied_to_all: Option<GroupId>,
+    /// Why the host allows no revival yet.
+    revival_hold: Option<String>,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
     ticks: u64,
     next_tick: Moment,
@@ -113,7 +113,7 @@ impl Groups {
             may_revive: false,
             format: FormatVersion::FLOOR,
             is_abstaining: false,
-            copied_to_all: None,
+            revival_hold: None,
             is_removed: Box::new(|_| false),
             ticks: 0,
             next_tick: now,
@@ -428,9 +428,15 @@ impl Groups {
         self.may_revive = true;
     }
 
-    /// Makes a group's revival wait until every server is up, since any may have the newest copy of its state.
-    pub fn revive_only_with_all_servers(&mut self, group: GroupId) {
-        self.copied_to_all = Some(group);
+    /// Makes revivals wait, for a reason that is logged, or with `None` lets them go on. A revival asks
+    /// the [cluster's servers](Self::set_servers), so it must wait while those may be out of date.
+    pub fn hold_revivals(&mut self, why: Option<String>) {
+        self.revival_hold = why;
+    }
+
+    /// Whether a group would be revived but for that.
+    pub fn is_revival_held(&self) -> bool {
+        self.groups.values().any(Group::is_revival_held)
     }
 
     pub fn forbid_revival(&mut self) {

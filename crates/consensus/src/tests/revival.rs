@@ -172,3 +172,21 @@ fn a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one() {
     });
     cluster.write();
 }
+
+#[test]
+fn a_replica_that_the_placement_has_given_up_is_used_if_it_is_the_latest() {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.kill(2);
+    for placement in [[0, 1, 4], [0, 1, 3]] {
+        cluster.wait_until("the replica has moved", |c| {
+            c.set_replicas(GROUP, &placement);
+            voter_sets(c, placement[2]) == [BTreeSet::from_iter(ids(&placement))]
+        });
+    }
+    cluster.write();
+    cluster.run_for(ms(500));
+    (0..2).for_each(|server| cluster.kill(server));
+    cluster.start(2);
+    revive(&mut cluster, &[0, 1], &[2], &[0, 1, 2]);
+    wait_until_whole(&mut cluster, &[0, 1, 2]);
+}

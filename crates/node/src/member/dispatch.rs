@@ -97,6 +97,13 @@ impl Member {
             Ok(Envelope::IdWanted(claim, incarnation)) => {
                 self.addresses.handle_claim(&mut self.cx, claim, incarnation)
             }
+            Ok(Envelope::RollCall { from, name }) => {
+                let metadata = Some((self.cx.metadata.cluster, self.cx.metadata.version));
+                self.cx.outputs.push(Envelope::Present { name, metadata }.send_to(from))
+            }
+            Ok(Envelope::Present { name, metadata }) => {
+                self.roll_call.handle_answer(&self.cx, name, metadata)
+            }
             Ok(
                 Envelope::Welcome(_)
                 | Envelope::WelcomeAs(..)
@@ -136,10 +143,11 @@ impl Member {
         cx.messenger.relay_routes.hear(from, &header.unheard, is_direct, cx.now);
         self.gossip.hear_of_version(cx, from, header.metadata_version);
         self.witnesses.hear(cx, header);
+        self.roll_call.hear(header);
         while !messages.is_empty() {
             match format::take(&mut messages) {
                 Ok(Message::Metadata(MetadataMessage::Copy(metadata)))
-                    if self.gossip.is_of_another_history(&metadata) =>
+                    if self.gossip.is_of_another_history(&metadata, self.cx.me) =>
                 {
                     return self.gossip.shun(header);
                 }
@@ -359,7 +367,7 @@ impl Member {
     pub(super) fn offer_applied_metadata(&mut self) {
         if let Some(metadata) = self.metadata_voter.metadata()
             && !self.metadata_voter.is_in_doubt(&self.cx)
-            && !self.gossip.is_of_another_history(&metadata)
+            && !self.gossip.is_of_another_history(&metadata, self.cx.me)
         {
             self.offer_metadata(metadata);
         }

@@ -6,6 +6,9 @@
 //! A [lone disk](super::lone_disk) that admits new servers begins another history. The two have different
 //! [marks](HistoryMark), and ignore each other. A cluster that grew before format 5 has none, so a server that offers a
 //! version which contradicts this one's is *shunned*. That ends when either side hears of a revival.
+//!
+//! So is a server that offers a revival which knew nothing of this one. That revival never heard this side, which
+//! may have an intact majority.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +32,10 @@ fn pause_after_copy(servers: usize) -> Duration {
     Duration::from_millis(10) * servers.saturating_sub(50) as u32
 }
 
+fn offer_of(header: &Header) -> (u64, u32) {
+    (header.boot_id, Metadata::revivals_before(header.metadata_version))
+}
+
 pub struct Gossip {
     /// The newest version that has arrived. It is in use once it has been saved.
     newest: Arc<Metadata>,
@@ -38,8 +45,8 @@ pub struct Gossip {
     is_saving: bool,
     /// Whether the version in use could not be saved.
     is_unsaved: bool,
-    /// The boot of each server that has offered a version from another history.
-    shunned: BTreeMap<ServerId, u64>,
+    /// The boot of each server that has offered a version from another history, and that version's revivals.
+    shunned: BTreeMap<ServerId, (u64, u32)>,
     /// The latest about a server of another history, and when it was logged.
     complaint: Option<(String, Moment)>,
 }
@@ -86,23 +93,33 @@ impl Gossip {
         metadata.version > self.newest.version && metadata.cluster == self.newest.cluster
     }
 
-    pub fn is_of_another_history(&self, metadata: &Metadata) -> bool {
-        self.is_news(metadata) && self.newest.cannot_lead_to(metadata)
+    pub fn is_of_another_history(&self, metadata: &Metadata, me: ServerId) -> bool {
+        let has_left_me_out = metadata.revivals() > self.newest.revivals()
+            && self.newest.servers.contains_key(&me)
+            && !metadata.servers.contains_key(&me);
+        self.is_news(metadata) && (has_left_me_out || self.newest.cannot_lead_to(metadata))
     }
 
     pub fn shun(&mut self, header: &Header) {
-        self.shunned.insert(header.from, header.boot_id);
+        self.shunned.insert(header.from, offer_of(header));
         self.newest_heard = self.newest.version;
     }
 
     /// Whether to ignore an envelope.
     pub fn shuns(&mut self, header: &Header, now: Moment) -> bool {
-        let is_shunned = self.shunned.get(&header.from) == Some(&header.boot_id)
-            && Metadata::revivals_before(header.metadata_version) == self.newest.revivals();
+        let is_shunned = self.shunned.get(&header.from) == Some(&offer_of(header))
+            || self.is_from_server_left_out(header);
         if is_shunned {
             self.complain_of(&header.endpoint, now);
         }
         is_shunned
+    }
+
+    /// Whether the sender joined after all that a revival here knew of.
+    fn is_from_server_left_out(&self, header: &Header) -> bool {
+        !self.newest.has_removed(header.from)
+            && !self.newest.servers.contains_key(&header.from)
+            && Metadata::revivals_before(header.metadata_version) < self.newest.revivals()
     }
 
     /// Whether an envelope has the mark of another history, and must be ignored.

@@ -11,7 +11,7 @@
 //! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
-//! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `keeper` |
+//! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
@@ -46,6 +46,7 @@ mod relay_routes;
 pub mod replicas;
 mod report;
 mod resource_monitor;
+mod roll_call;
 pub mod scrub;
 mod sizes;
 mod status;
@@ -122,6 +123,7 @@ pub struct Member {
     lookups: lookups::Lookups,
     replicas: replicas::Replicas,
     refounding: refounding::Refounding,
+    roll_call: roll_call::RollCall,
     keeper: keeper::Keeper,
     transfers: transfer::Transfers,
     log: log_writer::LogWriter,
@@ -155,7 +157,6 @@ impl Member {
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
-        cx.groups.revive_only_with_all_servers(METADATA_GROUP);
         if waivers.contains(&Waiver::LostWrites) {
             cx.groups.allow_revival();
         }
@@ -173,6 +174,7 @@ impl Member {
             lookups: lookups::Lookups::new(seed),
             replicas: replicas::Replicas::recover(&cx.groups),
             refounding: refounding::Refounding::new(seed),
+            roll_call: Default::default(),
             keeper: keeper::Keeper::new(kept, now),
             transfers: Default::default(),
             log: log_writer::LogWriter::new(log),
@@ -344,6 +346,7 @@ impl Member {
             cx.groups.probe_disk();
         }
         self.witnesses.end_lapsed_waivers(cx, &self.gossip);
+        cx.groups.hold_revivals(self.roll_call.obstacle(cx));
         upkeep::follow_load(cx, self.usage.search_load());
         self.usage.send_owed(cx);
         self.resource_monitor.measure_room(cx);
@@ -398,7 +401,9 @@ impl Member {
         known_voters::observe(cx);
         known_voters::report(cx);
         self.balancer.plan(cx, &mut self.changes);
-        self.refounding.poll(cx, &self.replicas);
+        self.roll_call.call(cx);
+        self.replicas.give_up_unloadable(cx);
+        self.refounding.poll(cx, &self.replicas, &self.roll_call);
         self.keeper.review(cx);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);

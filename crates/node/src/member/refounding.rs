@@ -22,6 +22,7 @@ use super::MemberContext;
 use super::changes::{self, MetadataChanges};
 use super::metadata_voter::MetadataVoter;
 use super::replicas::Replicas;
+use super::roll_call::RollCall;
 use crate::wire::{Message, RefoundingMessage};
 
 /// How many polls must find no replica. The answers to one poll are not given at one moment, so one
@@ -47,7 +48,7 @@ impl Refounding {
     }
 
     /// Asks every server about the groups that have no leader, and no replica here.
-    pub fn poll(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
+    pub fn poll(&mut self, cx: &mut MemberContext, replicas: &Replicas, roll_call: &RollCall) {
         let suspects = groups_in_service(cx)
             .filter(|&group| cx.groups.may_revive() && has_no_trace_of(cx, replicas, group));
         let polls = |group| (group, self.suspects.get(&group).copied().unwrap_or(0));
@@ -59,6 +60,12 @@ impl Refounding {
         self.round = self.round.wrapping_add(1);
         let may_complain = self.round.is_multiple_of(POLLS_PER_COMPLAINT);
         let groups = Vec::from_iter(self.suspects.keys().copied());
+        if let Some(why) = roll_call.obstacle(cx) {
+            if may_complain {
+                tracing::warn!(?groups, "not reviving the group if no replica is left: {why}");
+            }
+            return;
+        }
         if may_complain && !silent.is_empty() {
             tracing::warn!(
                 ?groups,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::RequiredWitnesses;
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::gossip::Gossip;
@@ -45,7 +45,7 @@ impl Witnesses {
         let is_led = cx.groups.may_revive()
             && cx.groups.is_admitted()
             && gossip.is_current(cx)
-            && groups_in_service(cx).all(|group| cx.has_leader(group));
+            && groups_in_service(cx).all(|group| has_working_leader(cx, group));
         self.led_since = is_led.then(|| self.led_since.unwrap_or(cx.now));
         let is_revived = self.led_since.is_some_and(|since| cx.now >= since + REVIVED_AFTER);
         if is_revived {
@@ -124,4 +124,10 @@ pub fn warning(cx: &MemberContext) -> Option<String> {
          it and mount that, or if the volume is lost for good, start it once with --moved",
         cx.me
     ))
+}
+
+/// A leader that cannot load its replica may yet be given up, and the group then needs reviving again.
+fn has_working_leader(cx: &MemberContext, group: PartitionId) -> bool {
+    let condition = cx.groups.leader(group).and_then(|leader| cx.liveness.condition(leader));
+    cx.has_leader(group) && condition.is_none_or(|leader| !leader.unloaded.contains(&group))
 }

@@ -19,6 +19,7 @@ mod migration;
 mod payload_changes;
 mod replacements;
 mod revival;
+mod revival_order;
 mod salvage;
 mod scrub;
 mod serving;

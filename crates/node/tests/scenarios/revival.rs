@@ -14,7 +14,7 @@ use trellis_types::{CollectionId, ServerId};
 use crate::cluster::{Cluster, config, settings, upsert};
 use crate::migration::THREE_SERVERS;
 
-fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId {
+pub fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId {
     match cluster.ask(address, Request::Create(Settings { name: name.into(), ..settings() })) {
         Reply::Changed { collection: Some(collection), .. } => collection,
         other => panic!("{other:?}"),

@@ -58,7 +58,7 @@ pub enum GroupEvent {
     /// `is_awaited` is set if a member cannot catch up until the checkpoint has been taken.
     CheckpointWanted { is_awaited: bool },
     /// The log now names this checkpoint durably, so the files of earlier ones may go.
-    CheckpointSaved { index: u64 },
+    CheckpointSaved { index: u64, manifest: Bytes },
     /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this
     /// server. Repeated every second while it is needed, so it may be ignored while busy.
     Fetch { from: ServerId, snapshot: Snapshot },

@@ -33,6 +33,9 @@ pub(crate) enum JobResult {
         metadata: Arc<Metadata>,
         is_saved: bool,
     },
+    /// How long the server had run, before this boot, since its last whole erasure began.
+    ErasureAgeRead(Option<std::time::Duration>),
+    ErasureAgeSaved,
     HintsSaved {
         is_saved: bool,
     },

@@ -11,11 +11,12 @@ use trellis_store::{
     BlobId, Blobs, CheckpointOptions, ColumnRoom, Component, Error, Manifest, Result, VectorIndex,
 };
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{Address, Moment, PointKey};
+use trellis_types::{Address, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::WriteLayout;
 use crate::context::WriteContext;
+use crate::erasure::ErasureReason;
 use crate::job::{Lane, Product};
 use crate::state::{
     Directory, DirectoryDelta, DirectoryEntry, PartitionState, ProtocolState, TableWriter, Totals,
@@ -158,6 +159,11 @@ impl ReplicaCheckpoint {
         &self.index.manifest
     }
 
+    /// Whether it was taken to leave out all that has been deleted.
+    pub fn has_erased(&self) -> bool {
+        self.has_erased
+    }
+
     /// Whether the disk had no room for a merge, so that another checkpoint should follow.
     pub fn is_cramped(&self) -> bool {
         self.index.is_cramped()
@@ -172,12 +178,10 @@ pub(crate) struct Saver {
     step: SaveStep,
     /// Whether a salvage has changed what only a checkpoint that is taken afresh would save.
     is_salvaged: bool,
-    /// When to see next whether the files hold anything that was deleted.
-    erase_at: Option<Moment>,
-    /// Whether they may, so that a checkpoint with no patience for garbage is due.
+    /// Whether the files may hold anything that was deleted, so that a checkpoint with no patience for garbage is due.
     must_erase: bool,
-    /// The count of entries at the last such checkpoint.
-    erased_entries: Option<u64>,
+    /// The totals at the last such checkpoint.
+    erased: Option<Totals>,
 }
 
 enum SaveStep {
@@ -194,9 +198,8 @@ impl Saver {
             saved: state.protocol.totals,
             step: SaveStep::Idle,
             is_salvaged: false,
-            erase_at: None,
             must_erase: false,
-            erased_entries: None,
+            erased: None,
         }
     }
 
@@ -251,17 +254,24 @@ impl Saver {
         1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0
     }
 
-    fn watch_erasure(&mut self, cx: &WriteContext, state: &PartitionState) {
-        if self.erase_at.is_none_or(|at| cx.now >= at) && self.is_idle() {
-            let Totals { deletes, entries, .. } = state.protocol.totals;
+    /// Makes a checkpoint due that leaves out all garbage, if there may be any. Returns `false` if one is
+    /// under way, which may be from before a delete.
+    pub fn begin_erasure(&mut self, state: &PartitionState, why: ErasureReason) -> bool {
+        let Totals { deletes, entries, .. } = state.protocol.totals;
+        let may_have_garbage = match why {
             // A change of payload leaves the old one behind too.
-            let has_had_garbage = deletes > 0 || state.index.read().records.are_extended();
-            self.must_erase |=
-                self.erase_at.is_some() && has_had_garbage && self.erased_entries != Some(entries);
-            let period = cx.erase_within.rewrite_period();
-            let share = if self.erase_at.is_some() { 1.0 } else { self.patience(state) };
-            self.erase_at = Some(cx.now + period.mul_f64(share));
-        }
+            ErasureReason::Due => {
+                (deletes > 0 || state.index.read().records.are_extended())
+                    && self.erased.is_none_or(|then| then.entries != entries)
+            }
+            ErasureReason::FullDisk => deletes > self.erased.map_or(0, |then| then.deletes),
+        };
+        self.must_erase |= may_have_garbage && self.is_idle();
+        self.is_idle()
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.must_erase
     }
 
     pub fn finish(&mut self, state: &mut PartitionState, checkpoint: Option<ReplicaCheckpoint>) {
@@ -271,8 +281,7 @@ impl Saver {
             (self.saved, self.is_salvaged) = (checkpoint.totals, false);
             if checkpoint.has_erased {
                 self.must_erase = false;
-                self.erased_entries =
-                    (!checkpoint.index.is_cramped()).then_some(self.saved.entries);
+                self.erased = (!checkpoint.index.is_cramped()).then_some(self.saved);
             }
             let parts = Box::new((checkpoint.index, checkpoint.captured));
             self.step = SaveStep::Installing(parts, Booking::default());
@@ -280,7 +289,6 @@ impl Saver {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        self.watch_erasure(cx, state);
         if let SaveStep::Installing(parts, booking) = &mut self.step
             && cx.may_do(booking, Chore::Install, INSTALL_STEP_COST)
         {

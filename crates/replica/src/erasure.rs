@@ -6,6 +6,14 @@
 
 use std::time::Duration;
 
+/// Why a replica's files are to be rewritten without their garbage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ErasureReason {
+    Due,
+    /// Deletes are how an operator makes room, so they must not wait for their time.
+    FullDisk,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct EraseWithin(pub Duration);
 

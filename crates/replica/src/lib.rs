@@ -58,7 +58,7 @@ pub use checkpoint::{
 pub use context::Output;
 pub use declared_fields::DeclaredFields;
 pub use edit::{Edit, Precondition};
-pub use erasure::EraseWithin;
+pub use erasure::{EraseWithin, ErasureReason};
 pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
 pub use long_vectors::PartitionSummary;

@@ -394,13 +394,17 @@ mod tests {
     fn a_revived_partition_is_not_searched_until_it_has_heard_from_all_the_others() {
         let world = &mut at_rest_after_writes(1);
         let (stored, before) = (get_all(world), partitions(world, 0));
-        let shared = |p: &PartitionStatus| {
-            Vec::from_iter(p.replicas.iter().copied().filter(|s| before[0].replicas.contains(s)))
+        let common = |p: &PartitionStatus, q: &PartitionStatus| {
+            Vec::from_iter(p.replicas.iter().copied().filter(|s| q.replicas.contains(s)))
         };
+        let has_partner = |q| before.iter().any(|p| common(p, q).len() == 2);
+        let first = before.iter().position(has_partner).unwrap();
+        let shared = |p: &PartitionStatus| common(p, &before[first]);
         let lost = before.iter().map(shared).find(|shared| shared.len() == 2).unwrap();
         let revived = Vec::from_iter(before.iter().filter(|p| shared(p) == lost).map(|p| p.id));
         let wiped = machines_of(world, &lost);
-        let down = machines_of(world, &before[0].replicas).into_iter().find(|m| !wiped.contains(m));
+        let down =
+            machines_of(world, &before[first].replicas).into_iter().find(|m| !wiped.contains(m));
         // Empty servers cannot vouch for the survivors' disks, so those would wait for this one.
         world.without_witnesses = vec![world.api_view(down.unwrap()).unwrap().server];
         world.crash(down.unwrap());
@@ -413,7 +417,7 @@ mod tests {
         assert!(revived.iter().all(|id| answer.missing_partitions.contains(id)), "{answer:?}");
 
         // The first partition's last replica was only down, so it has not been given up.
-        assert_eq!(after[0].leader, None);
+        assert_eq!(after[first].leader, None);
         world.start(down.unwrap()).unwrap();
         wait_until_whole(world).unwrap();
         assert_eq!(get_all(world), stored);

@@ -31,9 +31,9 @@ pub(super) struct SavedCheckpoint {
     applied_bytes: u64,
     /// The oldest batch that may hold an entry after the checkpoint.
     pub needs_batch: Option<u64>,
-    /// The index of each checkpoint whose log record is not synced yet, and the batch that holds
-    /// the record.
-    unsynced: VecDeque<(u64, u64)>,
+    /// The index and manifest of each checkpoint whose log record is not synced yet, and the batch
+    /// that holds the record.
+    unsynced: VecDeque<(u64, Bytes, u64)>,
 }
 
 impl SavedCheckpoint {
@@ -96,14 +96,17 @@ impl Group {
 
     fn save_checkpoint(&mut self, effects: &mut Effects) -> u64 {
         let batch = self.restate(effects);
-        self.saved.unsynced.push_back((self.checkpoint().index, batch));
+        let Checkpoint { index, manifest, .. } = &self.saved.checkpoint;
+        self.saved.unsynced.push_back((*index, manifest.clone(), batch));
         batch
     }
 
     pub(super) fn announce_saved_checkpoints(&mut self, effects: &mut Effects) {
         let unsynced = &mut self.saved.unsynced;
-        while let Some((index, _)) = unsynced.pop_front_if(|(_, b)| effects.log.is_synced(*b)) {
-            effects.tell(self.id, GroupEvent::CheckpointSaved { index });
+        while let Some((index, manifest, _)) =
+            unsynced.pop_front_if(|(.., b)| effects.log.is_synced(*b))
+        {
+            effects.tell(self.id, GroupEvent::CheckpointSaved { index, manifest });
         }
     }
 

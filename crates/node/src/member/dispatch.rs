@@ -325,6 +325,8 @@ impl Member {
                 }
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
+            JobResult::ErasureAgeRead(age) => self.eraser.handle_read(&self.cx, age),
+            JobResult::ErasureAgeSaved => self.eraser.handle_saved(),
             JobResult::HintsSaved { is_saved } => self.summaries.handle_saved(is_saved),
             JobResult::LapseSaved { waiver, is_saved } => {
                 self.witnesses.handle_lapse_saved(waiver, is_saved)

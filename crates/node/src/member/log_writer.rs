@@ -43,8 +43,6 @@ pub struct LogWriter {
     held_until: Moment,
     give_back_at: Moment,
     read_back_at: Moment,
-    /// When to begin next to replace the log's files, which hold the vectors of deleted points.
-    erase_at: Option<Moment>,
     /// Whether the next sync is to leave the present files.
     leaves_files: bool,
     /// The first batch after those in the files that were left, until they have been removed.
@@ -133,13 +131,17 @@ impl LogWriter {
         });
     }
 
-    /// Replaces all of the log's files from time to time. Only a sync leaves files or removes them, so
-    /// an idle log is made to sync.
-    pub fn erase_if_due(&mut self, cx: &mut MemberContext) {
-        let period = cx.config.erase_within.rewrite_period();
-        if cx.now >= *self.erase_at.get_or_insert(cx.now + period) && cx.groups.is_admitted() {
-            (self.erase_at, self.leaves_files) = (Some(cx.now + period), true);
-        }
+    /// Begins to replace all of the log's files, which hold the vectors of deleted points.
+    pub fn begin_erasure(&mut self) {
+        self.leaves_files = true;
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.leaves_files || self.erasing_before.is_some()
+    }
+
+    /// Only a sync leaves files or removes them, so an idle log is made to sync.
+    pub fn go_on_erasing(&mut self, cx: &mut MemberContext) {
         let is_released = self
             .erasing_before
             .take_if(|batch| *batch <= self.obsolete_before_batch && self.log.is_some());

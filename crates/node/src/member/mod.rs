@@ -12,7 +12,7 @@
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
-//! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
+//! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `eraser`, `unreadable` |
 //! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `readiness`, `summaries`, `status_poll`, `status` |
@@ -27,6 +27,7 @@ mod departure;
 mod disk_watch;
 mod dispatch;
 mod drops;
+mod eraser;
 mod gossip;
 pub mod growth;
 mod heat;
@@ -129,6 +130,7 @@ pub struct Member {
     log: log_writer::LogWriter,
     resource_monitor: resource_monitor::ResourceMonitor,
     scrub: scrub::Scrub,
+    eraser: eraser::Eraser,
     balancer: balance::Balancer,
     usage: heat::UsageReports,
     grower: growth::Grower,
@@ -180,6 +182,7 @@ impl Member {
             log: log_writer::LogWriter::new(log),
             resource_monitor: Default::default(),
             scrub: Default::default(),
+            eraser: Default::default(),
             balancer: Default::default(),
             usage: Default::default(),
             grower: Default::default(),
@@ -388,7 +391,8 @@ impl Member {
             self.summaries.memory_bytes(),
         );
         self.log.read_back_if_wanted(cx, &self.replicas);
-        self.log.erase_if_due(cx);
+        self.eraser.poll(cx, &mut self.replicas, &mut self.log);
+        self.log.go_on_erasing(cx);
         self.scrub.read_on(cx, &self.replicas, &self.routers);
         self.scrub.renew_enrolment_if_due(cx, &mut self.gossip);
         leadership::return_leaderships(cx);

@@ -6,6 +6,9 @@ use std::time::Duration;
 use trellis_graph::SlotState;
 use trellis_node::{Config, EraseWithin, Write, WriteOutcome};
 
+use trellis_store::{Faults, MemoryDisk};
+use trellis_types::CollectionId;
+
 use crate::cluster::{Cluster, config};
 
 const SERVERS: [&str; 3] = ["a", "b", "c"];
@@ -69,4 +72,108 @@ fn deleted_and_overwritten_vectors_leave_every_file_in_time_and_the_others_survi
     }
     cluster.run_for(5);
     assert_eq!(cluster.stored("a", collection), [0, 2, 4, 6, 7, 8, 9]);
+}
+
+/// Forty points, all of which are in segments.
+fn loaded(config: fn(&str) -> Config) -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::default();
+    for address in SERVERS {
+        cluster.start(address, erasing(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    for id in (0..40u64).rev() {
+        let upsert = Write::upsert(id.into(), vector(id));
+        assert_eq!(cluster.write("a", collection, upsert), WriteOutcome::Saved);
+    }
+    cluster.run_for(WITHIN_S / 2);
+    for address in SERVERS {
+        let disk = cluster.kill(address);
+        cluster.start(address, config(address), disk);
+        cluster.until_ready(address);
+    }
+    (cluster, collection)
+}
+
+fn delete(cluster: &mut Cluster, collection: CollectionId, id: u64) {
+    assert_eq!(
+        cluster.write("a", collection, Write::Delete { id: id.into() }),
+        WriteOutcome::Saved
+    );
+}
+
+#[test]
+fn restarts_do_not_put_erasure_off() {
+    let (mut cluster, collection) = loaded(erasing);
+    delete(&mut cluster, collection, 1);
+    for _ in 0..WITHIN_S / 5 {
+        let disk = cluster.kill("c");
+        cluster.start("c", erasing("c"), disk);
+        cluster.run_for(5);
+    }
+    assert!(!is_stored(&cluster, &bytes(1)));
+}
+
+#[test]
+fn one_restart_at_any_moment_leaves_no_deleted_vector_behind() {
+    for after_s in 1..=WITHIN_S / 3 {
+        let (mut cluster, collection) = loaded(erasing);
+        delete(&mut cluster, collection, 1);
+        cluster.run_for(after_s);
+        let disk = cluster.kill("c");
+        cluster.start("c", erasing("c"), disk);
+        cluster.run_for(WITHIN_S - after_s);
+        assert!(!is_stored(&cluster, &bytes(1)), "{after_s}");
+    }
+}
+
+#[test]
+fn a_blob_whose_removal_has_failed_is_found_and_removed() {
+    let (mut cluster, collection) = loaded(erasing);
+    let before = cluster.hosts["c"].disk.files();
+    delete(&mut cluster, collection, 1);
+    cluster.run_for(WITHIN_S);
+    let disk: Arc<dyn trellis_store::Disk> = cluster.hosts["c"].disk.clone();
+    let now = cluster.hosts["c"].disk.files();
+    for (name, contents) in before {
+        if name.starts_with("blob-") && !now.contains_key(&name) {
+            trellis_store::write_small_file(&disk, &name, &contents).unwrap();
+        }
+    }
+    assert!(is_stored(&cluster, &bytes(1)));
+    cluster.run_for(WITHIN_S / 3);
+    assert!(!is_stored(&cluster, &bytes(1)));
+}
+
+#[test]
+fn deletes_free_a_full_disk_long_before_they_are_due_to_be_erased() {
+    let (mut cluster, collection) = loaded(config);
+    let blob_bytes = |disk: &MemoryDisk| -> usize {
+        let blobs = disk.files().into_iter().filter(|(name, _)| name.starts_with("blob-"));
+        blobs.map(|(_, contents)| contents.len()).sum()
+    };
+    let before = blob_bytes(&cluster.hosts["a"].disk);
+    let short =
+        Faults { free_bytes: Some(config("a").reserved_disk_bytes * 3 / 4), ..Faults::default() };
+    cluster.hosts.values().for_each(|host| host.disk.set_faults(short));
+    cluster.run_for(2);
+    (0..40).for_each(|id| delete(&mut cluster, collection, id));
+    cluster.run_for(10);
+    assert!(blob_bytes(&cluster.hosts["a"].disk) < before);
+}
+
+#[test]
+#[should_panic(expected = "known issue 704")]
+fn known_issue_704_the_first_vector_of_a_cell_is_erased() {
+    let (mut cluster, collection) = loaded(erasing);
+    let anchor = |cluster: &Cluster| -> Vec<u8> {
+        let collection = cluster.hosts["a"].view.collections.values().next().unwrap();
+        let graph = &collection.local.values().next().unwrap().read().graph;
+        let slab = graph.all_slabs().next().unwrap();
+        slab.main_anchor().iter().flat_map(|x| x.to_le_bytes()).collect()
+    };
+    let first_point = anchor(&cluster);
+    delete(&mut cluster, collection, 39);
+    cluster.run_for(WITHIN_S);
+    assert!(!is_stored(&cluster, &first_point), "known issue 704");
 }

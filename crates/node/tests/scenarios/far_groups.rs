@@ -152,3 +152,17 @@ fn far_groups_outlast_further_power_cuts_in_which_the_servers_lose_their_hints_i
         assert_eq!(informed(&cluster, collection), others.len(), "after cut {damaged}");
     }
 }
+
+#[test]
+fn the_far_groups_of_a_dropped_collection_leave_the_disk() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    cluster.run_for(10);
+    let hints = |cluster: &Cluster| cluster.hosts["d"].disk.files().remove("hints").unwrap();
+    let before = hints(&cluster);
+    cluster.ask("a", Request::Change(trellis_cluster::MetadataCommand::Drop(collection)));
+    cluster.run_for(10);
+    assert!(hints(&cluster) != before);
+}

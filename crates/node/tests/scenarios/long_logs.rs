@@ -297,3 +297,25 @@ fn a_damaged_replica_is_repaired_though_a_checkpoint_is_always_due() {
     assert!(is_damaged.contains(&true), "the damage was not found");
     assert_eq!(is_damaged[7..], [false; 3], "{is_damaged:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 509")]
+fn known_issue_509_a_replica_with_many_damaged_segments_does_not_keep_the_log_long() {
+    let mut cluster = start(&["a"], short_log);
+    let (collection, _) = create(&mut cluster, "c");
+    let disk = cluster.hosts["a"].disk.clone();
+    let mut damaged = std::collections::BTreeSet::new();
+    for first in (1000..17_000).step_by(400) {
+        let more = Operation::Write((first..first + 400).map(upsert).collect());
+        cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(5)));
+        cluster.run_for(1);
+        for (name, bytes) in disk.files() {
+            let is_large = name.starts_with("blob-") && bytes.len() > 2 * PAGE_BYTES;
+            if is_large && damaged.insert(name.clone()) {
+                disk.flip_bit(&name, 8 * 2 * PAGE_BYTES as u64);
+            }
+        }
+    }
+    overwrite(&mut cluster, "a", collection, 150);
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "known issue 509");
+}

@@ -16,7 +16,7 @@ use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, 
 
 use crate::check::Check;
 use crate::context::WriteContext;
-use crate::erasure::EraseWithin;
+use crate::erasure::{EraseWithin, ErasureReason};
 use crate::gateway::Gateway;
 use crate::job::Product;
 use crate::leader::LeaderEvent;
@@ -278,6 +278,17 @@ impl Partitions {
     /// Whether enough has changed for a checkpoint to be worth its cost.
     pub fn checkpoint_due(&self, partition: PartitionId) -> bool {
         self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_due(&replica.state))
+    }
+
+    /// Makes a checkpoint due that erases what has been deleted. Returns `false` if it must be asked again.
+    pub fn begin_erasure(&mut self, partition: PartitionId, why: ErasureReason) -> bool {
+        let replica = self.replicas.get_mut(&partition);
+        replica.is_some_and(|replica| replica.saver.begin_erasure(&replica.state, why))
+    }
+
+    /// Whether that checkpoint has yet to be written.
+    pub fn is_erasing(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_erasing())
     }
 
     /// A measure of the RAM that a checkpoint would free, and of the replaying that it would save.

@@ -26,8 +26,8 @@ const UNSAVED_DIVISOR: u64 = 4;
 pub struct Checkpoints {
     /// The index and manifest of every checkpoint that a restart might find in the log.
     kept: Vec<(u64, Bytes)>,
-    /// The index of the last checkpoint that the log was said to name.
-    saved_index: Option<u64>,
+    /// Whether a checkpoint has been taken to erase deleted points, which the first one may hold.
+    has_erased: bool,
     is_wanted: bool,
     /// When to try again a merge for which the disk had no room.
     merge_at: Option<Moment>,
@@ -75,15 +75,11 @@ impl Checkpoints {
         (self.is_wanted, self.is_awaited) = (true, is_awaited);
     }
 
-    /// The log names the checkpoint at `index`, so no restart will need an earlier one.
-    pub(super) fn handle_saved(&mut self, index: u64) {
+    /// The log names this checkpoint, so no restart will need an earlier one, even of the same index.
+    pub(super) fn handle_saved(&mut self, index: u64, manifest: &Bytes) {
         self.kept.retain(|&(of, _)| of >= index);
-        // Checkpoints of one index are saved in turn, and each replaces the one before.
-        if self.saved_index.replace(index) == Some(index)
-            && self.kept.get(1).is_some_and(|&(of, _)| of == index)
-        {
-            self.kept.remove(0);
-        }
+        let earlier = self.kept.iter().position(|(_, own)| own == manifest);
+        self.kept.drain(..earlier.unwrap_or(0));
         self.has_garbage = true;
     }
 }
@@ -100,8 +96,8 @@ pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
 }
 
 /// The blobs that an imported partition began with, if one of its initial members may not have
-/// started yet. They must be kept, since that member cannot vote without them, and a group with no
-/// leader cannot send it a snapshot instead.
+/// started yet. They are kept until an erasure, since a group with no leader cannot send that member a
+/// snapshot. Without them it votes, but serves only after a repair.
 fn blobs_for_late_initial_members(cx: &MemberContext, id: PartitionId) -> Option<Vec<BlobId>> {
     let partition = cx.metadata.partitions.get(&id)?;
     let origin = partition.origin.as_ref()?;
@@ -162,6 +158,11 @@ impl Replicas {
         })
     }
 
+    /// Has every replica's blobs checked against the files that are really there, whatever left them behind.
+    pub fn suspect_garbage(&mut self) {
+        self.all.values_mut().for_each(|replica| replica.checkpoints.has_garbage = true);
+    }
+
     pub fn collect_garbage(&mut self, cx: &mut MemberContext, transfers: &Transfers) {
         let has_garbage = |LocalReplica { id, checkpoints, .. }: &LocalReplica| {
             checkpoints.has_garbage || !checkpoints.spared.is_subset(&transfers.pinned(*id))
@@ -182,7 +183,9 @@ impl Replicas {
             if let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&owner) {
                 (checkpoints.has_garbage, checkpoints.spared) = (false, pinned);
                 keep.extend(checkpoints.kept_blobs());
-                keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
+                if !checkpoints.has_erased {
+                    keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
+                }
             }
             let remove = move || JobResult::Replica(owner, Done::Collected(blobs.retain(keep)));
             cx.spawn(Lane::Transfer, remove);
@@ -200,6 +203,7 @@ impl Replicas {
             Ok(checkpoint) => {
                 tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
                 checkpoints.retry_at = Moment::ZERO;
+                checkpoints.has_erased |= checkpoint.has_erased();
                 checkpoints.merge_at = checkpoint.is_cramped().then(|| cx.now + RETRY_AFTER);
                 let manifest = Bytes::from(checkpoint.manifest().encode());
                 checkpoints.kept.push((mark.index, manifest.clone()));
@@ -213,5 +217,20 @@ impl Replicas {
                 self.handle_damage(cx, id, &error);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checkpoint_that_a_start_found_is_replaced_by_one_of_the_same_index() {
+        let [found, erased, unsaved] =
+            ["found", "erased", "unsaved"].map(|text| (7, Bytes::from(text)));
+        let kept = vec![found, erased.clone(), unsaved.clone()];
+        let mut checkpoints = Checkpoints { kept, ..Checkpoints::default() };
+        checkpoints.handle_saved(7, &erased.1);
+        assert_eq!(checkpoints.kept, [erased, unsaved]);
     }
 }

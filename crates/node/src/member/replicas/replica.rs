@@ -90,7 +90,9 @@ impl LocalReplica {
             GroupEvent::CheckpointWanted { is_awaited } => {
                 self.checkpoints.handle_wanted(is_awaited)
             }
-            GroupEvent::CheckpointSaved { index } => self.checkpoints.handle_saved(index),
+            GroupEvent::CheckpointSaved { index, manifest } => {
+                self.checkpoints.handle_saved(index, &manifest)
+            }
             _ => {}
         }
     }

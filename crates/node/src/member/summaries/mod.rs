@@ -90,7 +90,9 @@ impl Summaries {
         }
         self.grants.poll(cx);
         if is_tick {
-            self.fetched.retain(|id, _| cx.metadata.partitions.contains_key(id));
+            let dropped =
+                self.fetched.extract_if(.., |id, _| !cx.metadata.partitions.contains_key(id));
+            self.saver.is_unsaved |= dropped.count() > 0;
             self.ask_for_what_is_due(cx);
             self.saver.poll(cx, self.fetched.iter().map(|(&id, fetched)| (id, &fetched.summary)));
             self.is_unpublished |= std::mem::take(&mut self.is_extended);

@@ -8,4 +8,4 @@
 
 **Cost.** Not measured by itself.
 
-**Test.** Only its reproduction on real servers. The repository has none yet.
+**Test.** `a_filtered_search_finds_a_topic_that_came_after_the_import` and `a_filtered_search_finds_a_topic_that_is_moving_to_a_cell_of_its_own`.

@@ -8,4 +8,4 @@
 
 **Cost.** Not measured by itself.
 
-**Test.** Only its reproduction on real servers. The repository has none yet.
+**Test.** `a_partition_that_has_only_a_few_later_groups_lists_them_all`.

@@ -8,4 +8,4 @@
 
 **Cost.** It tunes nothing.
 
-**Test.** The repository has none yet.
+**Test.** `test_qdrants_hnsw_ef_loses_no_recall`.

@@ -8,4 +8,4 @@
 
 **Cost.** Not measured.
 
-**Test.** The repository has none yet.
+**Test.** `an_exact_search_passes_over_a_cell_that_is_only_being_prepared`.

@@ -324,6 +324,7 @@ impl Engine {
     ) -> Option<BatonStep> {
         slices::revise_plan(baton, collection);
         let (me, layout) = (self.me.server, &collection.layout);
+        baton.extend_scan_if_crowded(layout);
         let detector = &self.coordinator.detector;
         detector.ejected(now).for_each(|server| baton.progress.detours.avoid_server(server));
         let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));

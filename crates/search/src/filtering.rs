@@ -10,11 +10,13 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_filter::COST_PER_TURN;
+use trellis_routing::RoutingLayout;
 use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
 use trellis_types::{Address, CellId, PartitionId};
 use trellis_vector::Space;
 
 use crate::baton::Baton;
+use crate::gain::CERTAIN;
 
 /// Each new try has this many times as many spare vertices, up to the most.
 const WIDENING: usize = 6;
@@ -57,6 +59,12 @@ impl Filtering {
         self.spare <= MOST_SPARE
     }
 
+    /// The score of a centroid below which the partition's cells have been scanned.
+    pub fn covered(&self, partition: PartitionId) -> f32 {
+        let Plan::Scan { covered, .. } = &self.plan else { return f32::NEG_INFINITY };
+        covered.iter().find(|known| known.0 == partition).map_or(f32::NEG_INFINITY, |known| known.1)
+    }
+
     /// How often a holder has taken the scan further.
     pub fn advances(&self) -> usize {
         if let Plan::Scan { advances, .. } = self.plan { advances } else { 0 }
@@ -67,6 +75,44 @@ impl Baton {
     #[inline]
     pub fn scans_matches(&self) -> bool {
         matches!(self.progress.walk.filtering.plan, Plan::Scan { .. })
+    }
+
+    /// Whether a scan has more forwarding pointers than it can follow. It then has no horizon, and so
+    /// finds their vertices itself. Only a narrow filter lets so many be near, so it has few matches to score.
+    pub fn scans_every_cell(&self) -> bool {
+        self.scans_matches()
+            && self.progress.walk.filtering.spare == 0
+            && self.progress.forwarded_hits.is_crowded(self.query.k)
+    }
+
+    /// Whether the search has scored the matches in a cell of `partition`, or is sure to.
+    pub fn scans_cell(&self, cell: CellId, partition: PartitionId) -> bool {
+        let filtering = &self.progress.walk.filtering;
+        let covered = filtering.covered(partition);
+        let mut scanned = filtering.order.ranked.iter().take_while(|at| at.1 < covered);
+        self.query.is_exact
+            || self.scans_every_cell()
+            || covered == f32::INFINITY
+            || scanned.any(|at| at.0 == cell)
+    }
+
+    /// The partitions that a scan may need, each with how far it has been covered.
+    pub fn coverage(&self, layout: &RoutingLayout) -> impl Iterator<Item = (PartitionId, f32)> {
+        let walk = &self.progress.walk;
+        let former = layout.former.as_ref().filter(|_| walk.generation < layout.version.generation);
+        let all = layout.partitions.iter().take(former.map_or(usize::MAX, |it| it.partitions));
+        all.map(|at| (at.id, walk.filtering.covered(at.id)))
+    }
+
+    /// Sends a scan that has lost its horizon to every partition that has cells left.
+    pub fn extend_scan_if_crowded(&mut self, layout: &RoutingLayout) {
+        if self.scans_every_cell() && !self.is_sifting() {
+            let open = self.coverage(layout).filter(|at| at.1 < f32::INFINITY);
+            let open = Vec::from_iter(open.map(|at| (at.0, CERTAIN)));
+            let gains = &mut self.progress.walk.gains;
+            gains.retain(|known| open.iter().all(|at| at.0 != known.0));
+            gains.splice(..0, open);
+        }
     }
 
     /// What the columns say of a live vertex that is about to be listed.
@@ -129,6 +175,9 @@ impl Baton {
         let spare = &mut self.progress.walk.filtering.spare;
         self.query.is_exact = *spare == MOST_SPARE;
         *spare = (WIDENING * *spare).max(2 * self.query.k + 16).min(MOST_SPARE);
+        if self.query.is_exact {
+            self.progress.forwarded_hits.forget_left_out();
+        }
         self.progress.walk.effort.width = self.progress.walk.effort.width.max(self.ranks_to_list());
         true
     }

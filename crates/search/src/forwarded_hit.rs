@@ -9,16 +9,20 @@
 //!
 //! A vector that is reassigned to a new cell can slip past a search in the same way. Its pointer is
 //! followed like any other. [`crate::read_positions`] covers the pointers that are gone.
+//!
+//! A pointer does not say whether its vector matches a filter, and under a narrow one nearly every
+//! pointer is near enough. So a [scan](Baton::scans_cell) leaves out those to vertices that it finds itself.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::{Route, RoutingLayout};
-use trellis_store::{ForwardingPointer, SharedIndex};
+use trellis_store::{ForwardingPointer, LogPosition, SharedIndex};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
 use crate::baton::{Baton, Progress, Visit};
+use crate::filtering::Plan;
 use crate::provisional::ReplicaLookup;
 use crate::request::{Reason, Trace};
 use crate::shortlist::Shortlist;
@@ -74,6 +78,16 @@ impl ForwardedHits {
         }
     }
 
+    /// Whether only so much room is left that a scan must find further vertices by itself.
+    pub fn is_crowded(&self, k: usize) -> bool {
+        self.list.len() >= k + SPARE_FORWARDED_HITS / 2
+    }
+
+    /// Call this if the search is about to look through every partition's pointers again.
+    pub fn forget_left_out(&mut self) {
+        self.nearest_left_out = None;
+    }
+
     /// The lookups of the forwarded hits that have yet to be followed, each with its id.
     pub fn lookups(&mut self) -> impl Iterator<Item = (PointKey, &mut ReplicaLookup)> {
         self.list
@@ -87,8 +101,6 @@ pub(crate) struct PointerSources {
     /// Each replica, with the log index up to which an earlier visit has been through its pointers.
     replicas: Vec<(Arc<SharedIndex>, Option<u64>)>,
     query_point: Vec<f32>,
-    /// A search that scans its filter's matches finds a vertex in any of so many cells by itself, if the
-    /// vertex was there before the search came. Most pointers near its last result lead to no match.
     scannable_cells: usize,
 }
 
@@ -122,17 +134,9 @@ impl PointerSources {
                 replicas.push((replica.clone(), seen_through));
             }
         }
-        let (layout, generation) = (&collection.layout, baton.progress.walk.generation);
-        let scannable_cells = match baton.query.filter.is_some() {
-            true if generation == layout.version.generation => layout.router.cell_count(),
-            true if generation + 1 == layout.version.generation => {
-                layout.former.as_ref().map_or(0, |it| it.router.cell_count())
-            }
-            _ => 0,
-        };
         (!replicas.is_empty()).then(|| Self {
             replicas,
-            scannable_cells,
+            scannable_cells: scannable_cells(baton, &collection.layout),
             query_point: point.to_vec(),
         })
     }
@@ -143,44 +147,36 @@ impl PointerSources {
     /// has already. If it could add new ones, writers that kept overwriting the query's neighbours
     /// could keep the search from ending.
     pub fn collect_hits(&self, baton: &mut Baton, space: &Space) {
-        let k = &baton.query.k;
-        // A filtered walk that stays short of hits ends as a scan too.
-        let scans =
-            baton.scans_matches() || baton.query.is_exact || baton.progress.results.hits.len() < *k;
-        let Progress { forwarded_hits, results, resolution, read, .. } = &mut baton.progress;
+        let k = baton.query.k;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
             let score = space.least_score(&self.query_point, point);
             let distance = score * distance_per_score;
             distance - ROUNDING * distance.abs()
         };
-        let is_walking = resolution.is_none();
-        let kth = results.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
+        let is_walking = baton.progress.resolution.is_none();
+        let kth = baton.progress.results.hits.get(k - 1).map(|kth| kth.hit.distance);
         let mut collect = |pointer: &ForwardingPointer| {
             let &ForwardingPointer { id, version, to, there_by, .. } = pointer;
-            let known = || forwarded_hits.list.iter().find(|known| known.id == id);
-            let is_in_place = scans
-                && (to.cell.0 as usize) < self.scannable_cells
-                && read
-                    .earliest
-                    .get(there_by.partition)
-                    .is_none_or(|first| first >= there_by.index);
-            if (!is_walking || is_in_place) && known().is_none() {
+            let Progress { forwarded_hits, results, .. } = &baton.progress;
+            let known = forwarded_hits.list.iter().find(|known| known.id == id);
+            if known.map_or_else(
+                || !is_walking || is_left_to_scan(baton, to, there_by, self.scannable_cells),
+                |known| known.version >= version,
+            ) {
                 return;
             }
             let distance = measure(&pointer.point);
-            if results.would_gain(id, distance, *k)
-                && known().is_none_or(|known| known.version < version)
-            {
+            if results.would_gain(id, distance, k) {
                 let (there_by, lookup) = (pointer.there_by.index, Some(ReplicaLookup::at(to.cell)));
-                forwarded_hits
-                    .add(ForwardedHit { id, version, distance, to, there_by, lookup }, *k);
+                let forwarded_hit = ForwardedHit { id, version, distance, to, there_by, lookup };
+                baton.progress.forwarded_hits.add(forwarded_hit, k);
             }
         };
         let scorer = self.replicas[0].0.forwarding_pointers.scorer(scoring, &self.query_point);
         for (replica, seen_through) in &self.replicas {
             if is_walking {
-                let near = (&scorer, space.to_score(kth));
+                let near = (&scorer, space.to_score(kth.unwrap_or(f32::INFINITY)));
                 replica.forwarding_pointers.for_each_near(near, *seen_through, &mut collect);
             } else {
                 replica.forwarding_pointers.for_each(&mut collect);
@@ -188,6 +184,26 @@ impl PointerSources {
         }
         self.replicas.iter().for_each(|(replica, _)| check_forgotten(&mut baton.progress, replica));
     }
+}
+
+/// How many cells the generation has that a filtered search is scanning.
+fn scannable_cells(baton: &Baton, layout: &RoutingLayout) -> usize {
+    let generation = baton.progress.walk.generation;
+    match baton.query.filter.is_some() {
+        true if generation == layout.version.generation => layout.router.cell_count(),
+        true if generation + 1 == layout.version.generation => {
+            layout.former.as_ref().map_or(0, |it| it.router.cell_count())
+        }
+        _ => 0,
+    }
+}
+
+/// Whether the search scans the cell of `to`, and the vertex was there before the search came.
+fn is_left_to_scan(baton: &Baton, to: Address, there_by: LogPosition, cells: usize) -> bool {
+    let first_read = baton.progress.read.earliest.get(there_by.partition);
+    (to.cell.0 as usize) < cells
+        && first_read.is_none_or(|first| first >= there_by.index)
+        && baton.scans_cell(to.cell, there_by.partition)
 }
 
 /// Marks the results as partial if a replica has forgotten a pointer that the search may need. Call this
@@ -204,7 +220,14 @@ fn check_forgotten(progress: &mut Progress, replica: &SharedIndex) {
 /// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if
 /// one that still matters cannot be followed, or did not fit in the list.
 pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
-    let k = &baton.query.k;
+    let (k, cells) = (&baton.query.k, scannable_cells(baton, layout));
+    let is_scanned = |&ForwardedHit { to, there_by: index, .. }: &ForwardedHit| {
+        layout.partition_of(to.cell).is_some_and(|partition| {
+            is_left_to_scan(baton, to, LogPosition { partition, index }, cells)
+        })
+    };
+    let unscanned = baton.progress.forwarded_hits.list.iter().filter(|hit| !is_scanned(hit));
+    baton.progress.forwarded_hits.list = unscanned.cloned().collect();
     let Progress { forwarded_hits, pending_hits, results, .. } = &mut baton.progress;
     forwarded_hits.list.retain_mut(|forwarded_hit| {
         // The search has read this vector already, and holds it as a pending hit.
@@ -229,8 +252,8 @@ pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
 
 impl Baton {
     /// Makes a new search of a filtered one past which too many vectors have moved, if there is time. A
-    /// pointer does not say whether its vector matches, but a new search finds them all in place.
-    /// Returns whether it has.
+    /// pointer does not say whether its vector matches, but a new scan finds them all in place. If
+    /// the columns cannot judge the filter, only an exact one is sure to. Returns whether it has.
     pub fn start_over_if_outrun(&mut self, collection: &CollectionView) -> bool {
         if !self.progress.forwarded_hits.is_outrun
             || self.query.filter.is_none()
@@ -245,9 +268,13 @@ impl Baton {
         self.progress =
             Progress { detours, report_hand_offs, replaces_lost, time_left, ..Progress::default() };
         self.progress.results.trace = Trace { partial: None, ..results.trace };
+        self.query.is_exact |= walk.filtering.spare > 0;
         self.progress.walk.filtering.spare = walk.filtering.spare;
         self.visit = Visit { lease_check: self.visit.lease_check.take(), ..Visit::default() };
         self.plan_walk(walk.effort, &Route::default(), collection);
+        if !self.query.is_exact {
+            self.progress.walk.filtering.plan = Plan::Scan { covered: Vec::new(), advances: 0 };
+        }
         true
     }
 }

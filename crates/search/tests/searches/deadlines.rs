@@ -358,6 +358,14 @@ fn a_query_that_is_almost_equally_far_from_all_vectors_needs_more_time() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 220")]
+fn known_issue_220_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full() {
+    let mut rig = rig_of(&UNIT);
+    rig.read_time = Duration::from_micros(20);
+    assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue 220");
+}
+
+#[test]
 fn a_query_that_ties_most_sparse_rows_at_zero_needs_more_time() {
     let rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
     let mut rig = lone_server(Schema { metric: Metric::Dot, ..SCHEMA }, &rows);

@@ -301,15 +301,15 @@ fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all(
 }
 
 #[test]
-fn an_ordinary_search_scans_for_less_time_than_it_walks() {
-    const CODES_PER_STEP: f64 = 100.0;
+fn most_ordinary_searches_scan_only_their_home_and_the_spot_check() {
+    const STEPS_PER_CHECKED_CELL: u32 = 25;
     let found = answers(&mut rig_of(&BUILT), &QUERIES, |request| request);
-    let ratio = mean(&found, |at| at.trace.scanned) / mean(&found, |at| at.trace.steps);
-    assert!(
-        ratio < CODES_PER_STEP && recall(&found, 10) >= 0.97,
-        "{ratio}, {}",
-        recall(&found, 10)
-    );
+    let cell = (ROWS as usize / BUILT.plan.router.cell_count()) as u32;
+    // Cells are up to twice their mean size.
+    let checked = |answer: &Answer| 2 * cell * (1 + answer.trace.steps / STEPS_PER_CHECKED_CELL);
+    let scanning = mean(&found, |answer| (answer.trace.scanned > checked(answer)).into());
+    assert!(scanning < 0.1 && recall(&found, 10) >= 0.97, "{scanning}, {}", recall(&found, 10));
+    assert!(mean(&found, |answer| answer.trace.scanned) < mean(&found, checked));
 }
 
 #[test]

@@ -10,11 +10,11 @@ use trellis_search::EngineRequest;
 use trellis_standin::{DIM, ExactSearch};
 use trellis_store::{Record, VectorIndex};
 use trellis_types::payload::Payload;
-use trellis_types::{FieldType, Moment};
+use trellis_types::{Address, CellId, FieldType, Moment};
 
 use crate::effort::noise;
 use crate::rig::{Rig, request};
-use crate::{SCHEMA, ids, replicas};
+use crate::{SCHEMA, home_partition, ids, partition_of, replicas, supersede};
 
 const ROWS: u64 = 20_000;
 static VECTORS: LazyLock<Vec<f32>> = LazyLock::new(|| noise(0..ROWS));
@@ -83,5 +83,63 @@ fn a_short_reply_has_every_match_and_is_partial_without_any_one_partition() {
         let mut rig = rig();
         replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
         assert_eq!(rig.search(search.clone()).unwrap().missing_partitions, [lost]);
+    }
+}
+
+/// Stores a vector in any cell. Under `below("id", ..)` its payload has this `value`.
+fn store(
+    rig: &Rig,
+    cell: CellId,
+    (id, version): (u64, u64),
+    vector: &[f32],
+    value: i64,
+) -> Address {
+    let (space, json) = (&rig.layout.space, &format!(r#"{{"id":{value}}}"#));
+    let (stored, payload) = (space.store(vector).unwrap(), Payload { id_text: "", json }.encode());
+    let save = |shared: &trellis_store::SharedIndex| {
+        shared.set_applied(shared.applied() + 1);
+        let mut index = shared.write();
+        let place = index.records.push(Record::new(id.into(), version, &stored, &payload));
+        let address = index.graph.insert(cell, &space.point(vector), place);
+        index.note_payload(address, &payload);
+        address
+    };
+    replicas(rig, partition_of(rig, cell)).map(save).last().unwrap()
+}
+
+#[test]
+fn a_scan_keeps_an_id_that_has_moved_beyond_its_horizon_however_many_others_move() {
+    for (number, query) in noise(ROWS..ROWS + 6).chunks(DIM).enumerate() {
+        let mut rig = Rig::new(SCHEMA, &INDEXES.0, &INDEXES.1);
+        let (router, point) = (rig.layout.router.clone(), rig.layout.space.point(query));
+        let order = router.nearest_widely(rig.layout.space.scoring(), &point, router.cell_count());
+        let mut far = order.iter().rev().map(|at| at.0);
+        let far =
+            far.find(|&cell| partition_of(&rig, cell) != home_partition(&rig, query)).unwrap();
+        let scaled = |by: f32| Vec::from_iter(query.iter().map(|x| x * by));
+        // These draw the horizon in.
+        for n in 0..60 {
+            store(&rig, order[0].0, (2 * ROWS + n, 1), &scaled(1.2 + 0.01 * n as f32), 0);
+        }
+        // With enough that do not match beside them, the search scans from the start.
+        for n in 0..if number % 2 == 0 { 3000 } else { 0 } {
+            store(
+                &rig,
+                order[0].0,
+                (3 * ROWS + n, 1),
+                &VECTORS[n as usize * DIM..][..DIM],
+                ROWS as i64,
+            );
+        }
+        // The others are nearer, but do not match.
+        let near = scaled(1.1);
+        let others =
+            (ROWS + 1..).take([0, 100, 600][number % 3]).map(|id| (id, query, ROWS as i64));
+        for (id, vector, value) in others.chain([(ROWS, &near[..], 0)]) {
+            let old = store(&rig, router.home(&point), (id, 1), vector, value);
+            supersede(&rig, old, store(&rig, far, (id, 2), vector, value));
+        }
+        let answer = rig.search(below("id", 1000.0, query)).unwrap();
+        assert_eq!((answer.partial, ids(&answer)[0]), (false, ROWS), "{:?}", answer.trace);
     }
 }

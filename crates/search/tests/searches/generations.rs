@@ -11,6 +11,7 @@ use trellis_types::{CellId, LayoutVersion, Metric, PartitionId, Phase, ServerId}
 use trellis_vector::{Space, squared_distance};
 
 use crate::effort::{noise, perturbed};
+use crate::exact::exact;
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
     BUILT, QUERIES, ROWS, SCHEMA, build, home_partition, ids, queries, replicas,
@@ -86,6 +87,26 @@ fn a_sifting_names_a_new_home_that_is_out_of_reach() {
     assert_eq!(missing, [PartitionId(2), PartitionId(3)]);
     // This one finds its own vector in the old home, and so sifts nothing more.
     assert_eq!(sift_between_generations(0, &[3]).missing_partitions, [PartitionId(3)]);
+}
+
+/// Only server 1 has heard that server 2's partition is to get cell 1.
+#[test]
+fn an_exact_search_passes_over_a_cell_that_is_only_being_prepared() {
+    let (space, vector) = (Space::new(SCHEMA), &QUERIES[..DIM]);
+    let mut indexes = [(); 2].map(|()| VectorIndex::new(SCHEMA, Graph::new(DIM, 8)));
+    let place = indexes[0].records.append(7.into(), 1, &space.store(vector).unwrap());
+    indexes[0].graph.insert(CellId(0), &space.point(vector), place);
+    let placement = vec![vec![ServerId(1)], vec![ServerId(2)]];
+    let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    let view = rig.views.get_mut(&ServerId(1)).unwrap();
+    let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
+    layout.former = Some(FormerLayout { router: plan.router.clone(), partitions: 2 });
+    layout.router = Arc::new(Router::of_cells(DIM, [[0.0; DIM], [1.0; DIM]].concat(), |_| false));
+    layout.cells = [0, 1].into();
+    layout.version = LayoutVersion { generation: 1, phase: Phase::Preparing };
+    let answer = rig.search_via(ServerId(1), exact(&QUERIES[DIM..2 * DIM], 1)).unwrap();
+    assert_eq!((ids(&answer), answer.partial), (vec![7], false));
 }
 
 /// Half of a dense group has left an ordinary cell for a new one on another server. No edge leads from

@@ -256,6 +256,32 @@ fn a_lone_row_that_is_not_listed_is_found_by_a_close_query_or_an_exact_search() 
     collection.assert_found_within_the_limit(&collection.blends(), 1);
 }
 
+#[test]
+#[should_panic(expected = "known issue 219")]
+fn known_issue_219_a_faint_likeness_finds_a_group_before_the_lists_have_it() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "known issue 219: {recall}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 219")]
+fn known_issue_219_a_faint_likeness_finds_a_group_that_full_lists_leave_out() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    collection.crowd_the_lists(8000);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "known issue 219: {recall}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 219")]
+fn known_issue_219_a_faint_likeness_finds_a_lone_row_that_is_too_near_to_be_listed() {
+    let mut collection = Collection::standin().with_groups_of(1);
+    tell_of_groups(&mut collection.rig);
+    let recall = collection.recall(&collection.blends(), 1);
+    assert!(recall >= 0.95, "known issue 219: {recall}");
+}
+
 /// Fills a cell with 40,000 rows that are within `spread` of each other, and far from a tight group
 /// that is then saved in it. Returns queries from that group.
 fn with_oversized_cell(metric: Metric, spread: f32) -> (Collection, Vec<f32>) {

@@ -721,6 +721,15 @@ fn a_large_collection_with_no_frame_needs_more_time_from_the_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 220")]
+fn known_issue_220_a_large_collection_with_no_frame_is_searched_in_time_from_the_disk() {
+    let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
+    let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
+    rig.read_time = Duration::from_micros(5);
+    assert!(!rig.search(request(&rows[0], 10)).unwrap().partial, "known issue 220");
+}
+
+#[test]
 fn a_query_with_a_time_that_no_vector_has_is_answered_within_the_default_deadline() {
     let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
     let Collection { mut rig, .. } =

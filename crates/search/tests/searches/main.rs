@@ -13,6 +13,7 @@ mod later_groups;
 mod leases;
 mod lost_partitions;
 mod magnitudes;
+mod new_topics;
 mod overwrites;
 mod reassignments;
 mod rig;

@@ -11,9 +11,6 @@ import (
 	"trellis/audit/history"
 )
 
-// exactCounts is the least count that may miss, or count twice, a point that is being overwritten.
-const exactCounts = 1000
-
 // Everything is the absence of a filter.
 var Everything = Filter{Kind: "none", Holds: func(*Payload) bool { return true }}
 
@@ -52,20 +49,14 @@ func (l *Ledger) JudgeListing(s *Search, points []Point) (wrongs []string) {
 func (l *Ledger) CountBounds(s *Search) (least, most int) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	unsteady, again := 0, 0
 	for id := range l.versions {
 		matching, all := l.tally(id, s)
 		if matching > 0 {
-			most, again = most+1, again+matching-1
+			most++
 		}
 		if matching == all {
-			if least++; all > 1 {
-				unsteady++
-			}
+			least++
 		}
-	}
-	if most >= exactCounts || s.Filter.JSON == nil {
-		return least - unsteady, most + again
 	}
 	return least, most
 }

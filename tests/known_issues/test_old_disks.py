@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from lab import known_issue, promised, run, within
+from lab import promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
 
@@ -54,7 +54,6 @@ def test_a_partition_whose_survivor_has_no_files_is_given_up(lab):
     promised(lab.succeeds("export", "--allow-partial", "--patience-s=10", "rest.parquet"))
 
 
-@known_issue(113)
 def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
     lab.up(5)
     lab.load(random_vectors(3000))

@@ -29,7 +29,43 @@ def test_a_text_filter_keeps_marks_within_words_and_folds_case(lab):
     promised([reply["count"] for reply in counts] == [0, 1], counts)
 
 
-@known_issue(211)
+def test_counts_and_listings_are_exact_while_points_are_overwritten(lab):
+    lab.up(4)
+    rows, vectors = np.arange(30_000), random_vectors(50_000)
+    lab.load(vectors[:30_000], "--field=shop=integer", shop=rows // 7000, half=rows % 2)
+    ids = np.random.default_rng(1).integers(0, len(rows), 20_000).tolist()
+    moves = [
+        {"id": id, "vector": vector, "payload": {"shop": id // 7000, "half": id % 2}}
+        for id, vector in zip(ids, vectors[30_000:].tolist(), strict=True)
+    ]
+    wanted = [
+        (None, 30_000),
+        (matching("shop", value=1), 7000),
+        (matching("half", value=1), 15_000),
+    ]
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(lab.save, "upsert", moves, via=1, batch=100)
+        while not writing.done():
+            described = lab.ok("GET", "/v1/collections/c")
+            promised(described["count"] == 30_000 or not described["count_is_current"], described)
+            for filter, count in wanted:
+                promised(lab.ask("count", filter=filter)["count"] == count, filter)
+            page = lab.ask("scroll", filter=matching("shop", value=4), limit=3000)
+            promised([point["id"] for point in page["points"]] == [*range(28_000, 30_000)])
+        writing.result()
+
+
+def test_more_matches_than_one_scan_lists_are_each_found_once(lab):
+    lab.up(4)
+    lab.load(random_vectors(50_000), "--field=shop=integer", shop=np.arange(50_000) // 5000)
+    late, page, ids = {"must_not": matching("shop", value=0)["must"]}, {"next": "0"}, []
+    while page["next"]:
+        page = lab.ask("scroll", filter=late, limit=10_000, **{"from": page["next"]})
+        ids += [point["id"] for point in page["points"]]
+    promised(ids == [*range(5000, 50_000)])
+    promised(lab.ask("delete-by-filter", filter=late, deadline_ms=100_000)["count"] == 45_000)
+
+
 def test_vectors_whose_components_add_up_to_zero_can_be_counted_and_listed(lab):
     draw = np.random.default_rng(1)
     series = draw.normal(size=(100_000, 32)).cumsum(1)
@@ -43,7 +79,6 @@ def test_vectors_whose_components_add_up_to_zero_can_be_counted_and_listed(lab):
             promised(status == 200, reply)
 
 
-@known_issue(212)
 def test_a_count_goes_round_a_broken_link(lab):
     lab.up(3)
     lab.load(random_vectors(200_000), "--field=seller=integer", seller=np.arange(200_000) % 10)
@@ -63,7 +98,6 @@ def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
     promised(status != 413, reply)
 
 
-@known_issue(214)
 def test_a_search_among_listed_ids_is_full_while_they_are_overwritten(lab):
     lab.up(3)
     vectors = random_vectors(12_000)
@@ -82,7 +116,6 @@ def test_a_search_among_listed_ids_is_full_while_they_are_overwritten(lab):
     promised(written <= others + 0.01, (written, others))
 
 
-@known_issue(215)
 def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):
     lab.up(3)
     lab.create()
@@ -95,6 +128,19 @@ def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):
         time.sleep(0.3)
     _, reply = receive()
     promised("results" in reply and "hits" in reply["results"][1], reply)
+
+
+def test_qdrants_hnsw_ef_loses_no_recall(lab):
+    lab.up(1)
+    vectors = random_vectors(20_000, 96)
+    lab.load(vectors)
+    found = 0
+    for query in random_vectors(50, 96, seed=1):
+        body = {"query": query.tolist(), "params": {"hnsw_ef": 16}}
+        hits = lab.ok("POST", "/collections/c/points/query", body)["result"]["points"]
+        nearest = np.square(vectors - query).sum(1).argsort()[:10]
+        found += np.isin(nearest, [hit["id"] for hit in hits]).sum()
+    promised(found >= 450, found)
 
 
 def test_the_recall_of_filtered_searches_is_measured(lab):

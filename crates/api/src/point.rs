@@ -83,6 +83,18 @@ impl proto::IdsRequest {
     }
 }
 
+impl proto::GetReply {
+    /// The points, unless some of the `wanted` are missing and may have been in a lost partition.
+    pub fn into_whole(self, wanted: usize) -> crate::Result<Vec<StoredPoint>> {
+        if self.partial() && self.points.len() < wanted {
+            return Err(crate::Error::unavailable(
+                "the collection has lost a partition, which may have had some of the points",
+            ));
+        }
+        Ok(self.points)
+    }
+}
+
 impl IdPage {
     /// The `from` of the next page, for either type of id.
     pub fn next_from(&self) -> Option<Id> {

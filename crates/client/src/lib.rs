@@ -43,8 +43,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use trellis_api::{
     Alias, CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings,
-    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, FilterRequest, Hit, Id,
-    IdPage, IdType, Metric, Outcome, PartitionStatus, PayloadChange, Point, PointPage,
+    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, FilterRequest, GetReply,
+    Hit, Id, IdPage, IdType, Metric, Outcome, PartitionStatus, PayloadChange, Point, PointPage,
     ScrollRequest, SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall,
     StoredPoint, Trace, WriteResult,
 };
@@ -160,8 +160,8 @@ impl Client {
             .try_into()
     }
 
-    /// The points with these ids. Absent ids are left out, and so are those of a partition that an
-    /// operator has given up for lost. [`list_ids`](Self::list_ids) fails if there is one.
+    /// The points with these ids. Absent ids are left out. If an operator has given a partition up for lost,
+    /// no id is known to be absent, so the call fails unless it finds them all.
     pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>> {
         self.get_ids(collection, ids).await
     }
@@ -172,8 +172,20 @@ impl Client {
         collection: &str,
         ids: impl IntoIterator<Item: Into<Id>>,
     ) -> Result<Vec<StoredPoint>> {
+        let ids: Vec<Id> = ids.into_iter().map(Into::into).collect();
+        let wanted = ids.len();
+        self.get_surviving(collection, ids).await?.into_whole(wanted)
+    }
+
+    /// As [`get_ids`](Self::get_ids), even if the collection has lost a partition for good. The reply then
+    /// says that it is partial.
+    pub async fn get_surviving(
+        &self,
+        collection: &str,
+        ids: impl IntoIterator<Item: Into<Id>>,
+    ) -> Result<GetReply> {
         let request = proto::IdsRequest::new(collection, ids.into_iter().map(Into::into).collect());
-        Ok(call!(self, get(request), Always, READ_TIMEOUT)?.points)
+        Ok(call!(self, get(request), Always, READ_TIMEOUT)?)
     }
 
     /// A page of ids, integers in ascending order. `from` is 0, or the last page's [`IdPage::next_from`].

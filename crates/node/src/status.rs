@@ -57,6 +57,8 @@ pub struct PartitionStatus {
     /// zero.
     pub count: u64,
     pub count_is_current: bool,
+    /// Whether the leader has answered. Only it is sure to know of every write that its directory has begun.
+    pub leader_has_answered: bool,
     /// How many log entries the slowest replica is behind.
     pub lag: u64,
     /// The backlogs of the replica that is furthest ahead.

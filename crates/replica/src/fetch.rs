@@ -40,7 +40,7 @@ impl Fetch {
 
     /// A directory is told nothing, since it asks again by itself.
     fn respond(self, cx: &mut WriteContext, response: ItemResponse) {
-        if let Reader::Get(number) | Reader::Hit(number) = self.reader {
+        if let Reader::Get(number) | Reader::Hit(number) | Reader::Contested(number) = self.reader {
             cx.respond(ItemTicket { gateway: self.sender, number }, response);
         }
     }

@@ -108,6 +108,8 @@ pub(crate) enum Reader {
     Hit(u64),
     /// The leader of this directory, which is about to write the record again.
     Directory(PartitionId),
+    /// Since format 8: as `Get`, but only the leader may answer, and only if the record is still in place.
+    Contested(u64),
 }
 
 /// How far behind a partition's linking is.
@@ -158,6 +160,8 @@ pub(crate) enum Action {
     },
     /// Since format 8: edit the point, if it meets the precondition.
     Edit(Edit, Precondition),
+    /// Since format 8: as `Locate`, but wait for no write.
+    Peek,
 }
 
 impl Action {
@@ -196,4 +200,6 @@ pub(crate) enum ItemResponse {
     Listed(IdPage),
     /// The record, or `None` if the replica does not hold the version that was asked for.
     Fetched(Option<WholeRecord>),
+    /// To a `Peek`: a write is replacing this entry, and may have taken effect.
+    Contested(DirectoryEntry),
 }

@@ -74,6 +74,7 @@ impl Replica {
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
         }
+        protocol.intents.keys().for_each(|&id| index.directory_writes.begin(id));
         let events = Vec::new();
         let mut state = PartitionState {
             partition,
@@ -342,6 +343,7 @@ impl Replica {
             tombstones: counts.tombstones as u64,
             reassignments: protocol.totals.reassignments,
             is_sealed: self.state.is_sealed(),
+            ids: None,
             memory_bytes: (self.memory_gauge.bytes(&index) + directory.memory_bytes()) as u64,
         }
     }

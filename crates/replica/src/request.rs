@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
+use trellis_types::format::Since;
 use trellis_types::payload::PayloadRef;
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
@@ -49,7 +50,8 @@ pub enum Operation {
 pub enum Wanted {
     /// As in [`Operation::Get`].
     Points(Vec<PointKey>),
-    /// The same, but after this long it gives up on the ids that are left, and does not fail.
+    /// The same, but after this long it gives up on the ids that are left, and does not fail. It is for a
+    /// search, so it waits for no write, and may lack an insert that has not been acknowledged.
     PointsWithin(Vec<PointKey>, Duration),
     /// The payloads of a search's hits, without their vectors. A hit is left out if its vector has been
     /// deleted, overwritten or moved since.
@@ -261,6 +263,9 @@ pub struct ReplicaFigures {
     pub memory_bytes: u64,
     /// Whether a revival has left the partition read-only.
     pub is_sealed: bool,
+    /// How many ids its directory has. Unlike its vector, an id that is being overwritten is in one partition.
+    #[serde(with = "Since::<8>")]
+    pub ids: Option<u64>,
 }
 
 /// What a partition's leader reports about its part in the collection's growth.

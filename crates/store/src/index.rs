@@ -13,7 +13,8 @@ use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
 use crate::{
-    Columns, ForwardingPointers, Gate, InlineGrantors, Located, NoGate, Records, RevokedEdges,
+    Columns, DirectoryWrites, ForwardingPointers, Gate, InlineGrantors, Located, NoGate, Records,
+    RevokedEdges,
 };
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
@@ -105,6 +106,7 @@ pub struct SharedIndex {
     /// The space of the points, if the partition's log has given it a frame.
     space: OnceLock<Arc<Space>>,
     pub forwarding_pointers: ForwardingPointers,
+    pub directory_writes: DirectoryWrites,
 }
 
 impl SharedIndex {
@@ -112,6 +114,7 @@ impl SharedIndex {
     pub fn new(index: VectorIndex) -> Self {
         Self {
             forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
+            directory_writes: DirectoryWrites::default(),
             index: Apart(RwLock::new(index)),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),

@@ -11,6 +11,7 @@ mod cache;
 mod checkpoint;
 mod columns;
 mod directory_share;
+mod directory_writes;
 mod disk;
 mod error;
 mod forwarding_pointers;
@@ -31,6 +32,7 @@ pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
 pub use columns::{ColumnBuild, ColumnRoom, Columns, SlotMask, Verdict};
 pub use directory_share::directory_share;
+pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{
     Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile, mount_point,
 };
@@ -43,8 +45,9 @@ pub use log::{Log, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, OwnedRecord, PayloadWish, Record,
-    RecordHandle, Records, RecordsInRam, SegmentEntry, SegmentWriter, Sought, Watch, WholeRecord,
+    Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, Naming, OwnedRecord, PayloadWish,
+    Record, RecordHandle, Records, RecordsInRam, SegmentEntry, SegmentWriter, SlabMatches, Sought,
+    Tally, Watch, WholeRecord,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use trellis_filter::Filter;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
-    Blobs, ColumnRoom, Columns, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter,
-    VectorIndex, Verdict,
+    Blobs, BlockCache, ColumnRoom, Columns, Manifest, MemoryDisk, Naming, PAGE_BYTES, Record,
+    SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
 };
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
@@ -112,15 +112,19 @@ proptest! {
                 let slots = index.graph.slab(slab).unwrap().slots();
                 let is_selected = index.columns.select(filter, slab, slots).contains(slot);
                 prop_assert_eq!(is_selected, verdict != Verdict::No);
+                let is_sure = index.columns.select_surely(filter, slab, slots).contains(slot);
+                prop_assert_eq!(is_sure, verdict == Verdict::Yes);
                 prop_assert!(!is_selected || holders.as_ref().is_none_or(|all| all.contains(&slab)));
                 let (mut broad, slabs) = (Vec::new(), [(&*index.columns, slab)]);
                 let is_listed = Columns::list_all(filter, &slabs, &mut broad).any(|one| one == at);
                 prop_assert_eq!(is_listed, is_selected && broad.is_empty());
                 doubts += usize::from(verdict == Verdict::Maybe);
             }
-            let counts = index.graph.all_slabs().map(|slab| index.columns.count(filter, slab));
-            let matches = model.values().filter(|stored| filter.matches(1.into(), stored)).count();
-            prop_assert!(counts.sum::<Option<usize>>().is_none_or(|count| count == matches));
+            let (shared, cache) = (SharedIndex::new(index.clone()), BlockCache::new(1 << 20));
+            let slabs = SlabMatches::of(&shared, filter);
+            let tally = |slab: &SlabMatches| slab.tally(filter, &Naming::At([].into()), &cache).unwrap();
+            let count: u64 = slabs.iter().map(|slab| tally(slab).unnamed).sum();
+            prop_assert_eq!(count as usize, model.values().filter(|stored| filter.matches(1.into(), stored)).count());
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
         }
     }

@@ -168,12 +168,13 @@ async fn get(
     let (mut points, mut rest) = (Vec::new(), &ids[..]);
     while !rest.is_empty() {
         let (part, after) = rest.split_at(rest.len().min(ids_per_get.get()));
-        match insist(args, || client.get_ids(&args.collection, part.to_vec())).await {
+        // The listing at the export's end tells whether a partition has been lost.
+        match insist(args, || client.get_surviving(&args.collection, part.to_vec())).await {
             Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
                 ids_per_get.set(ids_per_get.get().min(part.len() / 2))
             }
             found => {
-                points.extend(found?);
+                points.extend(found?.points);
                 rest = after;
             }
         }

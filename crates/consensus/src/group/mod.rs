@@ -232,7 +232,7 @@ impl Group {
         self.leases.applied()
     }
 
-    fn last_index(&self) -> u64 {
+    pub fn last_index(&self) -> u64 {
         self.node.raft.raft_log.last_index()
     }
 

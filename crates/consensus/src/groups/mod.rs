@@ -347,6 +347,16 @@ impl Groups {
         })
     }
 
+    /// The index up to which the host has been given the group's entries, and that of its last entry.
+    pub fn log_span(&self, group: GroupId) -> Option<(u64, u64)> {
+        let replica = self.groups.get(&group)?;
+        let given = self.effects.outputs.iter().find_map(|output| match output {
+            Output::Group(of, GroupEvent::Apply { index, .. }) if *of == group => Some(index - 1),
+            _ => None,
+        });
+        Some((given.unwrap_or(replica.applied()), replica.last_index()))
+    }
+
     /// Marks the log position of a new checkpoint. The host must capture its state at the same
     /// time. Returns `None` if the host has yet to poll some of the group's entries, or the replica
     /// has halted.

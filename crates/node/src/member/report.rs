@@ -61,7 +61,7 @@ impl Member {
             let blobs = self.replicas.all().get(&partition).map(|r| r.checkpoints.blobs());
             Some(ReplicaSummary {
                 partition,
-                leads: status.leader == Some(cx.me),
+                leads: cx.partitions.index(partition).is_some_and(|index| index.leads()),
                 voters: voters[&partition]
                     .iter()
                     .map(|set| set.iter().copied().collect())

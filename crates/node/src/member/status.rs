@@ -1,7 +1,7 @@
 //! Combines the servers' answers to a status poll into the cluster's status, and writes its
 //! warnings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
@@ -34,9 +34,12 @@ pub fn status(
     replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
     let best_replicas: BTreeMap<_, _> =
         replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
+    let all = summaries.values().flat_map(|summary| &summary.replicas);
+    let led = BTreeSet::from_iter(all.filter(|at| at.serves && at.leads).map(|at| at.partition));
     let last_count = |id| last_counts.get(&id).copied().unwrap_or(0);
     let partitions: Vec<_> = (cx.metadata.partitions.keys())
         .filter_map(|&id| partition_status(cx, id, best_replicas.get(&id).copied(), last_count(id)))
+        .map(|status| PartitionStatus { leader_has_answered: led.contains(&status.id), ..status })
         .collect();
 
     let mut warnings = warnings(cx, &partitions);
@@ -152,6 +155,7 @@ fn partition_status(
         leader,
         count: best_replica.map_or(last_count, |replica| replica.figures.live),
         count_is_current: best_replica.is_some_and(|replica| replica.serves),
+        leader_has_answered: false,
         lag: best_replica.map_or(0, |replica| replica.lag),
         figures: best_replica.map(|replica| replica.figures).unwrap_or_default(),
     })

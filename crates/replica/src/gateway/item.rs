@@ -52,6 +52,8 @@ pub(super) enum ItemTask {
     Delete,
     /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
+    /// The same for a search, which waits for no write.
+    Peek,
     /// A request for one directory's page of ids.
     List {
         directory: PartitionId,
@@ -86,7 +88,7 @@ impl PendingItem {
             | ItemTask::Delete
             | ItemTask::SetPayload(_)
             | ItemTask::Edit(..) => Flow::Writes,
-            ItemTask::Get | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
+            ItemTask::Get | ItemTask::Peek | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
     }
@@ -129,7 +131,7 @@ impl PendingItem {
     pub fn traffic_bytes(&self, payload_bytes: usize) -> usize {
         let record_bytes = self.layout.space.schema().vector_bytes() + payload_bytes;
         64 + match &self.task {
-            ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get => record_bytes,
+            ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get | ItemTask::Peek => record_bytes,
             ItemTask::Upsert { vector, payload, .. } => vector.len() + payload.len(),
             ItemTask::SetPayload(change) => record_bytes + change.len(),
             ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
@@ -156,6 +158,7 @@ impl PendingItem {
             ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,
             ItemTask::Get => Action::Locate,
+            ItemTask::Peek => Action::Peek,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
             &mut ItemTask::Payload(dir_entry) => {
                 let reader = Reader::Hit(ticket.number);
@@ -167,7 +170,7 @@ impl PendingItem {
     }
 
     /// Asks for the vector that a get has located.
-    pub fn fetch(&mut self, cx: &mut WriteContext, number: u64, dir_entry: DirectoryEntry) {
+    pub fn fetch(&mut self, cx: &mut WriteContext, reader: Reader, dir_entry: DirectoryEntry) {
         // A server that is a generation behind may not know the cell, and retries the get. If that does
         // not help it asks every partition, since a revival may have lost the generation for good.
         let partitions = match self.layout.owners.get(dir_entry.address.cell.0 as usize) {
@@ -177,12 +180,7 @@ impl PendingItem {
         };
         for &partition in partitions {
             self.awaited = partition;
-            let fetch = ReplicaMessage::Fetch {
-                partition,
-                reader: Reader::Get(number),
-                id: self.id,
-                dir_entry,
-            };
+            let fetch = ReplicaMessage::Fetch { partition, reader, id: self.id, dir_entry };
             if let Some(server) = cx.topology.leader(partition) {
                 cx.send(server, fetch);
             }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use trellis_search::has_room;
+use trellis_types::format::FormatVersion;
 use trellis_types::payload::PayloadRef;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
@@ -30,7 +31,7 @@ use self::sending::{Congestion, DirectoryQueue};
 use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
-use crate::message::ItemResponse;
+use crate::message::{ItemResponse, Reader};
 use crate::request::AcceptedRequest;
 use crate::state::DirectoryEntry;
 use crate::window::SharedWindows;
@@ -120,9 +121,11 @@ impl Gateway {
             request.deadline = request.deadline.min(cx.now + patience);
             unanswered = Some(Vec::new());
         }
+        let peeks = unanswered.is_some() && cx.format >= FormatVersion::PRECONDITIONS;
         let (ids, tasks) = match wanted {
             Wanted::Points(ids) | Wanted::PointsWithin(ids, _) => {
-                ids.into_iter().map(|id| (id, (id, ItemTask::Get))).unzip()
+                let task = || if peeks { ItemTask::Peek } else { ItemTask::Get };
+                ids.into_iter().map(|id| (id, (id, task()))).unzip()
             }
             Wanted::Payloads(hits) => {
                 let task = |(id, PayloadRef { address, revision })| {
@@ -261,7 +264,12 @@ impl Gateway {
                 }
             }),
             (ItemResponse::Located(None), true) => self.end_get(cx, number, None),
-            (ItemResponse::Located(Some(dir_entry)), true) => item.fetch(cx, number, dir_entry),
+            (ItemResponse::Located(Some(dir_entry)), true) => {
+                item.fetch(cx, Reader::Get(number), dir_entry)
+            }
+            (ItemResponse::Contested(dir_entry), true) => {
+                item.fetch(cx, Reader::Contested(number), dir_entry)
+            }
             (ItemResponse::Fetched(Some(record)), true) => self.take_record(cx, number, record),
             (ItemResponse::Fetched(None), true) if matches!(item.task, ItemTask::Payload(_)) => {
                 self.end_get(cx, number, None)

@@ -30,7 +30,7 @@ use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{
     DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
 };
-use crate::{Edit, IdPage, Refusal};
+use crate::{Edit, Refusal};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
@@ -215,8 +215,9 @@ impl DirectoryOwner {
         }
     }
 
-    pub fn handle_page(&mut self, ticket: ItemTicket, page: IdPage) {
-        self.unconfirmed.push((ticket, ItemResponse::Listed(page)));
+    /// Sends a response that bypasses the log, once this replica is confirmed as the leader.
+    pub fn respond_if_leading(&mut self, ticket: ItemTicket, response: ItemResponse) {
+        self.unconfirmed.push((ticket, response));
     }
 
     pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
@@ -391,7 +392,7 @@ impl DirectoryOwner {
             (Action::Locate, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
-            (Action::List { .. }, _) => unreachable!("a list waits in no queue"),
+            (Action::List { .. } | Action::Peek, _) => unreachable!("these wait in no queue"),
             (Action::Delete, None) => {
                 let coalesced = self.queues.entry(id).or_default().take_coalesced();
                 self.waiting_requests -= coalesced.len();

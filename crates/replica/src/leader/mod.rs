@@ -24,6 +24,7 @@ mod linking;
 mod orphans;
 mod outbox_flow;
 mod outbox_sender;
+mod peeks;
 mod proposals;
 mod reassign_throttle;
 mod reassigner;
@@ -43,6 +44,7 @@ use self::donor::Donor;
 use self::linking::Linking;
 use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
+use self::peeks::{Peeked, Peeks};
 use self::proposals::Proposals;
 use self::reassign_throttle::ReassignThrottle;
 use self::reassigner::Reassigner;
@@ -70,6 +72,7 @@ pub(crate) struct Leader {
     proposals: Proposals,
     reassign_throttle: ReassignThrottle,
     directory_owner: DirectoryOwner,
+    peeks: Peeks,
     outbox_sender: OutboxSender,
     linking: Linking,
     reclaim_scheduler: ReclaimScheduler,
@@ -91,6 +94,9 @@ pub(crate) enum LeaderEvent {
     LookedUp(PointKey, Result<Option<DirectoryEntry>>),
     Fetched(WholeRecord),
     Listed(ItemTicket, IdPage),
+    /// A gateway wants the record that this entry of an id names, if it is still in place.
+    Vouch(ItemTicket, PointKey, DirectoryEntry),
+    Peeked(ItemTicket, ItemResponse),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
     Overdue,
@@ -130,6 +136,7 @@ impl Leader {
             proposals: Proposals::default(),
             reassign_throttle: ReassignThrottle::default(),
             directory_owner: DirectoryOwner::default(),
+            peeks: Peeks::default(),
             outbox_sender: OutboxSender::default(),
             linking: Linking::new(state),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
@@ -154,8 +161,12 @@ impl Leader {
         self.proposals.handle_applied(state.applied);
         for event in &state.events {
             match *event {
-                StateEvent::Intended { id, .. } => self.directory_owner.handle_intended(id),
+                StateEvent::Intended { id, .. } => {
+                    self.peeks.handle_intended(id);
+                    self.directory_owner.handle_intended(id);
+                }
                 StateEvent::Finished { id } => {
+                    self.peeks.handle_finished(id);
                     self.outbox_sender.handle_finished(cx, id);
                     self.directory_owner.handle_finished(id);
                 }
@@ -207,6 +218,14 @@ impl Leader {
         match event {
             LeaderEvent::Request(request, patience) => match request.action {
                 Action::List { from, shares } => list(turn, request.ticket, from, shares),
+                Action::Peek => match self.peeks.peek(turn, request.ticket, request.id) {
+                    Peeked::Now(response) => owner.respond_if_leading(request.ticket, response),
+                    Peeked::Reading => {}
+                    Peeked::MustQueue => {
+                        let request = ItemRequest { action: Action::Locate, ..request };
+                        owner.enqueue(turn.cx, request, patience)
+                    }
+                },
                 _ if let Some(objection) = turn.cx.declared_fields.objection(
                     state.layout.collection,
                     self.fence,
@@ -223,7 +242,9 @@ impl Leader {
                 _ => owner.enqueue(turn.cx, request, patience),
             },
             LeaderEvent::Batch(from, batch) => self.outbox_sender.handle_batch(turn, from, batch),
-            LeaderEvent::Ack(from, ack) => self.outbox_sender.handle_ack(turn, owner, from, ack),
+            LeaderEvent::Ack(from, ack) => {
+                self.outbox_sender.handle_ack(turn, owner, &mut self.peeks, from, ack)
+            }
             LeaderEvent::Readable(read) => owner.handle_readable(turn.cx, read),
             LeaderEvent::Neighbours(ticket, found) => {
                 self.linking.handle_neighbours(turn, ticket, found)
@@ -231,7 +252,15 @@ impl Leader {
             LeaderEvent::BackEdge(back_edge) => back_edges::receive(turn, back_edge),
             LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
-            LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
+            LeaderEvent::Listed(ticket, page) => {
+                owner.respond_if_leading(ticket, ItemResponse::Listed(page))
+            }
+            LeaderEvent::Vouch(ticket, id, dir_entry) => {
+                if let Some(response) = peeks::vouch(turn, ticket, id, dir_entry) {
+                    owner.respond_if_leading(ticket, response);
+                }
+            }
+            LeaderEvent::Peeked(ticket, response) => owner.respond_if_leading(ticket, response),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
             LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),

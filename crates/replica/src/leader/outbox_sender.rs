@@ -17,6 +17,7 @@ use trellis_types::{Moment, PartitionId, PointKey, ServerId};
 use super::LeaderTurn;
 use super::directory_owner::DirectoryOwner;
 use super::outbox_flow::OutboxFlow;
+use super::peeks::Peeks;
 use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -187,6 +188,7 @@ impl OutboxSender {
         &mut self,
         turn: &mut LeaderTurn,
         directory_owner: &DirectoryOwner,
+        peeks: &mut Peeks,
         from: PartitionId,
         ack: OutboxAck,
     ) {
@@ -202,9 +204,11 @@ impl OutboxSender {
         // Whether a client is waiting for this ack to be recorded.
         let mut awaited = false;
         let count = (ack.next - route.acked) as usize;
-        for message in outbox.messages_from(route.acked).take(count) {
+        for (number, message) in (route.acked..).zip(outbox.messages_from(route.acked)).take(count)
+        {
             let Some(id) = message.id() else { continue };
             let intent = &state.protocol.intents[&id];
+            peeks.handle_acked((id, intent), message, ack.answer(number));
             if intent.is_delete && from != state.partition {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;

@@ -7,7 +7,7 @@ use super::Partitions;
 use crate::fetch::Fetch;
 use crate::job::Asker;
 use crate::leader::LeaderEvent;
-use crate::message::{ItemResponse, ReplicaMessage};
+use crate::message::{ItemResponse, ItemTicket, Reader, ReplicaMessage};
 use crate::salvage;
 
 impl Partitions {
@@ -25,6 +25,18 @@ impl Partitions {
             ReplicaMessage::Request { partition, request, patience } => {
                 let ticket = request.ticket;
                 if !self.tell_leader(partition, LeaderEvent::Request(request, patience)) {
+                    self.redirect(sender, partition);
+                    self.cx.respond(ticket, ItemResponse::NotTaken);
+                }
+            }
+            ReplicaMessage::Fetch {
+                partition,
+                reader: Reader::Contested(number),
+                id,
+                dir_entry,
+            } => {
+                let ticket = ItemTicket { gateway: sender, number };
+                if !self.tell_leader(partition, LeaderEvent::Vouch(ticket, id, dir_entry)) {
                     self.redirect(sender, partition);
                     self.cx.respond(ticket, ItemResponse::NotTaken);
                 }

@@ -201,7 +201,13 @@ impl Partitions {
     }
 
     pub fn figures(&self, partition: PartitionId) -> Option<ReplicaFigures> {
-        self.replicas.get(&partition).map(Replica::figures)
+        let replica = self.replicas.get(&partition)?;
+        let counts_ids =
+            self.cx.format >= FormatVersion::PRECONDITIONS && !replica.state.is_sealed();
+        Some(ReplicaFigures {
+            ids: counts_ids.then(|| replica.state.count_ids()),
+            ..replica.figures()
+        })
     }
 
     /// The part of a replica's state that its index does not hold, for comparing replicas.

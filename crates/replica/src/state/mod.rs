@@ -49,7 +49,7 @@ pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
 use self::reclaim::Reclaim;
 use self::revival::Revivals;
 pub(crate) use self::revival::{Position, Seal};
-use self::writes::Intent;
+pub(crate) use self::writes::Intent;
 use crate::WriteLayout;
 use crate::message::ItemTicket;
 

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{
-    ForwardingPointer, LogPosition, LogPositions, Provisional, Record, WholeRecord,
+    FinishedWrite, ForwardingPointer, LogPosition, LogPositions, Provisional, Record, WholeRecord,
 };
 use trellis_types::format::Since;
 use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
@@ -76,6 +76,21 @@ impl Intent {
         }
     }
 
+    /// The id's entry, if reads show the write once `message` has been acked with this answer.
+    pub fn entry_in_effect(
+        &self,
+        message: &OutboxMessage,
+        stored_at: Option<Address>,
+    ) -> Option<Option<DirectoryEntry>> {
+        match *message {
+            OutboxMessage::Put(Put { version, .. }) if self.removes_in.is_none() => {
+                Some(Some(DirectoryEntry { address: stored_at?, version }))
+            }
+            OutboxMessage::Put(_) | OutboxMessage::ForwardingPointer { .. } => None,
+            _ => Some(self.new),
+        }
+    }
+
     /// The messages of the write's next step, with their destinations. `message` belongs to the
     /// step that `ack` has just completed.
     fn step_after(
@@ -116,6 +131,14 @@ impl PartitionState {
                 _ => None,
             })
         })
+    }
+
+    /// How many ids the directory will list once its unfinished writes, which may have been saved, are recorded.
+    pub fn count_ids(&self) -> u64 {
+        let intents = || self.protocol.intents.values();
+        let inserts = intents().filter(|intent| intent.old.is_none()).count() as u64;
+        let deletes = intents().filter(|intent| intent.is_delete).count() as u64;
+        (self.directory.summary().count + inserts).saturating_sub(deletes)
     }
 
     /// At the directory: begins a write, by enqueuing its first message.
@@ -191,6 +214,7 @@ impl PartitionState {
     }
 
     fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {
+        self.index.directory_writes.begin(id);
         self.enqueue(intent.owner, message);
         self.events.extend(intent.tickets().map(|ticket| StateEvent::Intended { ticket, id }));
         let earlier = self.protocol.intents.insert(id, intent);
@@ -214,6 +238,8 @@ impl PartitionState {
             if intent.is_last_step(&message) {
                 self.directory.replace(id, intent.old, intent.new);
                 self.events.push(StateEvent::Relisted { id, old: intent.old, new: intent.new });
+                let [old, new] = [intent.old, intent.new].map(|entry| Some(entry?.address));
+                self.index.directory_writes.finish(FinishedWrite { id, old, new });
                 self.protocol.intents.remove(&id);
                 self.events.push(StateEvent::Finished { id });
             } else if intent.unacked == 0 {

@@ -197,15 +197,13 @@ impl Cluster {
     }
 
     pub fn begin_get(&mut self, via: ServerId, ids: Vec<u64>) -> RequestId {
+        self.begin(via, Operation::Get(ids.into_iter().map(PointKey::integer).collect()))
+    }
+
+    pub fn begin(&mut self, via: ServerId, operation: Operation) -> RequestId {
         let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.handle_request(
-            request,
-            COLLECTION,
-            Operation::Get(ids.into_iter().map(PointKey::integer).collect()),
-            TIMEOUT,
-            self.now,
-        );
+        partitions.handle_request(request, COLLECTION, operation, TIMEOUT, self.now);
         request
     }
 

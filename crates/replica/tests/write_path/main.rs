@@ -11,6 +11,7 @@ mod keys;
 mod linking;
 mod lost_partitions;
 mod pacing;
+mod peeks;
 mod reclaiming;
 mod server;
 

@@ -26,7 +26,7 @@ fn rows_of_topics(first: u64, count: usize, first_noise: u64) -> Vec<f32> {
 }
 
 fn payload(id: u64) -> Vec<u8> {
-    Payload { id_text: "", json: &format!(r#"{{"seller":{}}}"#, id % 19) }.encode().into()
+    Payload { id_text: "", json: &format!(r#"{{"seller":{}}}"#, id % 19) }.encode()
 }
 
 /// The recall for the new topics, under a filter that one row in 19 matches. If `cells_are_changing`, each
@@ -52,8 +52,9 @@ fn filtered_recall(cells_are_changing: bool) -> f32 {
             plan.owners.push(partitions as u32);
         }
     }
-    for (id, row) in (0..).zip(rows.chunks(DIM)).skip(IMPORTED) {
-        let (point, has_moved) = (space.point(row), cells_are_changing && id / TOPICS % 2 == 0);
+    for (id, row) in (0u64..).zip(rows.chunks(DIM)).skip(IMPORTED) {
+        let (point, has_moved) =
+            (space.point(row), cells_are_changing && (id / TOPICS).is_multiple_of(2));
         let cell =
             if has_moved { CellId(old_cells + (id % TOPICS) as u32) } else { former.home(&point) };
         let index = &mut indexes[plan.owners[cell.0 as usize] as usize];
@@ -120,7 +121,8 @@ fn a_partition_that_has_only_a_few_later_groups_lists_them_all() {
         let vertex = graph.insert(CellId(0), &space.point(row), place);
         assert!(graph.link(vertex, &[]));
     }
-    let groups = FarGroups::of(&graph, &Router::single(DIM));
+    let router = Router::of_cells(DIM, [[0.0; DIM], [1.0; DIM]].concat(), |_| false);
+    let groups = FarGroups::of(&graph, &router);
     for centre in centres.chunks(DIM) {
         assert_ne!(groups.better_than(space.scoring(), &space.point(centre), (1.0, 3.0)), []);
     }

@@ -67,13 +67,7 @@ impl Service {
         let FilterRequest { filter, deadline_ms } = request;
         let mut matches =
             Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
-        if !matches.has_filter()
-            && let collection = self.collection(name).await?
-            && collection.count_is_current
-        {
-            return Ok(PointCount { count: collection.count });
-        }
-        if let Some(count) = matches.count_quickly(filter.as_deref().unwrap_or_default()).await? {
+        if let Some(count) = matches.count_quickly().await? {
             return Ok(PointCount { count });
         }
         let mut count = 0;

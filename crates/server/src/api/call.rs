@@ -48,7 +48,7 @@ pub enum CallShape {
     /// A stream of messages that lasts as long as the client likes. The call counts as idle between
     /// them.
     SearchStream,
-    /// A stream of messages that lasts as long as an import or a backup.
+    /// A stream of messages that lasts as long as an import, a backup or a scan of matches.
     ImportStream,
     /// A request from another server of an import. It is not charged, because its memory was set
     /// aside when the import began.
@@ -82,6 +82,9 @@ impl Terms {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
             }
             ("/trellis.v1.Import", "Run") => (CallShape::ImportStream, MAX_BODY_BYTES, CALL_BYTES),
+            ("/trellis.v1.Trellis", "ScanReplicas") => {
+                (CallShape::ImportStream, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES)
+            }
             ("/trellis.v1.Backup", _) => (CallShape::ImportStream, MAX_QUERY_BYTES, CALL_BYTES),
             ("/trellis.v1.Import", "Build") if is_importing() => {
                 (CallShape::Build, MAX_BODY_BYTES, CALL_BYTES)

@@ -129,6 +129,7 @@ impl Service {
         let replicas_move = metadata.is_ok_and(|metadata| metadata.moving_partitions().any(is_own));
         let is_reassigning =
             stored.layout.as_ref().is_some_and(|layout| !layout.version.is_stable());
+        let (count, count_is_current) = count_points(&own);
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -138,14 +139,28 @@ impl Service {
             target_recall: stored.target_recall,
             id_type: stored.point_schema.id_type,
             fields: stored.point_schema.fields.clone(),
-            count: own.iter().map(|partition| partition.count).sum(),
-            count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
+            count,
+            count_is_current: is_complete && count_is_current,
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
             rebalancing: replicas_move || is_reassigning,
             measured_recall: self.handle.recall_monitors.reading(id).and_then(|read| read.0),
             deleting: stored.is_dropping,
         }
+    }
+}
+
+/// How many points the partitions have, and whether that is current. The sum of their vectors may have an id
+/// that is being overwritten twice or not at all, so the directories' ids are counted where they are known.
+fn count_points(partitions: &[&PartitionStatus]) -> (u64, bool) {
+    let vectors = partitions.iter().map(|partition| partition.count).sum();
+    let is_current = partitions.iter().all(|partition| partition.count_is_current);
+    match partitions.iter().map(|partition| partition.figures.ids).sum() {
+        Some(ids) if is_current => (
+            ids,
+            ids == vectors || partitions.iter().all(|partition| partition.leader_has_answered),
+        ),
+        _ => (vectors, is_current),
     }
 }
 

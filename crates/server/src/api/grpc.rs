@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::Response as HttpResponse;
+use futures::{StreamExt, TryStreamExt};
 use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
@@ -11,6 +12,7 @@ use trellis_api::{Error, Id, Result, limits};
 
 use super::call::Call;
 use super::pieces::{self, MAX_WHOLE_FLOATS};
+use super::replica_scan;
 use super::service::Service;
 use super::stream::Answers;
 
@@ -154,13 +156,18 @@ impl Trellis for Grpc {
         )
     }
 
-    async fn count_replicas(
+    async fn count_replicas(&self, _: Request<CountReplicasRequest>) -> GrpcResult<PointCount> {
+        Err(Status::unimplemented("`ScanReplicas` has replaced this call"))
+    }
+
+    async fn scan_replicas(
         &self,
-        request: Request<CountReplicasRequest>,
-    ) -> GrpcResult<PointCount> {
-        let (call, request) = open(request);
-        let counted = self.0.count_replicas(&call, request).await.map(|count| PointCount { count });
-        reply(counted.ok_or_else(|| Error::unavailable("this server's columns cannot tell")))
+        request: Request<Streaming<ScanStep>>,
+    ) -> GrpcResult<BoxStream<ScanReply>> {
+        let (call, steps) = open(request);
+        let steps = steps.filter_map(|step| std::future::ready(step.ok()));
+        let replies = replica_scan::serve(self.0.handle.clone(), call, steps);
+        Ok(Response::new(Box::pin(replies.map_err(Status::from))))
     }
 
     async fn delete_by_filter(&self, request: Request<FilterRequest>) -> GrpcResult<PointCount> {

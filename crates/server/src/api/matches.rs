@@ -1,15 +1,12 @@
 //! Finds the points that match a filter, in the order of their keys.
 //!
-//! Columns know which vertices match, and directories know the order of keys, but nothing knows both. A
-//! search joins them: a full reply with fewer than `k` hits has every match. So:
+//! Columns know which vertices match, and directories know the order of keys, but nothing knows both. So:
 //!
-//! - A few matches are found by one search.
-//! - If they are many but rare, each search is narrowed to a range of keys that has few.
-//! - If they are common, the directories list every key, and each point is read and tested.
+//! - While matches are common, the directories list every key, and each point is read and tested.
+//! - Otherwise a [scan](super::match_scan) reads the id of every match, and gives the least.
 
 use std::collections::VecDeque;
 use std::future::ready;
-use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::time::timeout_at;
@@ -18,25 +15,22 @@ use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
-use trellis_search::{EngineRequest, SearchError};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
+use super::match_scan::{Scanned, Sought};
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
-use super::search::{refusal, submit};
 use super::service::Service;
 use crate::connections::Charge;
 
-/// Matches are common if one read has this many, or if no more keys than this are left.
-const COMMON_MATCHES: usize = 2;
-const FEW_KEYS: usize = 4 * limits::MAX_K;
-/// A range with too many matches is cut to about one part in this many.
-const NARROWING: usize = 4;
-/// A search may be partial because vectors have moved past it, so it is tried this often.
-const SEARCH_TRIES: usize = 3;
+/// A listing may read this many points, and as many more for each match, before it gives way to a scan.
+const FIRST_READS: usize = 3 * POINTS_PER_READ;
+const READS_PER_MATCH: usize = 100;
+/// The most keys that a caller is given at a time.
+const KEYS_AT_ONCE: usize = 1000;
 
 pub struct Matches<'a> {
     service: &'a Service,
@@ -45,6 +39,7 @@ pub struct Matches<'a> {
     pub id_type: IdType,
     dim: usize,
     filter: Option<Filter>,
+    filter_json: String,
     ends_at: Instant,
     method: Method,
     /// The next keys that may match, and where those after them begin.
@@ -57,10 +52,11 @@ pub struct Matches<'a> {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Method {
-    Search,
-    NarrowedSearch,
-    /// The caller deletes what a search has found, so the next needs no narrowing.
-    RepeatedSearch,
+    /// A listing, for as long as it finds enough matches.
+    Trial {
+        reads_left: usize,
+    },
+    Scan,
     Listing,
 }
 
@@ -74,6 +70,7 @@ impl<'a> Matches<'a> {
     ) -> Result<Self> {
         let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
         let json = filter;
+        let filter_json = filter.unwrap_or_default().to_owned();
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
@@ -95,7 +92,7 @@ impl<'a> Matches<'a> {
         let filter = parse_filter_in(metadata.format(), json, id_type)?;
         let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
             None => (Method::Listing, Vec::new(), Some(first)),
-            Some(None) => (Method::Search, Vec::new(), Some(first)),
+            Some(None) => (Method::Trial { reads_left: FIRST_READS }, Vec::new(), Some(first)),
             // Even with no ids a partition must be asked, since only that shows that the collection exists.
             Some(Some(ids)) => {
                 let later = ids.into_iter().filter(|&id| id > first);
@@ -110,6 +107,7 @@ impl<'a> Matches<'a> {
             id_type,
             dim,
             filter,
+            filter_json,
             ends_at,
             method,
             queue,
@@ -119,27 +117,20 @@ impl<'a> Matches<'a> {
         })
     }
 
-    pub fn has_filter(&self) -> bool {
-        self.filter.is_some()
-    }
-
-    /// The caller undertakes to delete each batch before it asks for the next, and needs no order.
+    /// The caller needs every match, and no point's contents.
     pub fn expect_deletion(&mut self) {
-        if self.method == Method::Search {
-            self.method = Method::RepeatedSearch;
+        if self.method != Method::Listing {
+            self.method = Method::Scan;
         }
     }
 
-    /// How many match, if one search or the columns can tell. `json` is the filter's text.
-    pub async fn count_quickly(&self, json: &str) -> Result<Option<u64>> {
-        let Some(filter) = self.filter.clone().filter(|_| self.method == Method::Search) else {
+    /// How many match, if a scan can tell.
+    pub async fn count_quickly(&mut self) -> Result<Option<u64>> {
+        if self.filter.is_some() && self.method == Method::Listing {
             return Ok(None);
-        };
-        if let few @ ..limits::MAX_K = self.search(filter).await?.len() {
-            return Ok(Some(few as u64));
         }
-        let counted = self.service.count_by_columns(self.collection, json);
-        timeout_at(self.ends_at.into(), counted).await.map_err(|_| late())
+        let scanned = self.scan(Sought::Count).await?;
+        Ok(scanned.map(|scanned| scanned.unnamed + scanned.keys.len() as u64))
     }
 
     /// The least key that is still to come.
@@ -154,7 +145,15 @@ impl<'a> Matches<'a> {
         let mut found = self.read_matches(self.queue.iter().take(count).copied().collect()).await?;
         let unwanted = found.drain(most.min(found.len())..).next();
         let done = unwanted.map_or(count, |next| self.queue.partition_point(|&key| key < next.id));
-        self.queue.drain(..done.min(self.queue.len()));
+        let done = self.queue.drain(..done.min(self.queue.len())).len();
+        if let Method::Trial { reads_left } = &mut self.method {
+            *reads_left = (*reads_left + READS_PER_MATCH * found.len()).saturating_sub(done);
+            *reads_left = (*reads_left).min(READS_PER_MATCH * POINTS_PER_READ);
+            if *reads_left == 0 {
+                (self.method, self.rest) = (Method::Scan, self.cursor());
+                self.queue.clear();
+            }
+        }
         Ok(found)
     }
 
@@ -162,71 +161,44 @@ impl<'a> Matches<'a> {
     pub async fn next_keys(&mut self) -> Result<Vec<PointKey>> {
         self.refill().await?;
         if self.has_only_matches() {
-            return Ok(std::mem::take(&mut self.queue).into());
+            return Ok(self.queue.drain(..self.queue.len().min(KEYS_AT_ONCE)).collect());
         }
         let keys = self.next_points(usize::MAX).await?.iter().map(|point| point.id).collect();
         self.hold(self.held_bytes).map(|()| keys)
     }
 
     fn has_only_matches(&self) -> bool {
-        self.method != Method::Listing || self.filter.is_none()
+        self.method == Method::Scan || self.filter.is_none()
     }
 
     async fn refill(&mut self) -> Result<()> {
         let Some(first) = self.rest.filter(|_| self.queue.is_empty()) else { return Ok(()) };
-        let mut last = PointKey::LAST;
-        let page = loop {
-            let Some(filter) = self.filter.as_ref().filter(|_| self.method != Method::Listing)
-            else {
-                break self.list(first).await?;
-            };
-            let keys = self.search(filter.within(first, last)).await?;
-            let is_whole = keys.len() < limits::MAX_K;
-            if is_whole || self.method == Method::RepeatedSearch {
-                (self.queue, self.rest) =
-                    (keys.into(), if is_whole { last.next() } else { self.rest });
-                return Ok(());
-            }
-            if self.method == Method::Search {
-                let page = self.list(first).await?;
-                let sample = page.ids.iter().take(POINTS_PER_READ).copied().collect();
-                if page.next.is_none() && page.ids.len() <= FEW_KEYS
-                    || self.read_matches(sample).await?.len() >= COMMON_MATCHES
-                {
-                    break page;
-                }
-            }
-            (self.method, last) = (Method::NarrowedSearch, keys[keys.len() / NARROWING]);
-        };
-        (self.method, self.queue, self.rest) =
-            (Method::Listing, page.ids.into_iter().collect(), page.next);
+        if self.method == Method::Scan
+            && let Some(Scanned { keys, rest, .. }) = self.scan(Sought::KeysFrom(first)).await?
+        {
+            (self.queue, self.rest) = (keys.into_iter().collect(), rest);
+            return Ok(());
+        }
+        let page = self.list(first).await?;
+        (self.queue, self.rest) = (page.ids.into_iter().collect(), page.next);
         Ok(())
     }
 
-    /// The keys of up to `MAX_K` matches, in order. Any query would do.
-    async fn search(&self, filter: Filter) -> Result<Vec<PointKey>> {
-        let filter = Arc::new(filter);
-        for _ in 0..SEARCH_TRIES {
-            let time_left = self.ends_at.saturating_duration_since(Instant::now());
-            let mut request =
-                EngineRequest::new(self.collection, vec![1.0; self.dim], limits::MAX_K, time_left);
-            request.filter = Some(filter.clone());
-            let answer = match submit(self.call, request)?.await {
-                Err(SearchError::DeadlineExceeded) => break,
-                answer => answer.map_err(refusal)?,
-            };
-            if let Some(partition) = answer.missing_partitions.first() {
-                return Err(Error::unavailable(format!(
-                    "partition {partition} is out of reach; try again when its servers are back"
-                )));
-            }
-            if !answer.partial {
-                let mut keys = Vec::from_iter(answer.hits.iter().map(|hit| hit.id));
-                keys.sort_unstable();
-                return Ok(keys);
-            }
+    /// Scans the replicas, and adds the moved points that match. If they cannot tell, only listing is left.
+    async fn scan(&mut self, wanted: Sought) -> Result<Option<Scanned>> {
+        let json = if self.filter.is_some() { &self.filter_json } else { r#"{"must": [{}]}"# };
+        let scan = self.service.scan_matches(self.call, (self.collection, json), wanted);
+        let Some(mut scanned) =
+            timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??
+        else {
+            self.method = Method::Listing;
+            return Ok(None);
+        };
+        for part in scanned.moved.chunks(POINTS_PER_READ) {
+            let found = self.read_matches(part.to_vec()).await?;
+            scanned.keys.extend(found.iter().map(|point| point.id));
         }
-        Err(late())
+        self.hold(self.held_bytes).map(|()| Some(scanned))
     }
 
     async fn list(&self, first: PointKey) -> Result<IdPage> {

@@ -2,6 +2,7 @@
 //! each value of a field, and among listed ids.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use trellis_api::{Error, ErrorCode, Result, SearchRequest, limits};
 use trellis_filter::{Filter, Groups, Test};
@@ -47,6 +48,24 @@ impl Refinements {
 }
 
 impl Finder<'_> {
+    /// The vector of the point that a search is to be like.
+    async fn vector_of(&mut self, id: PointKey) -> Result<Vec<f32>> {
+        let patience = self.ends_at.saturating_duration_since(Instant::now());
+        // Only the second can show that a point is absent, and only if no partition has been lost.
+        for wanted in [Wanted::PointsWithin(vec![id], patience), Wanted::Points(vec![id])] {
+            if let Some(point) = self.read(wanted).await?.pop() {
+                return Ok(point.vector);
+            }
+        }
+        let metadata = self.reads.service.handle.metadata()?;
+        if metadata.partitions_of(self.reads.collection).any(|id| metadata.losses(id) > 0) {
+            return Err(Error::unavailable(
+                "the collection has lost a partition, which may have had that `id`; give a `vector`",
+            ));
+        }
+        Err(Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`"))
+    }
+
     /// Shares the refinements out between the engine's request and the collector of its hits.
     pub(super) async fn refine(
         &mut self,
@@ -54,10 +73,7 @@ impl Finder<'_> {
         Refinements { space, like, max_distance, groups }: Refinements,
     ) -> Result<()> {
         if let Some(id) = like {
-            let absent =
-                || Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`");
-            request.vector =
-                self.read(Wanted::Points(vec![id])).await?.pop().ok_or_else(absent)?.vector;
+            request.vector = self.vector_of(id).await?;
             request.filter = Some(Arc::new(Filter::without_id(request.filter.as_deref(), id)));
         }
         // The ids to leave out are usually the nearest, as those of earlier pages are. Asking for so many

@@ -4,8 +4,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
-use tokio::sync::{OnceCell, oneshot};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::oneshot;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
     SearchRequest, Trace, limits, parse_filter_in,
@@ -34,6 +35,7 @@ const RESULT_BYTES: usize = 512;
 const HIT_BYTES: usize = 96;
 
 /// The collection that a search is for.
+#[derive(Clone)]
 pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
@@ -103,14 +105,17 @@ struct CallSearches<'a> {
     name: &'a str,
     began: Instant,
     known: Option<SearchTarget>,
-    /// The one lookup, for all the searches that `known` does not accept.
-    looked_up: OnceCell<Result<SearchTarget>>,
+    /// The one lookup, for all the searches that `known` does not accept. It begins when one needs it.
+    looked_up: Shared<BoxFuture<'a, Result<SearchTarget>>>,
 }
 
 impl<'a> CallSearches<'a> {
-    fn new(service: &'a Service, call: &'a Call, name: &'a str) -> Self {
+    /// `longest_ms` is the latest of the searches' deadlines.
+    fn new(service: &'a Service, call: &'a Call, name: &'a str, longest_ms: u32) -> Self {
         let (began, known) = (Instant::now(), service.known_target(name));
-        Self { service, call, name, began, known, looked_up: OnceCell::new() }
+        let patience = Duration::from_millis(longest_ms.into());
+        let lookup = async move { Box::pin(service.look_up_target(name, patience)).await };
+        Self { service, call, name, began, known, looked_up: lookup.boxed().shared() }
     }
 
     async fn run(&self, search: SearchRequest) -> Result<SearchReply> {
@@ -134,10 +139,9 @@ impl<'a> CallSearches<'a> {
         let (request, shape) = match self.known.as_ref().map(&mut admit) {
             Some(Ok(admitted)) => admitted,
             _ => {
-                let target =
-                    self.looked_up.get_or_init(|| service.look_up_target(name, time_left()));
+                let target = tokio::time::timeout(time_left(), self.looked_up.clone()).await;
                 let count = |error: &Error| service.count_failed(name, Traffic::Searches, 1, error);
-                admit(target.await.as_ref().map_err(Error::clone).inspect_err(count)?)?
+                admit(&target.unwrap_or_else(|_| Err(late_lookup())).inspect_err(count)?)?
             }
         };
         note_target(request.collection, shape.id_type);
@@ -176,7 +180,7 @@ impl Service {
         name: &str,
         search: SearchRequest,
     ) -> Result<SearchReply> {
-        CallSearches::new(self, call, name).run(search).await
+        CallSearches::new(self, call, name, search.deadline_ms).run(search).await
     }
 
     /// The same, but the reply has only some members of the payloads. The caller gets their charge.
@@ -187,7 +191,8 @@ impl Service {
         search: SearchRequest,
         selection: Option<Arc<Selection>>,
     ) -> Result<(SearchReply, Charge)> {
-        let (searches, mut charge) = (CallSearches::new(self, call, name), call.new_charge());
+        let (searches, mut charge) =
+            (CallSearches::new(self, call, name, search.deadline_ms), call.new_charge());
         Ok((searches.run_charging(search, selection, &mut charge).await?, charge))
     }
 
@@ -199,13 +204,15 @@ impl Service {
         name: &str,
         batch: BatchSearchRequest,
     ) -> Result<BatchSearchReply> {
-        let (shared, searches) = (&CallSearches::new(self, call, name), batch.into_searches()?);
+        let searches = batch.into_searches()?;
+        let longest_ms = searches.iter().map(|search| search.deadline_ms).max().unwrap_or(0);
+        let shared = &CallSearches::new(self, call, name, longest_ms);
         let hits = searches.iter().filter(|search| search.validate().is_ok()).map(|s| s.k as usize);
         call.reserve_now(RESULT_BYTES * searches.len() + HIT_BYTES * hits.sum::<usize>())?;
         let run = |(position, search)| async move { (position, shared.run(search).await) };
         let running = stream::iter(searches).enumerate().map(run).buffer_unordered(BATCH_WINDOW);
         let mut results: Vec<_> = running.collect().await;
-        if let (None, Some(Err(error))) = (&shared.known, shared.looked_up.get()) {
+        if let (None, Some(Err(error))) = (&shared.known, shared.looked_up.peek()) {
             return Err(error.clone());
         }
         results.sort_unstable_by_key(|&(position, _)| position);
@@ -231,11 +238,8 @@ impl Service {
         // "deadline exceeded". Its own error is "unavailable", which would make the client eject
         // this server for other collections too.
         let lookup = self.look_up_in_service(name, patience + LOOKUP_SLACK);
-        let (id, collection) = tokio::time::timeout(patience, lookup).await.map_err(|_| {
-            let message = "the collection could not be looked up within the deadline; try again, \
-                           or raise `deadline_ms`";
-            Error::timed_out(message)
-        })??;
+        let (id, collection) =
+            tokio::time::timeout(patience, lookup).await.map_err(|_| late_lookup())??;
         let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
         Ok(SearchTarget {
             id,
@@ -264,6 +268,12 @@ impl Service {
         };
         Ok(reply(&answer, answer.hits.iter().map(hit).collect(), trace))
     }
+}
+
+pub fn late_lookup() -> Error {
+    Error::timed_out(
+        "the collection could not be looked up within the deadline; try again, or raise `deadline_ms`",
+    )
 }
 
 pub fn reply(answer: &Answer, hits: Vec<Hit>, trace: bool) -> SearchReply {

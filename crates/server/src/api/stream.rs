@@ -6,7 +6,8 @@
 //! Searches are started a few hundred at a time, so that a large batch does not keep the thread from
 //! other clients.
 
-use std::pin::Pin;
+use std::cmp::Reverse;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
 use tokio::task::coop;
+use tokio::time::timeout_at;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, Id, Result, SearchReply, SearchRequest, limits, unpack_vector};
@@ -199,10 +201,11 @@ impl Batch {
 
     /// Looks the collection up if any search was doubtful, and makes a batch of those.
     fn look_up(self, call: &Call) -> Option<BoxFuture<'static, Self>> {
-        let Self { starter, basis: Basis::OwnCopy { collection, doubtful, .. }, .. } = self else {
+        let Self { starter, basis: Basis::OwnCopy { collection, mut doubtful, .. }, .. } = self
+        else {
             return None;
         };
-        let patience = doubtful.iter().map(time_left).min()?;
+        let patience = doubtful.iter().map(time_left).max()?;
         let mut charge = starter.charge.sibling();
         // A decoded name keeps the room of any longer one that came before it in its message.
         let charged = charge.resize(LOOKUP_BYTES + collection.capacity());
@@ -210,10 +213,11 @@ impl Batch {
         Some(Box::pin(call.scope(async move {
             let target = match wanted {
                 Ok((name, _charge)) => {
+                    let target = starter.look_up(&name, patience, &mut doubtful).await;
                     let Starter { service, .. } = &*starter;
                     let count =
                         |e: &_| service.count_failed(&name, Traffic::Searches, doubtful.len(), e);
-                    service.look_up_target(&name, patience).await.inspect_err(count)
+                    target.inspect_err(count)
                 }
                 Err(error) => Err(error),
             };
@@ -243,6 +247,28 @@ impl Basis {
 }
 
 impl Starter {
+    /// Looks the collection up for `searches`, and takes out and refuses each whose own time runs out first.
+    async fn look_up(
+        self: &Arc<Self>,
+        name: &str,
+        patience: Duration,
+        searches: &mut Vec<TaggedSearch>,
+    ) -> Result<SearchTarget> {
+        searches.sort_by_key(|search| Reverse(time_left(search)));
+        let mut lookup = pin!(self.service.look_up_target(name, patience));
+        while let Some(soonest) = searches.last() {
+            let (tag, ends_at) = (soonest.tag, self.began + time_left(soonest));
+            if let Ok(target) = timeout_at(ends_at.into(), &mut lookup).await {
+                return target;
+            }
+            searches.pop();
+            let late = search::late_lookup();
+            self.service.count_failed(name, Traffic::Searches, 1, &late);
+            self.refuse(tag, late);
+        }
+        Err(search::late_lookup())
+    }
+
     /// Starts one search, or queues its refusal. On an error nothing has been queued, and the
     /// caller must retry or refuse the search.
     fn start(self: &Arc<Self>, target: &SearchTarget, search: &TaggedSearch) -> Result<()> {

@@ -10,9 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 use trellis_api::proto::trellis_client::TrellisClient;
-use trellis_api::proto::{CountReplicasRequest, Empty, Times, Usage};
+use trellis_api::proto::{Empty, Times, Usage};
 use trellis_api::{Result, SlowLog};
-use trellis_types::timing::REQUEST_TIMEOUT;
 
 use super::call::Call;
 use super::grpc::GrpcResult;
@@ -67,7 +66,7 @@ fn written_bytes() -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
 }
 
-/// gRPC connections for fetching other servers' usage and counts. Usage is not part of the node's status,
+/// gRPC connections for fetching other servers' usage and matches. Usage is not part of the node's status,
 /// because the node does no I/O and cannot measure its process.
 #[derive(Default)]
 pub struct UsageClients(Mutex<BTreeMap<String, Channel>>);
@@ -78,17 +77,7 @@ impl UsageClients {
         self.answer(url, PEER_TIMEOUT, client.get_usage(Empty {})).await
     }
 
-    pub async fn count(
-        &self,
-        transport: &Transport,
-        url: &str,
-        request: CountReplicasRequest,
-    ) -> Option<u64> {
-        let mut client = self.client(transport, url)?;
-        Some(self.answer(url, REQUEST_TIMEOUT, client.count_replicas(request)).await?.count)
-    }
-
-    fn client(&self, transport: &Transport, url: &str) -> Option<TrellisClient<Channel>> {
+    pub fn client(&self, transport: &Transport, url: &str) -> Option<TrellisClient<Channel>> {
         Some(TrellisClient::new(match self.0.lock().entry(url.to_owned()) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => entry.insert(transport.grpc(url).ok()?.connect_lazy()).clone(),

@@ -35,7 +35,7 @@ impl SlotMask {
         self.0[slot / 64] >> (slot % 64) & 1 == 1
     }
 
-    pub(super) fn insert(&mut self, slot: usize) {
+    pub(crate) fn insert(&mut self, slot: usize) {
         self.0[slot / 64] |= 1 << (slot % 64);
     }
 

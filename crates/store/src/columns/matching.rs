@@ -3,7 +3,7 @@
 //! They know nothing of ids, undeclared fields or odd slots, so the logic has three values.
 
 use trellis_filter::{Condition, Filter, Span, Test, coarse_key};
-use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
+use trellis_graph::{SLAB_SLOTS, SlabId};
 use trellis_types::Address;
 
 use super::column::Column;
@@ -76,17 +76,11 @@ impl Columns {
         mask
     }
 
-    /// How many of a slab's live vertices match, unless some are in doubt.
-    pub fn count(&self, filter: &Filter, slab: &Slab) -> Option<usize> {
-        let [sure, possible] = [false, true].map(|with_maybe| {
-            let mut mask = SlotMask::first(slab.slots());
-            self.narrow(filter.root(), self.number_of(slab.id()), with_maybe, &mut mask);
-            mask.len()
-        });
-        // A slot that is not live has no keys, like any slot of a slab that has no columns.
-        let matches_empty = self.judge(filter.root(), usize::MAX, 0) == Verdict::Yes;
-        let not_live = if matches_empty { slab.slots() - slab.counts().live() } else { 0 };
-        sure.checked_sub(not_live).filter(|_| sure == possible)
+    /// Those that match for sure.
+    pub fn select_surely(&self, filter: &Filter, slab: SlabId, slots: usize) -> SlotMask {
+        let mut mask = SlotMask::first(slots);
+        self.narrow(filter.root(), self.number_of(slab), false, &mut mask);
+        mask
     }
 
     /// Keeps the slots whose verdict is yes, and if `with_maybe` those in doubt too.

@@ -15,6 +15,7 @@ mod parts;
 mod record;
 mod salvage;
 mod segment;
+mod slab_matches;
 mod tail;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub use self::record::{HeldRecord, OwnedRecord, Record, WholeRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
+pub use self::slab_matches::{Naming, SlabMatches, Tally};
 use self::tail::RecordTail;
 use crate::{BlobId, Blobs, Result, VectorIndex};
 

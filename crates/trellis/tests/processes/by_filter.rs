@@ -41,7 +41,7 @@ async fn every_match_is_found_once(id_type: IdType, id: fn(u64) -> Id) {
         (json!({}), Vec::from_iter(0..ROWS)),
         (from(ROWS), Vec::new()),
         (from(5100), (5100..ROWS).collect()),
-        // With integer ids none of the first points matches, so these are found by narrowed searches.
+        // With integer ids none of the first points matches, so these are found by a scan.
         (from(3500), (3500..ROWS).collect()),
         (thirds.clone(), (0..ROWS).step_by(3).collect()),
         (json!({"must": [from(8), {"has_id": [id(7), id(9), id(ROWS)]}]}), vec![9]),

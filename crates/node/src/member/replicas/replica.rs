@@ -101,6 +101,11 @@ impl LocalReplica {
         if let Some((index, fence)) = cx.partitions.index(self.id).zip(cx.groups.fence(self.id)) {
             index.set_fence(fence);
         }
+        if let Some((index, (applied, last))) =
+            cx.partitions.index(self.id).zip(cx.groups.log_span(self.id))
+        {
+            index.directory_writes.set_log(trellis_store::LogSpan { applied, last });
+        }
         let revivals = cx.groups.revivals(self.id);
         cx.partitions.handle_lease(self.id, self.lease_until, self.grantors.clone(), revivals);
     }

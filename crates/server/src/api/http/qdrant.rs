@@ -275,12 +275,7 @@ impl Backend for OwnCalls<'_> {
                 }
                 reply => reply?,
             };
-            if reply.partial() && reply.points.len() < part.len() {
-                return Err(Error::unavailable(
-                    "the collection has lost a partition, which may have had some of the points",
-                ));
-            }
-            points.extend(self.hold_stored(reply.points, selection).await?);
+            points.extend(self.hold_stored(reply.into_whole(part.len())?, selection).await?);
             rest = later;
             if rest.is_empty() {
                 return Ok(points);

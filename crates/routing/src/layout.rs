@@ -1,6 +1,6 @@
 //! Where a collection's cells are, and so where a search should begin. Clients hold this too.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 pub use trellis_graph::{NEAR_CELLS, Route};
@@ -8,6 +8,7 @@ use trellis_graph::{NearCells, Router};
 use trellis_types::{CellId, Datatype, LayoutVersion, PartitionId, Phase, ServerId};
 use trellis_vector::{Scoring, Space};
 
+use crate::lineage::{Lineage, centroid_in_use};
 use crate::{ServerGains, add, preference};
 
 /// A cell must be scanned if it is one of the nearest three and its centroid scores within
@@ -36,6 +37,14 @@ pub struct FormerLayout {
     pub router: Arc<Router>,
     /// How many partitions that generation had. They are the first ones in the layout.
     pub partitions: usize,
+    /// Only scans of a filter's matches need this, so the first of them works it out.
+    lineage: Arc<OnceLock<Lineage>>,
+}
+
+impl FormerLayout {
+    pub fn new(router: Arc<Router>, partitions: usize) -> Self {
+        Self { router, partitions, lineage: Arc::default() }
+    }
 }
 
 /// A partition, and the servers whose replicas of it are believed to hold a read lease.
@@ -124,6 +133,16 @@ impl RoutingLayout {
     /// because the new router's cells are empty at first.
     pub fn starting_router(&self) -> &Arc<Router> {
         self.former.as_ref().map_or(&self.router, |former| &former.router)
+    }
+
+    /// While cells are changing, the centroids under which vectors like those of `cell` may be stored: its
+    /// own and those of the cells that cover the same ground, under both routers. Otherwise there are none.
+    pub fn kindred_centroids(&self, cell: CellId) -> impl Iterator<Item = &[f32]> {
+        self.former.iter().flat_map(move |FormerLayout { router: former, lineage, .. }| {
+            let kin = lineage.get_or_init(|| Lineage::between(former, &self.router)).kin(cell);
+            let under_both = move |cell| [former, &self.router].map(|it| centroid_in_use(it, cell));
+            kin.iter().copied().chain([cell]).flat_map(under_both).flatten()
+        })
     }
 
     /// The partitions that may hold vectors.

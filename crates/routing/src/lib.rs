@@ -10,6 +10,7 @@ mod detector;
 mod hedge;
 mod latency;
 mod layout;
+mod lineage;
 mod load_biases;
 mod server_gains;
 mod stalls;

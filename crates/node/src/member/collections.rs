@@ -105,7 +105,7 @@ impl Routers {
             let Some(router) = router_in(layout.router) else { continue };
             let former = layout.former.and_then(|former| {
                 let router = router_in(former.router)?;
-                Some(FormerLayout { router, partitions: former.partitions })
+                Some(FormerLayout::new(router, former.partitions))
             });
             if former.is_some() == layout.former.is_some() {
                 self.use_layout(cx, id, layout, router, former);

@@ -66,7 +66,7 @@ fn sift_between_generations(id: usize, down: &[u32]) -> Answer {
     for view in rig.views.values_mut() {
         view.loads.retain(|server, _| !down.contains(&server.0));
         let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
-        layout.former = Some(FormerLayout { router: former.clone(), partitions: 2 });
+        layout.former = Some(FormerLayout::new(former.clone(), 2));
         layout.router = Arc::new(Router::of_cells(DIM, centroids.concat(), |cell| cell.0 == 0));
         layout.cells = [0, 1, 2].into();
         layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
@@ -101,7 +101,7 @@ fn an_exact_search_passes_over_a_cell_that_is_only_being_prepared() {
     let mut rig = Rig::new(SCHEMA, &plan, &indexes);
     let view = rig.views.get_mut(&ServerId(1)).unwrap();
     let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
-    layout.former = Some(FormerLayout { router: plan.router.clone(), partitions: 2 });
+    layout.former = Some(FormerLayout::new(plan.router.clone(), 2));
     layout.router = Arc::new(Router::of_cells(DIM, [[0.0; DIM], [1.0; DIM]].concat(), |_| false));
     layout.cells = [0, 1].into();
     layout.version = LayoutVersion { generation: 1, phase: Phase::Preparing };
@@ -139,7 +139,7 @@ fn both_halves_of_a_group_are_found_while_it_moves_to_a_cell_of_its_own() {
     let mut rig = Rig::new(SCHEMA, &plan, &indexes);
     for view in rig.views.values_mut() {
         let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
-        layout.former = Some(FormerLayout { router: former.clone(), partitions });
+        layout.former = Some(FormerLayout::new(former.clone(), partitions));
         layout.router = router.clone();
         layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
     }

@@ -18,6 +18,7 @@ mod overwrites;
 mod reassignments;
 mod rig;
 mod slices;
+mod spreading;
 mod unfitted;
 mod walks;
 
@@ -162,7 +163,7 @@ fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     for &server in informed {
         let view = rig.views.get_mut(&ServerId(server)).unwrap();
         let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
-        layout.former = Some(FormerLayout { router: plan.router.clone(), partitions: 1 });
+        layout.former = Some(FormerLayout::new(plan.router.clone(), 1));
         layout.router = Arc::new(Router::of_cells(DIM, vec![0.0; 2 * DIM], |cell| cell.0 == 0));
         layout.cells = [0, 1].into();
         layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };

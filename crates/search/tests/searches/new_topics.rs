@@ -72,7 +72,7 @@ fn filtered_recall(cells_are_changing: bool) -> f32 {
     };
     let mut rig = Rig::new(SCHEMA, &plan, &Vec::from_iter(indexes.into_iter().map(with_payloads)));
     if cells_are_changing {
-        rig.layout.former = Some(FormerLayout { router: former, partitions });
+        rig.layout.former = Some(FormerLayout::new(former, partitions));
         rig.layout.router = Arc::new(Router::of_cells(DIM, centroids, |_| false));
         rig.layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
         for view in rig.views.values_mut() {

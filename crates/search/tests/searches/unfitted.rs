@@ -18,7 +18,7 @@ use crate::rig::{Rig, request};
 const QUERIES: usize = 100;
 
 /// So many values that are about standard normal.
-fn normal(count: usize, stream: u64) -> Vec<f32> {
+pub fn normal(count: usize, stream: u64) -> Vec<f32> {
     let first = stream << 32;
     let uniform = noise(first..first + (4 * count).div_ceil(DIM) as u64);
     uniform.chunks(4).take(count).map(|four| four.iter().sum::<f32>() * 3f32.sqrt()).collect()

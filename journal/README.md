@@ -250,3 +250,100 @@ page names no format changed none. The README's
 - [bug-A14-probes-while-cells-change.md](bug-A14-probes-while-cells-change.md): a search probed at every visit while cells were changing, though no vector could move.
 - [bug-starved-repair.md](bug-starved-repair.md): a damaged replica was not repaired while checkpoints kept falling due.
 - [long-runs-of-seeds.md](long-runs-of-seeds.md): what 9,000 fresh seeds found after the rewrite (two bugs are open).
+
+### Bugs of 54b9b63d
+The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and imports, 5 memory and disks, 6 availability, 7 security.
+
+- [bug-101-sole-voter-rollback.md](bug-101-sole-voter-rollback.md): a volume from when its server was the sole voter answered alone.
+- [bug-102-rolled-back-follower.md](bug-102-rolled-back-follower.md): one rolled-back follower forked the log.
+- [bug-103-forgotten-disk.md](bug-103-forgotten-disk.md): an old disk that no witness remembered was vouched for.
+- [bug-104-unmounted-volume.md](bug-104-unmounted-volume.md): a server whose volume failed to mount vouched for an old disk.
+- [bug-105-revival-from-a-replaced-replica.md](bug-105-revival-from-a-replaced-replica.md): a revival went on from a replica that had been replaced.
+- [bug-106-revival-over-a-majority.md](bug-106-revival-over-a-majority.md): a revival overruled intact majorities.
+- [bug-107-local-cluster-joined-a-real-one.md](bug-107-local-cluster-joined-a-real-one.md): a throw-away cluster joined a real one.
+- [bug-108-routers-not-scrubbed.md](bug-108-routers-not-scrubbed.md): routers were never scrubbed.
+- [bug-109-two-old-disks.md](bug-109-two-old-disks.md): two old volumes that shared no partition lost saved writes.
+- [bug-110-founders-first-snapshot.md](bug-110-founders-first-snapshot.md): the founder's first snapshot founded a second cluster.
+- [bug-111-survivor-without-files.md](bug-111-survivor-without-files.md): a revival chose a survivor with no files.
+- [bug-112-power-cut-emptied-cluster-json.md](bug-112-power-cut-emptied-cluster-json.md): a power cut emptied `cluster.json`.
+- [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
+- [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
+- [bug-202-horizon-closes-early.md](bug-202-horizon-closes-early.md): A scan of matches stopped early.
+- [bug-203-undeclared-filters.md](bug-203-undeclared-filters.md): Undeclared filters lost recall.
+- [bug-204-filters-and-new-topics.md](bug-204-filters-and-new-topics.md): Filtered searches missed new topics.
+- [bug-205-scans-drop-pointers.md](bug-205-scans-drop-pointers.md): A filtered search lost an id that was being overwritten.
+- [bug-206-counts-beside-overwrites.md](bug-206-counts-beside-overwrites.md): Counts were wrong beside overwrites.
+- [bug-207-unlisted-groups.md](bug-207-unlisted-groups.md): Later groups were missed whole.
+- [bug-208-hnsw-ef.md](bug-208-hnsw-ef.md): Qdrant's hnsw_ef lost recall.
+- [bug-209-groups-of-a-list.md](bug-209-groups-of-a-list.md): `group_by` on a list returned the wrong points.
+- [bug-210-text-filters-break-words.md](bug-210-text-filters-break-words.md): text filters cut words at combining marks, and did not fold case.
+- [bug-211-made-up-query.md](bug-211-made-up-query.md): Counting and listing failed on zero-mean vectors.
+- [bug-212-count-on-a-broken-link.md](bug-212-count-on-a-broken-link.md): One broken link made a count fail.
+- [bug-213-small-replies-refused.md](bug-213-small-replies-refused.md): small replies were refused as having over 8 MiB of payloads.
+- [bug-214-listed-ids-wait-for-writes.md](bug-214-listed-ids-wait-for-writes.md): Searches among listed ids were partial beside writes.
+- [bug-215-shared-lookup.md](bug-215-shared-lookup.md): One search's short deadline failed the rest of its batch.
+- [bug-216-filtered-shadows.md](bug-216-filtered-shadows.md): Filtered recall was never measured.
+- [bug-217-prepared-cells.md](bug-217-prepared-cells.md): An exact search was partial with every server up.
+- [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
+- [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
+- [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
+- [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.
+- [bug-304-append-resent-unknown-writes.md](bug-304-append-resent-unknown-writes.md): `import --append` resent writes whose outcome was unknown.
+- [bug-305-python-deleted-other-ids.md](bug-305-python-deleted-other-ids.md): Python's `delete` removed other ids than were meant.
+- [bug-306-one-call-mixed-two-collections.md](bug-306-one-call-mixed-two-collections.md): one call, export or handle mixed two collections.
+- [bug-307-rename-undid-a-switch.md](bug-307-rename-undid-a-switch.md): `rename_alias` undid a switch, and concurrent creates all succeeded.
+- [bug-308-hit-mixed-two-versions.md](bug-308-hit-mixed-two-versions.md): a Qdrant hit mixed two versions of a point.
+- [bug-311-float32-stored-two-ways.md](bug-311-float32-stored-two-ways.md): one float32 price was stored as two numbers.
+- [bug-315-writes-outlasted-their-limits.md](bug-315-writes-outlasted-their-limits.md): writes outlasted their time limits.
+- [bug-316-bad-id-ended-a-write-half-way.md](bug-316-bad-id-ended-a-write-half-way.md): a bad id ended a Python upsert half way.
+- [bug-317-local-servers-outlived-their-program.md](bug-317-local-servers-outlived-their-program.md): `LocalClient`'s servers outlived their program.
+- [bug-318-stale-server-broke-a-declared-field.md](bug-318-stale-server-broke-a-declared-field.md): a paused server saved a write that broke a declared field.
+- [bug-320-searches-failed-during-a-switch.md](bug-320-searches-failed-during-a-switch.md): searches through an alias failed while it was switched.
+- [bug-321-gateway-error-called-a-refusal.md](bug-321-gateway-error-called-a-refusal.md): Python called a gateway's timeout a refusal.
+- [bug-325-small-qdrant-calls-refused.md](bug-325-small-qdrant-calls-refused.md): small calls to Qdrant's API got 413.
+- [bug-326-doubles-during-an-upgrade.md](bug-326-doubles-during-an-upgrade.md): during an upgrade, old and new servers read a double differently.
+- [bug-327-undefined-condition-emptied-a-collection.md](bug-327-undefined-condition-emptied-a-collection.md): an `undefined` condition, or an empty `except`, emptied a collection.
+- [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
+- [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
+- [bug-403-prune-breaks-running-backup.md](bug-403-prune-breaks-running-backup.md): `prune` broke a running backup, which still reported success.
+- [bug-404-pandas-index.md](bug-404-pandas-index.md): after pandas's `set_index("id")`, every vector got another id.
+- [bug-405-clusters-share-a-place.md](bug-405-clusters-share-a-place.md): two clusters restored and pruned each other's backups.
+- [bug-406-older-export-drops-payloads.md](bug-406-older-export-drops-payloads.md): an older `export` dropped every payload.
+- [bug-407-dotted-columns.md](bug-407-dotted-columns.md): a column `seller.id` never matched.
+- [bug-408-folder-columns.md](bug-408-folder-columns.md): a folder's column was dropped, or changed its type.
+- [bug-409-part-of-a-delta-table.md](bug-409-part-of-a-delta-table.md): a partition of a Delta table gave its deleted rows.
+- [bug-410-parquet-values-altered.md](bug-410-parquet-values-altered.md): Parquet's values changed on their way in.
+- [bug-411-export-beside-other-data.md](bug-411-export-beside-other-data.md): an export lost its settings or its payloads.
+- [bug-412-backup-waits-for-silent-server.md](bug-412-backup-waits-for-silent-server.md): a backup waited for good for a silent server.
+- [bug-412-import-waits-for-hung-disk.md](bug-412-import-waits-for-hung-disk.md): an import waited for ever for a hung disk.
+- [bug-413-import-server-lost-while-planning.md](bug-413-import-server-lost-while-planning.md): an import failed if a server died while it was planned.
+- [bug-413-one-server-cannot-reach-the-store.md](bug-413-one-server-cannot-reach-the-store.md): a backup failed if one server could not reach the store.
+- [bug-414-sound-files-refused.md](bug-414-sound-files-refused.md): sound files were refused, and two flags misbehaved.
+- [bug-415-way-back-export.md](bug-415-way-back-export.md): the old build refused the export that was its way back.
+- [bug-416-damaged-manifest-has-no-owner.md](bug-416-damaged-manifest-has-no-owner.md): a damaged manifest was taken for another cluster's.
+- [bug-417-pandas-multi-index.md](bug-417-pandas-multi-index.md): only the first range of a MultiIndex was read.
+- [bug-418-import-ignores-sigterm.md](bug-418-import-ignores-sigterm.md): an import from S3 ignored SIGTERM while it checked its rows.
+- [bug-419-unreadable-old-manifest.md](bug-419-unreadable-old-manifest.md): one unreadable old manifest stopped `restore`, `verify` and `prune`.
+- [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
+- [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.
+- [bug-503-filters-freeze-a-server.md](bug-503-filters-freeze-a-server.md): a text filter or `group_by` froze a server.
+- [bug-504-reads-of-payloads-pass-memory.md](bug-504-reads-of-payloads-pass-memory.md): reads of payloads took a server to seven times `--memory`.
+- [bug-505-declared-fields-pass-memory.md](bug-505-declared-fields-pass-memory.md): declared fields took every replica to twice `--memory`.
+- [bug-506-qdrant-batches-pass-memory.md](bug-506-qdrant-batches-pass-memory.md): Qdrant's batches and their replies passed `--memory`.
+- [bug-507-deletes-on-a-full-disk.md](bug-507-deletes-on-a-full-disk.md): deleting everything left full disks full.
+- [bug-508-deleted-payloads-stay-in-memory.md](bug-508-deleted-payloads-stay-in-memory.md): saved and deleted payloads stayed in RAM, and upserts stayed refused.
+- [bug-601-stale-names.md](bug-601-stale-names.md): A stale name pinned a connection to the wrong server.
+- [bug-602-replicas-hidden-by-a-drain.md](bug-602-replicas-hidden-by-a-drain.md): A rolling restart during a drain left no replica searchable.
+- [bug-603-all-unready-together.md](bug-603-all-unready-together.md): Every server failed `/readyz` at once.
+- [bug-604-ids-after-new-addresses.md](bug-604-ids-after-new-addresses.md): An emptied server kept another's id, or answered no search.
+- [bug-605-log-on-a-hung-disk.md](bug-605-log-on-a-hung-disk.md): A log that could not be written stopped the server.
+- [bug-608-lone-server-and-names.md](bug-608-lone-server-and-names.md): A lone server never grew if its list had host names.
+- [bug-609-rebuilds-that-never-end.md](bug-609-rebuilds-that-never-end.md): A rebuild stayed on a hung disk, or never began.
+- [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
+- [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
+- [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.
+- [bug-704-hints-and-anchors.md](bug-704-hints-and-anchors.md): a dropped collection stayed in `hints`, and a cell's first vector stays in its anchor.
+- [bug-705-data-outlives-prune.md](bug-705-data-outlives-prune.md): data outlived `prune`, and a terminated import.
+- [bug-706-misleading-alerts.md](bug-706-misleading-alerts.md): Alerts missed outages, and fired for absent ids.
+- [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
+- [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import numpy as np
 import pytest
-from lab import BrokenPromise, known_issue, matching, points, promised, within
+from lab import BrokenPromise, known_issue, matching, points, promised, run, within
 
 import trellis
 from harness import TRELLIS, is_listening, random_vectors
@@ -200,3 +200,16 @@ def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch):
         client.create("c", 2)
         lab.ports[0] = int(client.url.rpartition(":")[2])
         promised(lab.call("DELETE", "/v1/collections/c")[0] != 200)
+
+
+@known_issue(322)
+def test_a_python_upsert_is_saved_over_a_slow_link(lab):
+    lab.up(1)
+    lab.create(dim=256)
+    run("ip", "link", "set", "lo", "mtu", "1500")
+    run(*"tc qdisc add dev lo root tbf rate 1mbit burst 32kb latency 200ms".split())
+    with trellis.Client(lab.url(), timeout=2) as client:
+        try:
+            client.collection("c").upsert(range(900), random_vectors(900, 256), progress=False)
+        except trellis.UnknownOutcome as error:
+            promised(False, error)

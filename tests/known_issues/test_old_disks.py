@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from lab import promised, run, within
+from lab import known_issue, points, promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
 
@@ -63,3 +63,21 @@ def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
     eventually(lambda: lab.post("get", {"ids": [0]})[1].get("partial"))
     status, reply = lab.post("search", {"id": 0, "deadline_ms": 10_000})
     promised(status != 404 or "lost" in str(reply), reply)
+
+
+@known_issue(115)
+def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(lab):
+    lab.add_volume(0)
+    lab.up(1)
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.snapshot(0)
+    lab.ports |= {server: 25_000 + server for server in (1, 2)}
+    for server in (1, 2):
+        lab.start(server)
+    lab.await_whole()
+    lab.save("upsert", points([2]))
+    lab.kill(0, 1, 2)
+    lab.roll_back(0)
+    lab.start(0, "--alone", join=[])
+    promised(not within(10, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))

@@ -50,6 +50,6 @@ def test_two_servers_of_three_take_an_import(lab):
 
 @known_issue(611)
 def test_an_empty_server_says_that_its_cluster_has_an_older_format(lab):
-    lab.up(3, program=old_build("e9ff9b4"))
+    lab.up(3, program=old_build("d7f54cc"))
     lab.start(3, program=TRELLIS)
     promised(within(10, lambda: "format" in lab.log(3).read_text().partition("\n")[2]))

@@ -220,7 +220,9 @@ fn a_certificate_that_will_soon_expire_is_told_of_in_the_log_the_status_and_the_
         get(&cluster, "GET /v1/cluster").matches("expires in").count() == 2
     });
     assert!(get(&cluster, "GET /metrics").contains("trellis_certificate_expiry_timestamp_seconds"));
-    assert!(fs::read_to_string(cluster.servers()[0].log_path()).unwrap().contains("expires in"));
+    eventually("it is in the log", || {
+        fs::read_to_string(cluster.servers()[0].log_path()).unwrap().contains("expires in")
+    });
 }
 
 #[test]
@@ -267,7 +269,9 @@ fn a_client_beyond_the_limit_displaces_the_one_that_has_been_idle_longest() {
     assert_eq!(first.read(&mut [0]).unwrap(), 0);
     assert_eq!([second, third].map(|socket| status(socket, "GET /healthz", "")), [200; 2]);
 
-    let log = fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
-    let is_refusal = |line| json(line)["message"].as_str().unwrap().contains("--max-connections");
-    assert!(log.lines().any(is_refusal), "{log}");
+    eventually("the log names the limit", || {
+        let log = fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
+        let mut whole = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        whole.any(|line| json(line)["message"].as_str().unwrap().contains("--max-connections"))
+    });
 }

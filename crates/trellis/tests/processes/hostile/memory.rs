@@ -30,7 +30,9 @@ impl Target {
     /// any may on a busy host. Asserts that it has done so, and that there is time to try again.
     #[track_caller]
     fn has_closed_a_slow_client(&self, began: Instant) {
-        assert!(self.log().contains("it was slow, and held memory"), "it hung up for no reason");
+        eventually("it says why it hung up", || {
+            self.log().contains("it was slow, and held memory")
+        });
         assert!(began.elapsed() < PATIENCE, "it keeps hanging up");
     }
 

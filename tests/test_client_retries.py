@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 import trellis
+from trellis.servers import Servers
 
 
 def error(status, code):
@@ -117,3 +118,38 @@ def test_if_no_server_can_the_reply_that_misses_least_stands():
     replies = [partial(1, 2), partial(1), error(503, "unavailable")]
     hits = play(replies, lambda points: points.search([0], deadline=30, allow_partial=True), [])
     assert (hits.partial, hits.missing_partitions) == (True, [1])
+
+
+def test_many_searches_wait_for_nothing_but_their_own_batches():
+    received = []
+    batch = {"results": [{"hits": [], "partial": False, "missing_partitions": []}]}
+    headers = {"Trellis-Collection-Id": "7", "Trellis-Id-Type": "integer"}
+    replies = [web.json_response(batch, headers=headers) for _ in range(2)]
+
+    async def search(points):
+        read, waits = points._client._servers.read, []
+
+        def timed(path, timeout_s, *rest):
+            waits.append((path, timeout_s))
+            return read(path, timeout_s, *rest)
+
+        points._client._servers.read = timed
+        await points.search_many([[0], [1]], deadline=5)
+        return waits
+
+    paths = [f"/v1/collections/{name}/search/batch" for name in ("c", "@7")]
+    assert play(replies, search, received) == [(path, 5) for path in paths]
+
+
+def test_a_refusal_ties_a_write_to_no_collection(monkeypatch):
+    stale = outcomes({1: "refused"})
+    stale.headers.update({"Trellis-Collection-Id": "7", "Trellis-Id-Type": "integer"})
+    change, paths = Servers.change, []
+
+    def noted(servers, method, path, *rest):
+        paths.append(path)
+        return change(servers, method, path, *rest)
+
+    monkeypatch.setattr(Servers, "change", noted)
+    play([stale, outcomes({1: "saved"})], lambda points: points.delete([1]), [])
+    assert paths == ["/v1/collections/c/delete"] * 2

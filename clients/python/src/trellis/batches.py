@@ -42,7 +42,8 @@ class SearchBatches:
 
     def __init__(self, count: int, most: int, deadline_s: float) -> None:
         self._count, self._most, self._aim_s = count, most, SEARCH_BATCH_SHARE * deadline_s
-        self._size = min(2, most)
+        # Each search of a batch finds the collection for itself, until a reply has given its id.
+        self._size = 1
 
     def __iter__(self) -> Iterator[slice]:
         start = 0

@@ -403,9 +403,6 @@ class AsyncCollection:
         )
         ids: dict[int, Ids] = {}
         pin = Pin(self._path)
-        if len(queries) > 1:
-            # Even within one batch, each search finds the collection for itself.
-            pin.learn(await self._client._servers.read(pin.path, self._client.timeout, None))
 
         calls = min(SEARCH_CALLS_AT_ONCE, at_once)
         limits = (
@@ -427,8 +424,10 @@ class AsyncCollection:
                 }
                 return {"searches": [{"vector": query, **rest} for query in queries[rows]]}
 
-            began, path = monotonic(), f"{pin.path}/search/batch"
-            reply = await self._client._servers.read(path, deadline, body)
+            async with pin.turn():
+                began, path = monotonic(), f"{pin.path}/search/batch"
+                reply = await self._client._servers.read(path, deadline, body)
+                pin.learn(reply)
             results = reply["results"]
             batches.record(len(results), monotonic() - began)
             if error := next((result["error"] for result in results if "error" in result), None):

@@ -96,8 +96,10 @@ class Write:
             if error.code not in IN_DOUBT | NOT_TAKEN:
                 self._rejection = error
             return np.zeros(len(rows), np.bool_)
-        self._pin.learn(reply)
         results = reply["results"]
+        # A server that is behind may refuse them all for a collection that has been dropped.
+        if any(result["outcome"] != "refused" for result in results):
+            self._pin.learn(reply)
         self._outcomes[rows] = [OUTCOMES[result["outcome"]] for result in results]
         self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in results if "reason" in r}
         return np.array(["code" in result for result in results], np.bool_)

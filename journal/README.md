@@ -303,6 +303,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-325-small-qdrant-calls-refused.md](bug-325-small-qdrant-calls-refused.md): small calls to Qdrant's API got 413.
 - [bug-326-doubles-during-an-upgrade.md](bug-326-doubles-during-an-upgrade.md): during an upgrade, old and new servers read a double differently.
 - [bug-327-undefined-condition-emptied-a-collection.md](bug-327-undefined-condition-emptied-a-collection.md): an `undefined` condition, or an empty `except`, emptied a collection.
+- [bug-328-search-many-outlasted-its-deadline.md](bug-328-search-many-outlasted-its-deadline.md): `search_many` outlasted its deadline.
+- [bug-329-write-tied-to-a-dropped-collection.md](bug-329-write-tied-to-a-dropped-collection.md): a Python write was tied to a dropped collection.
+- [bug-330-groups-lacking-beside-changes.md](bug-330-groups-lacking-beside-changes.md): Qdrant's groups were too few while their field changed.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
 - [bug-403-prune-breaks-running-backup.md](bug-403-prune-breaks-running-backup.md): `prune` broke a running backup, which still reported success.

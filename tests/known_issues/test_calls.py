@@ -213,3 +213,18 @@ def test_a_python_upsert_is_saved_over_a_slow_link(lab):
             client.collection("c").upsert(range(900), random_vectors(900, 256), progress=False)
         except trellis.UnknownOutcome as error:
             promised(False, error)
+
+
+def test_qdrant_gives_as_many_groups_as_asked_while_their_values_change(lab):
+    lab.up(1)
+    lab.ok("PUT", QDRANT, PLANE)
+    lab.ok("PUT", f"{QDRANT}/points", {"points": points(range(40), lambda id: {"g": id})})
+    query = {"query": [0, 1], "group_by": "g", "group_size": 1, "limit": 5, "with_vector": True}
+    with ThreadPoolExecutor(1) as pool:
+        for version in range(200):
+            change = {"points": [version % 4], "payload": {"g": 100 + version}}
+            writing = pool.submit(lab.ok, "POST", f"{QDRANT}/points/payload", change)
+            while not writing.done():
+                reply = lab.ok("POST", f"{QDRANT}/points/query/groups", query)
+                assert len(reply["result"]["groups"]) == 5
+            writing.result()

@@ -15,6 +15,8 @@ use crate::{Answer, Backend, Points};
 const DEFAULT_SIZE: usize = 3;
 /// A search for more groups asks for this many hits for each that is lacking.
 const HITS_PER_GROUP: usize = 3;
+/// How often values are sought, since a group may lose its points before they are searched for.
+const MAX_ROUNDS: usize = 32;
 
 impl<B: Backend> Points<'_, B> {
     /// Finds the nearest values, and then searches for each by itself.
@@ -33,23 +35,33 @@ impl<B: Backend> Points<'_, B> {
             let search = narrowed(search, key, json!({"value": id}), size);
             Ok::<_, Error>((id, self.find(search, threshold, selection).await?))
         };
-        let values = self.nearest_values(search, key, threshold, limit).await?;
-        let mut groups: Vec<_> =
-            stream::iter(values).map(fill).buffered(AT_ONCE).try_collect().await?;
-        groups.retain(|(_, found)| !found.is_empty());
+        let mut groups: Vec<(Value, Vec<_>)> = Vec::new();
+        for _ in 0..MAX_ROUNDS {
+            let known = groups.iter().map(|(id, _)| id.clone()).collect();
+            let mut values = self.nearest_values(search, key, threshold, limit, known).await?;
+            let (wanted, new) = (values.len(), values.split_off(groups.len()));
+            let filled: Vec<_> =
+                stream::iter(new).map(fill).buffered(AT_ONCE).try_collect().await?;
+            groups.extend(filled.into_iter().filter(|(_, found)| !found.is_empty()));
+            if groups.len() == wanted {
+                break;
+            }
+        }
         groups.sort_by(|(_, a), (_, b)| a[0].0.total_cmp(&b[0].0));
         let show = |(id, found)| Ok(Answer::Group { id, hits: self.show_found(found, selection)? });
         Ok(Answer::Groups { groups: groups.into_iter().map(show).collect::<Result<_>>()? })
     }
 
+    /// Adds the nearest other values to `values`, until there are `limit`.
     async fn nearest_values(
         &self,
         search: &SearchRequest,
         key: &str,
         threshold: Option<f32>,
         limit: usize,
+        mut values: Vec<Value>,
     ) -> Result<Vec<Value>> {
-        let (mut values, mut seen) = (Vec::new(), Vec::new());
+        let mut seen = Vec::new();
         loop {
             let k = limits::MAX_K.min(HITS_PER_GROUP * (limit - values.len()));
             let search = narrowed(search, key, json!({"except": values}), k).without(&seen);

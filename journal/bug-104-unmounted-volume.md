@@ -18,3 +18,5 @@ but empty, beside a rolled-back one, is still two bad disks in one partition. Th
 **Cost.** If three servers lose power and one volume is lost for good, its server needs a new volume there, or `--moved`.
 
 **Tests.** `a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk`, and the others in `kept_replicas.rs`.
+
+**Still open.** An independent test of the fix showed the bug again in a bind mount, over an old directory, and in format 7. The replica is kept, but the answers are old.

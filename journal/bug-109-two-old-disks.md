@@ -19,3 +19,5 @@ or five servers would then wait after any power cut that one did not survive, an
 A notary's going down or returning costs a sync.
 
 **Tests.** `two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other`, and `known_issue_109_*` for what is left.
+
+**It caused 613.** After a shutdown in turn, each server has logged the earlier ones as absent, so a cluster of any size waits for the last to stop. The fix was kept, since a loss is worse than a wait.

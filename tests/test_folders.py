@@ -1,6 +1,7 @@
 """A folder gives the same columns however it is named, and whatever is imported beside it."""
 
 from pathlib import Path
+from uuid import UUID
 
 import pandas as pd
 import pyarrow as pa
@@ -28,7 +29,17 @@ def test_folders_give_their_columns_however_the_path_is_spelt(
     assert target.get([1]).payloads == [{"day": 3, "shop": 7}]
 
 
-@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/x", "metadata/v1.metadata.json"])
+ICEBERG = [f"metadata/{name}.metadata.json" for name in ("v1", f"00001-{UUID(int=7)}.gz")]
+
+
+def test_a_documents_metadata_is_no_tables_log(load, target, tmp_path):
+    (tmp_path / "metadata").mkdir()
+    (tmp_path / "metadata/doc.pdf.metadata.json").touch()
+    load(part(tmp_path / "rows"))
+    assert target.count() == 1
+
+
+@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/x", *ICEBERG])
 def test_no_part_of_a_table_with_a_log_is_imported(load, tmp_path, monkeypatch, log):
     monkeypatch.chdir(part(tmp_path / "night/day=3/shop=7"))
     (tmp_path / "link").symlink_to("night/day=3/shop=7")

@@ -6,7 +6,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import matching, old_build, points, promised, within
+from lab import known_issue, matching, old_build, points, promised, within
 
 from harness import random_vectors
 
@@ -106,3 +106,36 @@ def test_a_terminated_append_says_that_rows_were_saved(lab):
     assert within(60, lambda: lab.ok("GET", "/v1/collections/c")["count"])
     command.terminate()
     promised("rows are known to be saved" in command.communicate()[0])
+
+
+def part(lab, folder, id, **columns):
+    (lab.directory / folder).mkdir(parents=True)
+    table = pa.table({"id": [id], "vector": [[1.0, id]], **columns})
+    pq.write_table(table, lab.directory / folder / "0.parquet")
+
+
+@known_issue(420)
+def test_an_append_keeps_the_type_of_a_folders_column(lab):
+    lab.up(1)
+    part(lab, "december/month=12", 1)
+    part(lab, "january/month=01", 2)
+    assert lab.succeeds("import", "december", "--payload")
+    assert lab.succeeds("import", "january", "--payload", "--append")
+    promised(lab.ask("count", filter={"must": {"key": "month", "range": {"gte": 1}}})["count"] == 2)
+
+
+@known_issue(421)
+def test_a_distant_folder_gives_the_same_payload_through_a_link(lab):
+    lab.up(1)
+    part(lab, "lang=en/out", 1)
+    (lab.directory / "link").symlink_to("lang=en/out")
+    for name, path in [("a", "lang=en/out"), ("b", "link")]:
+        assert lab.succeeds("import", path, "--payload", name=name)
+    promised(lab.ask("get", "a", ids=[1]) == lab.ask("get", "b", ids=[1]))
+
+
+@known_issue(422)
+def test_columns_whose_names_differ_by_a_dotted_suffix_are_imported(lab):
+    lab.up(1)
+    part(lab, "rows", 1, **{"name": ["a"], "name.1": ["b"]})
+    promised(lab.succeeds("import", "rows", "--payload"))

@@ -53,3 +53,17 @@ def test_an_empty_server_says_that_its_cluster_has_an_older_format(lab):
     lab.up(3, program=old_build("d7f54cc"))
     lab.start(3, program=TRELLIS)
     promised(within(10, lambda: "format" in lab.log(3).read_text().partition("\n")[2]))
+
+
+@known_issue(613)
+def test_servers_that_stopped_in_turn_do_without_the_last(lab):
+    lab.up(4)
+    lab.create()
+    lab.save("upsert", points([1]))
+    time.sleep(3)
+    for server in range(4):
+        lab.kill(server)
+        time.sleep(3)
+    for server in range(3):
+        lab.start(server)
+    promised(within(15, lambda: lab.is_ready(0, 1, 2)))

@@ -4,14 +4,23 @@ use std::fs;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use uuid::Uuid;
 
 use super::folders::FolderColumn;
 
 /// Folders whose log says which of the files beside them are current.
 pub const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
-/// Iceberg's log is a folder of this name, if it has files that [end so](ICEBERG_SUFFIX).
+/// Iceberg's log is a folder of this name, if it has [such files](is_iceberg_log).
 pub const ICEBERG_LOG: &str = "metadata";
-pub const ICEBERG_SUFFIX: &str = ".metadata.json";
+
+/// Iceberg numbers them, as `v3.metadata.json` or `00003-UUID.metadata.json`, perhaps with `.gz` between.
+pub fn is_iceberg_log(name: &str) -> bool {
+    let Some(stem) = name.strip_suffix(".metadata.json") else { return false };
+    let stem = stem.trim_end_matches(".gz");
+    let numbered = stem.split_once('-').filter(|(_, rest)| Uuid::try_parse(rest).is_ok());
+    let number = numbered.map(|(number, _)| number).or(stem.strip_prefix('v'));
+    number.is_some_and(|number| number.parse::<u64>().is_ok())
+}
 
 pub struct Listed {
     /// What the user knows the file as.
@@ -62,7 +71,7 @@ fn folders_above(path: &Path) -> Result<Vec<String>> {
 
 fn refuse_table(folder: &Path) -> Result<()> {
     let mut iceberg = fs::read_dir(folder.join(ICEBERG_LOG)).into_iter().flatten().flatten();
-    let is_iceberg = iceberg.any(|it| it.file_name().to_string_lossy().ends_with(ICEBERG_SUFFIX));
+    let is_iceberg = iceberg.any(|it| is_iceberg_log(&it.file_name().to_string_lossy()));
     let log = TABLE_LOGS.into_iter().find(|log| folder.join(log).exists());
     log.or(is_iceberg.then_some(ICEBERG_LOG))
         .map_or(Ok(()), |log| refuse_log(folder.join(log).display()))
@@ -98,7 +107,7 @@ fn add(path: &Path, above: &[String], names: &[String], files: &mut Vec<Listed>)
 
 /// Whether a folder's entry is data. Spark's markers, checksums and unfinished parts are not.
 pub fn is_data(name: &str) -> Result<bool> {
-    if TABLE_LOGS.contains(&name) || name.ends_with(ICEBERG_SUFFIX) {
+    if TABLE_LOGS.contains(&name) || is_iceberg_log(name) {
         refuse_log(name)?;
     }
     let is_marker = name.starts_with('_') && !name.contains('=');

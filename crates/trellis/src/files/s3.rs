@@ -12,7 +12,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 pub use trellis_backup::S3_SCHEME as SCHEME;
 
-use super::listing::{ICEBERG_LOG, ICEBERG_SUFFIX, Listed, TABLE_LOGS, is_data, refuse_log};
+use super::listing::{ICEBERG_LOG, Listed, TABLE_LOGS, is_data, is_iceberg_log, refuse_log};
 
 const OBJECTS_AT_ONCE: usize = 4;
 const PARTS_AT_ONCE: usize = 4;
@@ -61,8 +61,9 @@ pub async fn download(place: &str, folder: &Path, progress: &ProgressBar) -> Res
 async fn refuse_table(store: &AmazonS3, folder: &str) -> Result<()> {
     for log in TABLE_LOGS.into_iter().chain([ICEBERG_LOG]) {
         let key = Key::parse(format!("{folder}/{log}"))?;
-        let is_log =
-            |it: &ObjectMeta| log != ICEBERG_LOG || it.location.as_ref().ends_with(ICEBERG_SUFFIX);
+        let is_log = |it: &ObjectMeta| {
+            log != ICEBERG_LOG || it.location.filename().is_some_and(is_iceberg_log)
+        };
         let mut listing = store.list(Some(&key)).take(MOST_LOG_FILES);
         while let Some(object) = listing.next().await {
             match object {

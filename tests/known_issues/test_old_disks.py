@@ -81,3 +81,31 @@ def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(la
     lab.roll_back(0)
     lab.start(0, "--alone", join=[])
     promised(not within(10, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
+
+
+@known_issue(104)
+def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
+    for server in (0, 1):
+        lab.add_volume(server)
+    lab.up(3)
+    lab.create()
+    lab.save("upsert", points([1]))
+    for change in (lab.unmount, lab.mount):
+        lab.kill(1, number=signal.SIGTERM)
+        change(1)
+        lab.start(1)
+        lab.await_ready(1)
+        time.sleep(3)
+    lab.await_whole()
+    with lab.paused(2):
+        lab.snapshot(0)
+        lab.processes[2].kill()
+    lab.kill(2)
+    lab.save("upsert", points([2]))
+    lab.kill(0, 1)
+    lab.roll_back(0)
+    lab.unmount(1)
+    lab.cleanup.callback(lab.mount, 1)
+    for server in range(3):
+        lab.start(server)
+    promised(not within(15, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))

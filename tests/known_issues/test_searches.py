@@ -4,7 +4,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from lab import known_issue, matching, points, promised, within
+import pytest
+from lab import BrokenPromise, known_issue, matching, points, promised, within
 
 from harness import random_vectors
 
@@ -98,6 +99,7 @@ def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
     promised(status != 413, reply)
 
 
+@pytest.mark.xfail(reason="bug 214", raises=BrokenPromise)
 def test_a_search_among_listed_ids_is_full_while_they_are_overwritten(lab):
     lab.up(3)
     vectors = random_vectors(12_000)

@@ -7,8 +7,8 @@ both volumes went back, and Q started last. R and N vouched for P, and the write
 
 **Cause.** The quorums for notarising and for vouching overlap in one server. Here that was N, which was old too. R knew nothing, since it had been down.
 
-**Fix.** In format 8, a server logs which notaries have been down for half a second. If its log names any, a restart needs two of the others, or one that is
-still in the boot that the disk knew (`Probation::unconfirmed_notaries`).
+**Fix.** In format 8, a server logs which notaries have been down for half a second. If its log names any, a restart needs two of the others, or one that
+takes part itself (`Probation::unconfirmed_notaries`).
 
 **What is left.** If both snapshots are from before R stopped, and R heard of nothing later, the three disks are just what a power cut leaves. If Q never
 returns from that, they must serve. If Q has later writes, they must not. No rule can do both. To always ask for a spare notary would close the hole, but four
@@ -20,4 +20,4 @@ A notary's going down or returning costs a sync.
 
 **Tests.** `two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other`, and `known_issue_109_*` for what is left.
 
-**It caused 613.** After a shutdown in turn, each server has logged the earlier ones as absent, so a cluster of any size waits for the last to stop. The fix was kept, since a loss is worse than a wait.
+**It caused [613](bug-613-stopped-in-turn.md),** whose fix narrowed the rule.

@@ -55,7 +55,6 @@ def test_an_empty_server_says_that_its_cluster_has_an_older_format(lab):
     promised(within(10, lambda: "format" in lab.log(3).read_text().partition("\n")[2]))
 
 
-@known_issue(613)
 def test_servers_that_stopped_in_turn_do_without_the_last(lab):
     lab.up(4)
     lab.create()

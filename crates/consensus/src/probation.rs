@@ -11,8 +11,8 @@
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
 //!
 //! A second disk may be old too. The notaries that the log calls absent know nothing of what followed, so
-//! the quorum could then rest on that disk alone. So two of the others must vouch, or one that has run all
-//! along. And all peers are given a moment, counting from the first reply.
+//! the quorum could then rest on that disk alone. So two of the others must vouch, or one that takes part
+//! itself. And all peers are given a moment, counting from the first reply.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,8 +57,8 @@ pub(crate) struct Probation {
     partners_of_copy: BTreeSet<ServerId>,
     /// The incarnation in which each server last vouched, or `None` if its own disk was old.
     vouched: BTreeMap<ServerId, Option<Incarnation>>,
-    /// Those of them that are still in the boot that the disk had heard of, and so cannot have gone back.
-    unrestarted: BTreeSet<ServerId>,
+    /// Those of them that take part in the cluster, and so have had their own disks vouched for.
+    admitted: BTreeSet<ServerId>,
     /// The incarnations of other servers that the disk had heard of, each with its last boot.
     known: BTreeMap<(ServerId, Incarnation), BootId>,
     /// A witness knew this server in another incarnation first.
@@ -94,10 +94,8 @@ impl Probation {
     /// `claim` is the witness's own, or `None` if its disk is old.
     pub fn vouch(&mut self, witness: ServerId, claim: Option<Claim>) {
         self.vouched.insert(witness, claim.map(|claim| claim.incarnation));
-        if claim
-            .is_some_and(|own| self.known.get(&(witness, own.incarnation)) == Some(&own.boot_id))
-        {
-            self.unrestarted.insert(witness);
+        if claim.is_some_and(|claim| claim.synced > claim.started_at) {
+            self.admitted.insert(witness);
         }
     }
 
@@ -127,7 +125,7 @@ impl Probation {
             || present().filter(|id| self.vouched.get(id) == Some(&Some(current.members[id])));
         let is_confirmed = absent.is_empty()
             || vouched().count() >= 2
-            || vouched().any(|id| self.unrestarted.contains(&id));
+            || vouched().any(|id| self.admitted.contains(&id));
         if is_confirmed { Vec::new() } else { present().collect() }
     }
 

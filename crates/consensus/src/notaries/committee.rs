@@ -63,7 +63,7 @@ impl Committee {
 pub(crate) struct Committees {
     pub current: Committee,
     pub next: Option<Committee>,
-    /// The current members that are down. They miss whatever this server does next.
+    /// The current members that are down, if this server goes on without them.
     #[serde(with = "Since::<8>")]
     pub absent: BTreeSet<ServerId>,
 }

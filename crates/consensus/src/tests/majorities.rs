@@ -44,6 +44,51 @@ impl Cluster {
     }
 }
 
+/// Stops every server, beginning with `first` and ending with `last`, and starts all others again.
+fn stop_in_turn(
+    cluster: &mut Cluster,
+    first: usize,
+    last: usize,
+    stop: impl Fn(&mut Cluster, usize),
+) {
+    let size = cluster.servers.len();
+    let others = (first..first + size).map(|at| at % size).filter(|&server| server != last);
+    others.clone().chain([last]).for_each(|server| stop(cluster, server));
+    others.for_each(|server| cluster.start(server));
+}
+
+#[test]
+fn it_serves_without_the_last_of_servers_that_ended_in_turn() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+        stop_in_turn(cluster, a, b, |cluster, server| {
+            cluster.hang_up(server);
+            cluster.run_for(pause.clamp(ms(300), ms(3000)));
+        });
+    });
+}
+
+#[test]
+fn it_serves_without_the_last_of_servers_that_fell_silent_in_turn() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+        stop_in_turn(cluster, a, b, |cluster, server| {
+            cluster.kill(server);
+            cluster.run_for(ms(400 + 150 * a as u64) + pause.min(ms(1200)));
+        });
+    });
+}
+
+#[test]
+fn it_serves_without_one_after_an_orderly_stop_of_all_beside_a_server_that_was_down() {
+    assert_serves(&[4, 5, 6], |cluster, a, b, pause| {
+        stop_in_turn(cluster, a, b, |cluster, server| {
+            cluster.act(server, |process| process.groups.leave());
+            cluster.run_for(ms(10));
+            cluster.hang_up(server);
+            cluster.run_for(if server == a { pause.min(ms(3000)) } else { ms(0) });
+        });
+    });
+}
+
 #[test]
 fn it_serves_after_two_are_cut_off_and_one_of_them_dies() {
     assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {

@@ -82,6 +82,9 @@ fn roll_two_back(cluster: &mut Cluster, snapshots: [Disk; 2]) {
     [0, 3].into_iter().zip(snapshots).for_each(|(at, disk)| cluster.restart_with(at, disk));
     cluster.start(2);
     cluster.assert_waits(0, &[1]);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.assert_waits(0, &[1]);
     cluster.start(1);
     wait_for_three_voters(cluster);
 }

@@ -128,9 +128,10 @@ impl Drop for Cluster {
     }
 }
 
-/// Under `target`, which unlike the system's temporary directory is on a real disk.
+/// Under `TEST_SCRATCH`, which scripts/test sets, or else under `target`.
 pub fn scratch_dir() -> TempDir {
-    TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    let parent = std::env::var_os("TEST_SCRATCH").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+    TempDir::new_in(parent).unwrap()
 }
 
 pub fn trellis(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {

@@ -347,7 +347,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.
-- [bug-704-hints-and-anchors.md](bug-704-hints-and-anchors.md): a dropped collection stayed in `hints`, and a cell's first vector stays in its anchor.
+- [bug-704-hints-and-anchors.md](bug-704-hints-and-anchors.md): a dropped collection stayed in `hints`, and a cell's first vector in its anchor.
 - [bug-705-data-outlives-prune.md](bug-705-data-outlives-prune.md): data outlived `prune`, and a terminated import.
 - [bug-706-misleading-alerts.md](bug-706-misleading-alerts.md): Alerts missed outages, and fired for absent ids.
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.

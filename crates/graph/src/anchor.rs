@@ -2,6 +2,8 @@
 //! is a tenth of the point's distance from the anchor, so the anchor should lie amid the points
 //! that will be inserted.
 
+use trellis_vector::median_point;
+
 use crate::slab::{SLAB_SLOTS, Slab};
 
 /// How many slots a cell's first slab takes before it is closed. That slab may be anchored at its
@@ -19,11 +21,5 @@ pub(crate) fn is_closed(slab: &Slab) -> bool {
 pub(crate) fn after(slab: &Slab) -> Vec<f32> {
     let sample = (0..slab.slots()).step_by(slab.slots() / TRIAL_SLOTS);
     let points: Vec<Vec<f32>> = sample.map(|index| slab.point(index)).collect();
-    (0..slab.dim()).map(|i| median(points.iter().map(|point| point[i]))).collect()
-}
-
-fn median(values: impl Iterator<Item = f32>) -> f32 {
-    let mut values: Vec<f32> = values.collect();
-    let middle = values.len() / 2;
-    *values.select_nth_unstable_by(middle, f32::total_cmp).1
+    median_point(&points)
 }

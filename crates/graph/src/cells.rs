@@ -61,6 +61,11 @@ impl Cells {
         slabs.push(slab);
     }
 
+    /// Call this when a slab's main anchor has changed.
+    pub fn follow_anchor(&mut self, id: SlabId) {
+        self.cards.fill(&self.slabs[&id.cell][id.number as usize]);
+    }
+
     /// Leaves a cell with no slabs.
     pub fn take(&mut self, cell: CellId) -> impl IntoIterator<Item = Arc<Slab>> + use<> {
         let slabs = self.slabs.get_mut(&cell).map(std::mem::take).unwrap_or_default();

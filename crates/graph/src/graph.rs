@@ -14,7 +14,7 @@ use crate::cells::cards::Cards;
 use crate::cells::{Cells, SlabMut};
 use crate::journal::Journal;
 use crate::radius::Radius;
-use crate::slab::{DEGREE_LIMIT, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
+use crate::slab::{AnchoredCode, DEGREE_LIMIT, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -232,6 +232,21 @@ impl Graph {
         if self.slab(id).is_some() {
             self.slab_mut(id).pack();
             self.note(id, |changes, _| changes.pack());
+        }
+    }
+
+    /// Gives a slab other anchors. `live` gives each live vertex's code for them, by its index.
+    pub fn reanchor(
+        &mut self,
+        id: SlabId,
+        anchors: &[f32],
+        live: impl FnMut(usize) -> AnchoredCode,
+    ) {
+        if self.slab(id).is_some() {
+            self.pack(id);
+            self.slab_mut(id).reanchor(anchors, live);
+            self.cells.follow_anchor(id);
+            self.note(id, SlabChanges::reanchor);
         }
     }
 

@@ -38,8 +38,8 @@ pub use radius::Radius;
 pub use reach::{Adoption, OrphanSearch};
 pub use router::{CellOrder, NEAR_CELLS, NearCells, Route, Router, RouterDifference};
 pub use slab::{
-    BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
-    VertexKey, build_cell, build_slab,
+    AnchoredCode, BadSlab, BuiltVertex, Edge, NextAnchor, SLAB_SLOTS, Slab, SlabChanges, SlabId,
+    SlotCounts, SlotState, VertexKey, build_cell, build_slab,
 };
 pub use sweep::EdgeRef;
 

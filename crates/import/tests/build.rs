@@ -319,3 +319,27 @@ fn replicas_go_to_different_zones() {
         assert_eq!(used.len(), 3);
     }
 }
+
+#[test]
+fn no_centroid_is_one_of_the_points() {
+    let space = Space::new(l2(DIM));
+    for rows in [1, 3000] {
+        let (ids, mut vectors) = (Vec::from_iter(0..rows), standin(rows));
+        vectors[..DIM].iter_mut().for_each(|x| *x *= 1000.0);
+        let plan = Plan::new(l2(DIM), Shape::new(rows, 1), &ids, &vectors, &[(ServerId(0), None)]);
+        let router = plan.unwrap().router;
+        for point in vectors.chunks(DIM).map(|vector| space.point(vector)) {
+            assert!(router.centroid(router.home(&point)) != point, "{rows} rows");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 711")]
+fn known_issue_711_no_centroid_is_a_point_that_was_imported_twice() {
+    let vectors = standin(1).repeat(2);
+    let plan = Plan::new(l2(DIM), Shape::new(2, 1), &[0, 1], &vectors, &[(ServerId(0), None)]);
+    let point = Space::new(l2(DIM)).point(&vectors[..DIM]);
+    let router = plan.unwrap().router;
+    assert!(router.centroid(router.home(&point)) != point, "known issue 711");
+}

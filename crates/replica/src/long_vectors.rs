@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{FarGroups, Graph, GroupSurvey, LongVectors, Longest};
+use trellis_graph::{FarGroups, Graph, GroupSurvey, LongVectors, Longest, SlabId};
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{Address, Metric, Moment};
 
@@ -118,6 +118,10 @@ impl LongVectorTracker {
         }
     }
 
+    pub fn handle_reanchored(&mut self, slab: SlabId) {
+        self.survey.forget_slab(slab);
+    }
+
     /// Call this after each entry, once its inserts have been handled.
     pub fn handle_applied(&mut self, state: &PartitionState) {
         let has_changed = std::mem::replace(&mut self.changes, changes(state)) != self.changes;
@@ -203,5 +207,6 @@ impl LongVectorTracker {
 }
 
 fn changes(state: &PartitionState) -> u64 {
-    state.protocol.totals.inserts + state.protocol.totals.deletes
+    let totals = &state.protocol.totals;
+    totals.inserts + totals.deletes + totals.reanchorings
 }

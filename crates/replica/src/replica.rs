@@ -142,6 +142,7 @@ impl Replica {
                     cx.writes_seen += 1;
                     self.in_doubt.remove(&ticket);
                 }
+                StateEvent::Reanchored(slab) => self.long_vectors.handle_reanchored(slab),
                 StateEvent::Inserted(vertex) => {
                     self.long_vectors.handle_inserted(&self.state, vertex)
                 }

@@ -103,7 +103,14 @@ impl Cards {
         self.lines
             .splice(start..start, std::iter::repeat_n(CacheLine::new_zeroed(), self.card_lines));
         self.starts[cell + 1..].iter_mut().for_each(|start| *start += 1);
-        let card = self.lines[start..][..self.card_lines].as_mut_bytes();
+        self.fill(slab);
+    }
+
+    /// Writes the whole of a slab's card.
+    pub(super) fn fill(&mut self, slab: &Slab) {
+        let Some(position) = self.position(slab.id()) else { return };
+        let card = self.lines[position * self.card_lines..][..self.card_lines].as_mut_bytes();
+        card.fill(0);
         round_point(slab.main_anchor(), &mut card[..2 * Row::bytes(slab.dim())]);
         self.follow(slab);
     }

@@ -51,14 +51,8 @@ impl Slab {
         self.anchors.chunks_exact(self.dim())
     }
 
-    /// The number of the best anchor for `point`, and its squared distance. A clump's anchor is
-    /// chosen only if it is much nearer than the main one, so that it falls out of use when its
-    /// clump has been deleted.
     pub(super) fn nearest_anchor(&self, point: &[f32]) -> (u8, f32) {
-        let distances = (0..=u8::MAX).zip(self.anchors().map(|at| squared_distance(point, at)));
-        let cost =
-            |&(number, distance): &(u8, f32)| if number == 0 { distance / 2.0 } else { distance };
-        distances.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("the main anchor")
+        nearest_of(&self.anchors, point)
     }
 
     /// Chooses the anchor for a point that is about to be inserted. If the point is in a clump that
@@ -120,4 +114,17 @@ impl Slab {
         }
         (1..=u8::MAX).find(|&number| !is_used[usize::from(number)])
     }
+}
+
+/// The number of the best anchor for `point`, and its squared distance. A clump's anchor is
+/// chosen only if it is much nearer than the main one, so that it falls out of use when its
+/// clump has been deleted.
+pub(super) fn nearest_of(anchors: &[f32], point: &[f32]) -> (u8, f32) {
+    let distances = anchors.chunks_exact(point.len()).map(|at| squared_distance(point, at));
+    let cost =
+        |&(number, distance): &(u8, f32)| if number == 0 { distance / 2.0 } else { distance };
+    (0..=u8::MAX)
+        .zip(distances)
+        .min_by(|a, b| cost(a).total_cmp(&cost(b)))
+        .expect("the main anchor")
 }

@@ -42,6 +42,9 @@ const SET_RADIUS: u16 = 11;
 const SET_CODE: u16 = 12;
 /// The payloads of `SET_RADIUS`, `REMOVE_EDGE` and `ADD_EDGE`. It is since format 7.
 const SPLICE: u16 = 13;
+/// The number of the last anchor, all anchors, and for each slot that is not free the number of its
+/// anchor and its code. It is since format 8.
+const REANCHOR: u16 = 14;
 
 /// If more edges than this are added or removed, the whole list is recorded, which is faster to
 /// replay.
@@ -89,6 +92,13 @@ impl SlabChanges {
 
     pub(crate) fn set_code(&mut self, slab: &Slab, index: usize) {
         self.begin(SET_CODE, index).put(slab.code(index));
+    }
+
+    pub(crate) fn reanchor(&mut self, slab: &Slab) {
+        self.begin(REANCHOR, 0).put(&((slab.anchors().len() - 1) as u8)).put(&slab.anchors[..]);
+        for index in slab.taken() {
+            self.put(&slab.row(index).0[ANCHOR_AT..]);
+        }
     }
 
     pub(crate) fn extend_dictionary(&mut self, entries: impl Iterator<Item = SlabId>) {
@@ -213,6 +223,15 @@ impl Slab {
                     return Err(OUT_OF_RANGE);
                 }
                 self.set_anchor(number, &point);
+            }
+            REANCHOR => {
+                let mut anchors = vec![0.0f32; (take_small(rest)? + 1) * self.dim()];
+                fill(anchors.as_mut_bytes(), rest)?;
+                self.set_anchors(&anchors);
+                for index in self.taken() {
+                    fill(&mut self.row_mut(index)[ANCHOR_AT..], rest)?;
+                }
+                (0..self.slots()).try_for_each(|index| self.check_slot(index))?;
             }
             INSERT if index == self.next_slot() => {
                 self.take_slot(take(rest)?);

@@ -13,6 +13,7 @@ mod edges;
 mod format;
 mod key;
 mod packing;
+mod reanchor;
 mod row;
 
 use std::iter::Sum;
@@ -34,6 +35,7 @@ pub use edges::Edge;
 pub(crate) use edges::StoredEdges;
 pub use format::BadSlab;
 pub use key::VertexKey;
+pub use reanchor::{AnchoredCode, NextAnchor};
 pub(crate) use row::Row;
 use row::{ANCHOR_AT, CODE_AT, STATE_AT};
 

@@ -42,6 +42,8 @@ const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
 const MIN_SAMPLE_ROWS: u64 = 32_768;
 const SHARE_SAMPLE_ROWS: usize = 8192;
+/// The fewest points of which a centroid is the mean.
+const FEWEST_IN_CENTROID: usize = 2;
 
 /// About how much memory a graph of this many rows takes. Clumps' anchors may add to it.
 pub fn graph_bytes(dim: usize, rows: u64) -> u64 {
@@ -94,6 +96,24 @@ pub struct Plan {
     pub placement: Vec<Vec<ServerId>>,
 }
 
+/// A router outlives its points, so no centroid may be one of them. A cell with under two points of the
+/// sample gets the fullest cell's centroid, or the origin. An outlier is then stored like one that was
+/// not sampled.
+fn without_lone_points(router: Router, points: &[f32]) -> Router {
+    let mut sizes = vec![0; router.cell_count()];
+    router.homes(points).into_iter().for_each(|home| sizes[home.0 as usize] += 1);
+    if sizes.iter().all(|&size| size >= FEWEST_IN_CENTROID) {
+        return router;
+    }
+    let cells = || (0..).map(|cell| router.centroid(CellId(cell))).take(sizes.len()).zip(&sizes);
+    let is_shared = |&(_, &size): &(&[f32], &usize)| size >= FEWEST_IN_CENTROID;
+    let origin = vec![0.0; router.dim()];
+    let fullest =
+        cells().filter(is_shared).max_by_key(|cell| cell.1).map_or(&origin[..], |it| it.0);
+    let centroids = cells().flat_map(|cell| if is_shared(&cell) { cell.0 } else { fullest });
+    Router::of_cells(router.dim(), centroids.copied().collect(), |_| false)
+}
+
 impl Plan {
     /// Plans from the rows of a sample, for servers with their zones. The same input gives the same plan.
     pub fn new(
@@ -133,7 +153,8 @@ impl Plan {
             Ok::<_, Error>(())
         };
         rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(to_point)?;
-        let router = Router::train(schema.dim, &points, shape.cells.min(ids.len())).in_frame(frame);
+        let router = Router::train(schema.dim, &points, shape.cells.min(ids.len()));
+        let router = without_lone_points(router, &points).in_frame(frame);
         let neighbourhoods = Neighbourhoods::of_points(&router, &points);
         drop(points);
 

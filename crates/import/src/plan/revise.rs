@@ -15,7 +15,7 @@ use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 
 use super::neighbourhood::Neighbourhoods;
 use super::regroup::Regrouping;
-use super::{Plan, Shape, place, zones};
+use super::{FEWEST_IN_CENTROID, Plan, Shape, place, zones};
 
 /// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
 /// outside `FITTING`, are well beyond the sizes that a revision leaves alone, so that one revision
@@ -165,7 +165,7 @@ impl Plan {
             let Clustering { centroids, members } = cluster(&self.router, &cells, points);
             let centroids = centroids.chunks_exact(self.router.dim());
             for (at, (centroid, members)) in centroids.zip(&members).enumerate() {
-                if cells[at].is_recut {
+                if cells[at].is_recut && members.len() >= FEWEST_IN_CENTROID {
                     cells[at].centroid.copy_from_slice(centroid);
                     if round + 1 < REFINING_ROUNDS && sampled(members) > RESPLIT_ABOVE {
                         split(&mut cells, at, sampled(members), members, points);
@@ -207,7 +207,7 @@ fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &
     let pieces = kmeans(&members, count, KMEANS_ROUNDS);
     let parent = cells[at].clone();
     let centroids = pieces.centroids.chunks_exact(parent.centroid.len()).zip(&pieces.members);
-    let occupied = centroids.filter(|(_, members)| !members.is_empty());
+    let occupied = centroids.filter(|(_, members)| members.len() >= FEWEST_IN_CENTROID);
     let mut centroids: Vec<&[f32]> = occupied.map(|(centroid, _)| centroid).collect();
     let distance = |centroid| squared_distance(centroid, &parent.centroid);
     centroids.sort_by(|a, b| distance(b).total_cmp(&distance(a)));

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::SlotState;
+use trellis_graph::{Slab, SlotState};
 use trellis_node::{Config, EraseWithin, Write, WriteOutcome};
 
 use trellis_store::{Faults, MemoryDisk};
 use trellis_types::CollectionId;
+use trellis_vector::{encode, fingerprint};
 
 use crate::cluster::{Cluster, config};
 
@@ -162,18 +163,67 @@ fn deletes_free_a_full_disk_long_before_they_are_due_to_be_erased() {
     assert!(blob_bytes(&cluster.hosts["a"].disk) < before);
 }
 
+/// The bytes of every anchor.
+fn anchors(cluster: &Cluster) -> Vec<Vec<u8>> {
+    let collection = cluster.hosts["a"].view.collections.values().next().unwrap();
+    let graph = &collection.local.values().next().unwrap().read().graph;
+    let anchors = graph.all_slabs().flat_map(|slab| slab.anchors());
+    anchors.map(|anchor| anchor.iter().flat_map(|x| x.to_le_bytes()).collect()).collect()
+}
+
 #[test]
-#[should_panic(expected = "known issue 704")]
-fn known_issue_704_the_first_vector_of_a_cell_is_erased() {
+fn the_first_vector_of_a_cell_is_erased() {
     let (mut cluster, collection) = loaded(erasing);
-    let anchor = |cluster: &Cluster| -> Vec<u8> {
-        let collection = cluster.hosts["a"].view.collections.values().next().unwrap();
-        let graph = &collection.local.values().next().unwrap().read().graph;
-        let slab = graph.all_slabs().next().unwrap();
-        slab.main_anchor().iter().flat_map(|x| x.to_le_bytes()).collect()
-    };
-    let first_point = anchor(&cluster);
+    let first_point = anchors(&cluster).remove(0);
     delete(&mut cluster, collection, 39);
     cluster.run_for(WITHIN_S);
-    assert!(!is_stored(&cluster, &first_point), "known issue 704");
+    assert!(!is_stored(&cluster, &first_point));
+}
+
+#[test]
+fn no_anchor_outlives_its_point_while_its_slab_is_written_and_every_code_stays_true() {
+    let (mut cluster, collection) = loaded(erasing);
+    let index = |cluster: &Cluster, server: &str| {
+        let collection = cluster.hosts[server].view.collections.values().next().unwrap();
+        collection.local.values().next().unwrap().clone()
+    };
+    let space = cluster.hosts["a"].view.collections.values().next().unwrap().layout.space.clone();
+    // Each round overwrites ten ids with near duplicates, which get an anchor of their own.
+    let near = |round: u64, id: u64| {
+        let noise = vector(1000 + 10 * round + id);
+        Vec::from_iter(vector(100 + round).iter().zip(noise).map(|(x, noise)| x + noise / 100.0))
+    };
+    let (mut live, mut gone) = (Vec::from_iter((0..40).map(vector)), Vec::new());
+    for round in 0..24 {
+        for id in (0..10).map(|nth| round % 4 * 10 + nth) {
+            gone.push(std::mem::replace(&mut live[id as usize], near(round, id)));
+            let upsert = Write::upsert(id.into(), near(round, id));
+            assert_eq!(cluster.write("a", collection, upsert), WriteOutcome::Saved);
+        }
+        cluster.run_for(round % 2);
+    }
+    let rotated = |vector: &Vec<f32>| -> Vec<u8> {
+        space.point(vector).into_iter().flat_map(f32::to_le_bytes).collect()
+    };
+    let gone = Vec::from_iter(gone.iter().map(rotated));
+    assert!(anchors(&cluster).iter().any(|anchor| gone.contains(anchor)));
+    cluster.run_for(WITHIN_S);
+    assert_eq!(gone.iter().position(|point| is_stored(&cluster, point)), None);
+
+    let disk = cluster.kill("a");
+    cluster.start("a", erasing("a"), disk);
+    cluster.run_for(5);
+    let (restarted, other) = (index(&cluster, "a"), index(&cluster, "b"));
+    let graph = &restarted.read().graph;
+    assert_eq!(graph.digest(), other.read().graph.digest());
+    for point in live.iter().map(|vector| space.point(vector)) {
+        let has_its_code = |slab: &Arc<Slab>| {
+            slab.with_fingerprint(fingerprint(&point)).any(|at| {
+                let mut code = slab.code(at).to_vec();
+                encode(&point, slab.anchor(slab.anchor_number(at)), &mut code);
+                code == slab.code(at)
+            })
+        };
+        assert!(graph.all_slabs().any(has_its_code));
+    }
 }

@@ -7,7 +7,8 @@
 //!   sends the outbox messages.
 //! - **Edges.** `linking` finds a new vertex's edges, `back_edges` passes on the edges that lead back
 //!   to it, and `orphans` looks for vertices that nothing leads to.
-//! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones.
+//! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones, and
+//!   `anchor_eraser` replaces the anchors that were made from their points.
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
 //!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
 //!
@@ -16,10 +17,12 @@
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.
 
+mod anchor_eraser;
 mod back_edges;
 mod custodian;
 mod directory_owner;
 mod donor;
+mod held_records;
 mod linking;
 mod orphans;
 mod outbox_flow;
@@ -38,6 +41,7 @@ use trellis_graph::LinkCandidate;
 use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
+use self::anchor_eraser::AnchorEraser;
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::DirectoryOwner;
 use self::donor::Donor;
@@ -76,6 +80,7 @@ pub(crate) struct Leader {
     outbox_sender: OutboxSender,
     linking: Linking,
     reclaim_scheduler: ReclaimScheduler,
+    anchor_eraser: AnchorEraser,
     orphans: Orphans,
     reassigner: Reassigner,
     donor: Donor,
@@ -99,6 +104,8 @@ pub(crate) enum LeaderEvent {
     Peeked(ItemTicket, ItemResponse),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
+    /// The next step in replacing a slab's anchors.
+    Reanchoring(Result<PartitionCommand>),
     Overdue,
 }
 
@@ -140,6 +147,7 @@ impl Leader {
             outbox_sender: OutboxSender::default(),
             linking: Linking::new(state),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
+            anchor_eraser: AnchorEraser::new(cx.now),
             orphans: Orphans::new(state, cx.now),
             reassigner: Reassigner::new(state),
             donor: Donor::new(),
@@ -175,7 +183,10 @@ impl Leader {
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
                 StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
-                StateEvent::Compared { .. } | StateEvent::Relisted { .. } => {}
+                StateEvent::Reanchoring => self.anchor_eraser.handle_applied(),
+                StateEvent::Compared { .. }
+                | StateEvent::Relisted { .. }
+                | StateEvent::Reanchored(_) => {}
             }
         }
     }
@@ -263,6 +274,7 @@ impl Leader {
             LeaderEvent::Peeked(ticket, response) => owner.respond_if_leading(ticket, response),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
+            LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
             LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),
         }
     }
@@ -298,6 +310,7 @@ impl Leader {
         self.linking.poll(turn.cx, state);
         back_edges::decline_old_offers(turn);
         self.reclaim_scheduler.poll(turn);
+        self.anchor_eraser.poll(turn);
         self.orphans.poll(turn, self.reclaim_scheduler.is_hurried(turn.cx.now));
         self.reassigner.poll(turn);
         self.proposals.flush(cx, groups, state.partition)

@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
-use trellis_store::{Located, OwnedRecord, Record, RecordHandle, Result, VectorIndex};
+use trellis_graph::{SLAB_SLOTS, SlabId};
+use trellis_store::{Record, Result};
 use trellis_types::{Address, CellId, LayoutVersion, Moment, Phase, PointKey};
 
+use super::held_records::HeldRecords;
 use super::{LEADERS, LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
 use crate::job::Lane;
@@ -236,11 +237,11 @@ impl Reassigner {
         let slot = slab.id().address(0).slot + end as u32;
         self.step = ReassignStep::Inspecting { end: Address { cell: slab.id().cell, slot } };
         let slots = first..end.min(slab.slots());
-        let inspection = Inspection::of(&index, slab, slots, state.layout.clone());
-        let records = inspection.in_memory.len() + inspection.on_disk.len();
-        let cost = REASSIGNMENT_COST * records as u32 / INSPECTIONS_PER_REASSIGNMENT;
+        let records = HeldRecords::of(&index, slots.map(|slot| slab.id().address(slot)));
+        let layout = state.layout.clone();
+        let cost = REASSIGNMENT_COST * records.count() as u32 / INSPECTIONS_PER_REASSIGNMENT;
         turn.cx.upkeep.charge(Chore::Reassign, cost, turn.cx.now);
-        turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
+        turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(misplaced(records, &layout)));
     }
 }
 
@@ -255,48 +256,17 @@ fn has_reassignments(state: &PartitionState, version: LayoutVersion) -> bool {
         || version.is_stable() && since.is_some_and(|since| since <= version.generation)
 }
 
-/// The live records in some slots of one slab, whose homes are to be found. This needs the full
-/// vectors, since codes are too coarse to tell which centroid is nearest.
-struct Inspection {
-    layout: Arc<WriteLayout>,
-    /// Each with whether it has a payload.
-    in_memory: Vec<(Address, OwnedRecord, bool)>,
-    on_disk: Vec<(Address, RecordHandle)>,
-}
-
-impl Inspection {
-    fn of(index: &VectorIndex, slab: &Slab, slots: Range<usize>, layout: Arc<WriteLayout>) -> Self {
-        let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
-        for address in slots.map(|slot| slab.id().address(slot)) {
-            match index.locate(address) {
-                Some(Located::Memory(record)) => {
-                    in_memory.push((address, record.into_owned(), record.payload_len() > 0))
-                }
-                Some(Located::Disk(handle)) => on_disk.push((address, handle)),
-                None => {}
-            }
+/// The vectors that are not in their homes. This needs the full vectors, since codes are too coarse to
+/// tell which centroid is nearest. Blocks on the disk.
+fn misplaced(records: HeldRecords, layout: &WriteLayout) -> Result<Vec<Misplaced>> {
+    let mut misplaced = Vec::new();
+    records.read(|address, Record { id, revision: version, vector, .. }, has_payload| {
+        let home = layout.home(vector);
+        if home != address.cell {
+            let dir_entry = DirectoryEntry { address, version };
+            let vector = vector.to_vec().into();
+            misplaced.push(Misplaced { id, dir_entry, vector, has_payload, home });
         }
-        Self { layout, in_memory, on_disk }
-    }
-
-    /// Returns the vectors that are not in their homes. Blocks on the disk.
-    fn run(self) -> Result<Vec<Misplaced>> {
-        let mut misplaced = Vec::new();
-        let mut inspect = |address: Address, record: Record<'_>, has_payload| {
-            let Record { id, revision: version, vector, .. } = record;
-            let home = self.layout.home(vector);
-            if home != address.cell {
-                let dir_entry = DirectoryEntry { address, version };
-                let vector = vector.to_vec().into();
-                misplaced.push(Misplaced { id, dir_entry, vector, has_payload, home });
-            }
-        };
-        self.in_memory
-            .iter()
-            .for_each(|(at, record, has_payload)| inspect(*at, record.as_record(), *has_payload));
-        RecordHandle::read_all(self.on_disk, |&at, record| {
-            inspect(at, record, record.payload_len() > 0)
-        })?;
-        Ok(misplaced)
-    }
+    })?;
+    Ok(misplaced)
 }

@@ -1,9 +1,10 @@
 //! The commands of a partition's log. An entry is a list of them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, LinkCandidate, Radius, Splice};
+use trellis_graph::{Adoption, AnchoredCode, LinkCandidate, Radius, Splice};
 use trellis_store::WholeRecord;
 use trellis_types::format::{self, Format, FormatVersion, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
@@ -89,6 +90,10 @@ pub(crate) enum PartitionCommand {
     Connect { vertex: Address, edges: Vec<LinkCandidate> },
     /// Add edges to vertices that other partitions have linked.
     AddBackEdges(Vec<BackEdge>),
+    /// Begin to give the slab of this address other anchors. This and the next are since format 8.
+    Reanchor { slab: Address, anchors: Arc<[f32]> },
+    /// Note some vertices' codes for those anchors, and change the slab if no live vertex lacks one.
+    Recode(Vec<(Address, AnchoredCode)>),
 }
 
 impl Format for PartitionCommand {
@@ -127,6 +132,7 @@ impl PartitionCommand {
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",
+            Self::Reanchor { .. } | Self::Recode(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Misplaced { .. } | Self::Placed => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",

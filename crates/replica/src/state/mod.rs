@@ -14,6 +14,7 @@ mod frame;
 mod handover;
 mod outbox;
 mod prepare;
+mod reanchoring;
 mod reclaim;
 mod revival;
 mod writes;
@@ -22,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::Graph;
+use trellis_graph::{Graph, SlabId};
 use trellis_store::{LogPositions, Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
@@ -45,6 +46,7 @@ use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};
 use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
+pub(crate) use self::reanchoring::Reanchoring;
 pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
 use self::reclaim::Reclaim;
 use self::revival::Revivals;
@@ -98,6 +100,8 @@ pub(crate) struct ProtocolState {
     /// The latest `there_by` of the forwarding pointers that messages have left here.
     #[serde(with = "Since::<7>")]
     forwarded_to: LogPositions,
+    #[serde(with = "Since::<8>")]
+    pub reanchoring: Option<Reanchoring>,
 }
 
 impl Format for ProtocolState {
@@ -117,6 +121,8 @@ pub(crate) struct Totals {
     pub deletes: u64,
     /// Changes to a vertex or its edges, any of which may leave an orphan.
     pub edits: u64,
+    #[serde(with = "Since::<8>")]
+    pub reanchorings: u64,
 }
 
 /// Something that a command did, and that a leader must follow up.
@@ -139,6 +145,10 @@ pub(crate) enum StateEvent {
     Linked(Address),
     /// A `Compare` command was applied, and is owed an answer.
     Compared { with: PartitionId, revivals: u32 },
+    /// A `Reanchor` or a `Recode` command was applied.
+    Reanchoring,
+    /// A slab was given other anchors and codes.
+    Reanchored(SlabId),
 }
 
 impl PartitionState {
@@ -220,6 +230,8 @@ impl PartitionState {
                 self.note_misplaced(partition, since)
             }
             PartitionCommand::Placed => self.finish_placing(),
+            PartitionCommand::Reanchor { slab, anchors } => self.begin_reanchoring(slab, anchors),
+            PartitionCommand::Recode(codes) => self.recode(codes),
         }
     }
 

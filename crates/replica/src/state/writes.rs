@@ -268,6 +268,9 @@ impl PartitionState {
             index.note_payload(address, &payload);
             address
         };
+        if let Some(reanchoring) = &mut self.protocol.reanchoring {
+            reanchoring.handle_inserted(address, &point);
+        }
         self.protocol.totals.inserts += 1;
         self.events.push(StateEvent::Inserted(address));
         if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {

@@ -6,6 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -54,6 +55,17 @@ def test_a_missing_value_is_not_taken_for_no_bound_or_a_removal(client, missing)
     with pytest.raises(ValueError, match="NaT and masked"):
         points.set_payload([1], [{"at": missing}])
     assert points.get([1]).payloads == [{"at": 9}]
+
+
+def test_the_nulls_with_which_arrow_fills_rows_remove_no_member(client):
+    points = client.create("arrow-nulls", dim=1)
+    points.upsert([1, 2], [[1], [2]], [{"a": 0, "b": 0}] * 2)
+    changes = [{"a": 1}, {"b": 2}]
+    for column in [pa.array(changes), pa.chunked_array([changes]), pa.Table.from_pylist(changes)]:
+        with pytest.raises(ValueError, match="list of dicts"):
+            points.set_payload([1, 2], column)
+    points.set_payload([1, 2], pa.array([{"a": 1}, {"a": 2}]))
+    assert points.get([1, 2]).payloads == [{"a": 1, "b": 0}, {"a": 2, "b": 0}]
 
 
 def test_concurrent_changes_of_one_payload_are_all_kept(client):

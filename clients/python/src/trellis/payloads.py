@@ -65,7 +65,14 @@ def as_plain(value: object) -> Any:
 def combined(ids: Ids, changes: Iterable[AnyPayload]) -> list[AnyPayload]:
     """Gives each row all the changes of its id, since only an id's last row is sent."""
     by_id: dict[Any, dict[str, Any]] = {}
+    # Each row of a typed column has the members of every other, as nulls.
+    is_arrow = hasattr(changes, "to_pylist") or hasattr(changes, "__arrow_c_stream__")
+    is_typed = is_arrow and str(getattr(changes, "dtype", "")) != "object"
     for id, change in zip(ids, checked(changes, len(ids)), strict=True):
+        if is_typed and any(member is None for member in (change or {}).values()):
+            raise ValueError(
+                "a null in a column may mean a removal or no change; pass a list of dicts"
+            )
         by_id.setdefault(id, {}).update(change or {})
     return [by_id[id] for id in ids]
 

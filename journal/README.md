@@ -293,6 +293,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-306-one-call-mixed-two-collections.md](bug-306-one-call-mixed-two-collections.md): one call, export or handle mixed two collections.
 - [bug-307-rename-undid-a-switch.md](bug-307-rename-undid-a-switch.md): `rename_alias` undid a switch, and concurrent creates all succeeded.
 - [bug-308-hit-mixed-two-versions.md](bug-308-hit-mixed-two-versions.md): a Qdrant hit mixed two versions of a point.
+- [bug-309-hex-ids-rewritten.md](bug-309-hex-ids-rewritten.md): Qdrant's API took hex ids for other ids.
+- [bug-310-qdrant-differed-silently.md](bug-310-qdrant-differed-silently.md): Qdrant's API differed silently, and refused valid calls.
 - [bug-311-float32-stored-two-ways.md](bug-311-float32-stored-two-ways.md): one float32 price was stored as two numbers.
 - [bug-315-writes-outlasted-their-limits.md](bug-315-writes-outlasted-their-limits.md): writes outlasted their time limits.
 - [bug-316-bad-id-ended-a-write-half-way.md](bug-316-bad-id-ended-a-write-half-way.md): a bad id ended a Python upsert half way.
@@ -306,6 +308,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-328-search-many-outlasted-its-deadline.md](bug-328-search-many-outlasted-its-deadline.md): `search_many` outlasted its deadline.
 - [bug-329-write-tied-to-a-dropped-collection.md](bug-329-write-tied-to-a-dropped-collection.md): a Python write was tied to a dropped collection.
 - [bug-330-groups-lacking-beside-changes.md](bug-330-groups-lacking-beside-changes.md): Qdrant's groups were too few while their field changed.
+- [bug-331-arrow-nulls-removed-members.md](bug-331-arrow-nulls-removed-members.md): `set_payload` with an Arrow column removed members.
+- [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
 - [bug-403-prune-breaks-running-backup.md](bug-403-prune-breaks-running-backup.md): `prune` broke a running backup, which still reported success.

@@ -5,7 +5,8 @@ member of large payloads, and setting a key of 300 points.
 
 **Cause.** They were made of Trellis's own gets and searches, whose limits count whole points, and for vectors the number of ids asked for.
 
-**Fix.** Each call passes its `Selection` down. The rest of a point is dropped as it is read, and a get that is too large is made in parts.
+**Fix.** Each call passes its `Selection` down. The rest of a point is dropped as it is read, and a get that is too large is made in parts. A query with a filter and vectors
+first still kept whole payloads, to see that none had changed. Now its get puts the filter to each point, before that is trimmed.
 
 **Cost.** Such a get is begun twice. That was not measured.
 

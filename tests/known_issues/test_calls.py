@@ -43,7 +43,6 @@ def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):
             writing.result()
 
 
-@known_issue(309)
 def test_a_qdrant_delete_takes_the_hex_id_that_a_scroll_gave(lab):
     lab.up(1)
     lab.create(id_type="string")
@@ -53,7 +52,6 @@ def test_a_qdrant_delete_takes_the_hex_id_that_a_scroll_gave(lab):
     promised(status == 400 or lab.ask("count")["count"] == 0)
 
 
-@known_issue(310)
 def test_qdrant_recommends_by_any_filter_that_it_counts_by(lab):
     lab.up(1)
     lab.create()

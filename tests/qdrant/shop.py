@@ -70,4 +70,4 @@ def assert_same(found, expected):
             return list(map(roughly, value))
         return pytest.approx(value, abs=1e-5) if isinstance(value, float) else value
 
-    assert plain(found) == roughly(plain(expected))
+    assert plain(found) == roughly(plain(expected)), f"\n{plain(found)}\n{plain(expected)}"

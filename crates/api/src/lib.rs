@@ -29,9 +29,7 @@ pub use collection::{
 };
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use id::Id;
-pub use matches::{
-    FilterRequest, ScrollRequest, check_write_filter, matching_time, parse_filter, parse_filter_in,
-};
+pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time};
 pub use point::{
     IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
 };

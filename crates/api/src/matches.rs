@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use trellis_filter::Filter;
+use trellis_filter::{BadFilter, Dialect, Filter};
 use trellis_types::format::FormatVersion;
 use utoipa::ToSchema;
 
@@ -55,28 +55,34 @@ pub fn matching_time(deadline_ms: Option<u32>) -> Result<Duration> {
     Ok(Duration::from_millis(deadline_ms.into()))
 }
 
-/// Reads a filter, for a collection with ids of this type. One with no condition counts as none.
-pub fn parse_filter(json: Option<&str>, id_type: IdType) -> Result<Option<Filter>> {
-    parse_filter_in(FormatVersion::PRECONDITIONS, json, id_type)
+/// A filter as one of the APIs takes it.
+pub trait GivenFilter: Sync {
+    /// Reads it for a collection with ids of this type, in a cluster that has reached `format`. One with no
+    /// condition counts as none.
+    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Filter>>;
+
+    /// Refuses it if it might delete or change more points than its sender meant.
+    fn check_for_write(&self) -> Result<()>;
 }
 
-/// The same, for a filter that other servers will be sent, in a cluster that has reached `format`.
-pub fn parse_filter_in(
-    format: FormatVersion,
-    json: Option<&str>,
-    id_type: IdType,
-) -> Result<Option<Filter>> {
-    let Some(json) = json else { return Ok(None) };
-    let is_exact = format >= FormatVersion::PRECONDITIONS;
-    let parse = if is_exact { Filter::parse } else { Filter::parse_for_format_7 };
-    let filter = parse(json, &|id| {
-        let id = Id::deserialize(id).map_err(|error| error.to_string())?;
-        id.key(id_type).map_err(|error| error.message)
-    });
-    Ok(Some(filter.map_err(|bad| Error::invalid(bad.to_string()))?).filter(|it| !it.is_empty()))
+/// The JSON that Trellis's own API takes.
+impl GivenFilter for Option<String> {
+    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Filter>> {
+        let Some(json) = self else { return Ok(None) };
+        let filter = Filter::parse_in((Dialect::Own, format), json, &|id| {
+            let id = Id::deserialize(id).map_err(|error| error.to_string())?;
+            id.key(id_type).map_err(|error| error.message)
+        });
+        Ok(Some(filter?).filter(|it| !it.is_empty()))
+    }
+
+    fn check_for_write(&self) -> Result<()> {
+        Ok(Filter::check_for_write(Dialect::Own, self.as_deref().unwrap_or("{}"))?)
+    }
 }
 
-/// Refuses a filter that might delete or change more points than its sender meant.
-pub fn check_write_filter(json: Option<&str>) -> Result<()> {
-    Filter::check_for_write(json.unwrap_or("{}")).map_err(|bad| Error::invalid(bad.to_string()))
+impl From<BadFilter> for Error {
+    fn from(bad: BadFilter) -> Self {
+        Self::invalid(bad.to_string())
+    }
 }

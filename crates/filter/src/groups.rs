@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
+use trellis_types::format::FormatVersion;
 use trellis_types::{FieldType, PointKey};
 
 use crate::keys::{KeySet, key_as, key_of};
-use crate::parse::MAX_VALUES;
-use crate::payload::{Document, any_at, items};
+use crate::parse::{BadFilter, Dialect, MAX_VALUES};
+use crate::path::{any_at, loose_path};
+use crate::payload::{Document, items};
 use crate::tree::{Filter, Node, Test};
 
 /// The most ids that the filter for further groups may leave out. It has to fit in a baton.
-const MAX_SPENT_IDS: usize = 10 * MAX_VALUES;
+pub const MAX_SPENT_IDS: usize = 10 * MAX_VALUES;
 /// About what a key takes in a B-tree.
 const BYTES_PER_KEY: usize = 16;
 
@@ -30,7 +32,7 @@ pub struct Groups {
 impl Groups {
     /// `None` if `path` is malformed.
     pub fn by(path: &str) -> Option<Self> {
-        Some(Self { path: crate::parse::path(Some(&path.into())).ok()?, ..Self::default() })
+        Some(Self { path: loose_path(path)?, ..Self::default() })
     }
 
     /// Adds a stored payload's values. Returns whether any is new.
@@ -57,10 +59,8 @@ impl Groups {
     /// `None` if that filter would be too large.
     pub fn others(&self, filter: Option<&Filter>) -> Option<Filter> {
         let mut others = match self.spent_ids.len() {
-            0 => filter.cloned().unwrap_or(Filter { nodes: Vec::new() }),
-            1..=MAX_SPENT_IDS => {
-                Filter::without(filter, Test::HasId(self.spent_ids.iter().copied().collect()))
-            }
+            0 => filter.cloned().unwrap_or_default(),
+            1..=MAX_SPENT_IDS => Filter::without(filter, &self.spent_ids),
             _ => return None,
         };
         let has_new = Test::In(self.path.clone(), KeySet::of(&self.listed)?.complement());
@@ -73,9 +73,48 @@ impl Groups {
     }
 }
 
+/// Whether a value can name one of Qdrant's groups.
+pub(crate) fn is_name(value: &Value) -> bool {
+    value.is_string() || value.is_i64() || value.is_u64()
+}
+
+/// The names of a payload's groups in Qdrant's API. It is in none if any value at the path cannot be one.
+pub fn group_names<'v>(payload: &'v Value, path: &str) -> Vec<&'v Value> {
+    let mut names = Vec::new();
+    let has_other = any_at(payload, path, &mut |member| {
+        names.extend(items(member));
+        !items(member).iter().all(is_name)
+    });
+    if has_other { Vec::new() } else { names }
+}
+
 impl Filter {
-    pub fn without_id(filter: Option<&Self>, id: PointKey) -> Self {
-        Self::without(filter, Test::HasId(vec![id]))
+    /// Narrows it to the points of one of Qdrant's groups by `key`. Before format 8 it also matches some whose
+    /// [`group_names`] are none.
+    pub fn in_group(
+        self,
+        format: FormatVersion,
+        key: &str,
+        name: &Value,
+    ) -> Result<Self, BadFilter> {
+        let wanted = KeySet::of(std::slice::from_ref(name)).unwrap_or_default();
+        Ok(Self { nodes: [Self::of_groups(format, key, wanted)?.nodes, self.nodes].concat() })
+    }
+
+    /// The same for the points that are in a group other than these.
+    pub fn in_other_groups(
+        self,
+        format: FormatVersion,
+        key: &str,
+        names: &[Value],
+    ) -> Result<Self, BadFilter> {
+        let wanted = KeySet::of(names).unwrap_or_default().complement();
+        Ok(Self { nodes: [self.nodes, Self::of_groups(format, key, wanted)?.nodes].concat() })
+    }
+
+    fn of_groups(format: FormatVersion, key: &str, names: KeySet) -> Result<Self, BadFilter> {
+        let test = Test::InGroups(Dialect::Qdrant.path(format, key)?, names);
+        Ok(Self { nodes: vec![Node { test, descendants: 0 }] }.readable_in(format))
     }
 
     /// Matches the points that this does, whose keys are from `first` to `last`.
@@ -103,7 +142,9 @@ impl Filter {
         (ids, (!nodes.is_empty()).then_some(Self { nodes }))
     }
 
-    fn without(filter: Option<&Self>, test: Test) -> Self {
+    /// Matches the points that `filter` does, apart from these.
+    pub fn without(filter: Option<&Self>, ids: &BTreeSet<PointKey>) -> Self {
+        let test = Test::HasId(ids.iter().copied().collect());
         let mut nodes = filter.map(|filter| filter.nodes.clone()).unwrap_or_default();
         nodes.extend([Node { test: Test::NoneOf, descendants: 1 }, Node { test, descendants: 0 }]);
         Self { nodes }

@@ -21,7 +21,8 @@ impl Json {
     }
 }
 
-/// An integer in valid JSON that no `i64`, `u64` or `f64` equals. A reader sees only its nearest float.
+/// An integer in valid JSON that is no `i64`, `u64` or `f64`. A reader sees only its nearest float. A double
+/// may be spelt exactly, or as JavaScript does, by its shortest digits and then zeros.
 pub(crate) fn rounded_integer(text: &str) -> Option<&str> {
     let (mut is_quoted, mut is_escaped) = (false, false);
     let ends_number = |c: char| {
@@ -33,7 +34,9 @@ pub(crate) fn rounded_integer(text: &str) -> Option<&str> {
         !number.contains(['.', 'e', 'E'])
             && number.parse::<i64>().is_err()
             && number.parse::<u64>().is_err()
-            && number.parse().is_ok_and(|float: f64| format!("{float:.0}") != *number)
+            && number.parse().is_ok_and(|float: f64| {
+                format!("{float:.0}") != *number && float.to_string() != *number
+            })
     })
 }
 

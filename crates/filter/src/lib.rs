@@ -1,4 +1,4 @@
-//! Filters on payloads and ids. They have the shape and the meaning of Qdrant's.
+//! Filters on payloads and ids. They are in Qdrant's language, which has two [`Dialect`]s here.
 //!
 //! `parse` turns JSON into a [`Filter`], in which every comparison has become a set of `keys`. A filter
 //! can be put to a `payload`, which is the definition of what matches. For declared fields, the
@@ -9,15 +9,17 @@ mod groups;
 mod json;
 mod keys;
 mod parse;
+mod path;
 mod payload;
 mod rounding;
 mod text;
 mod tree;
 
 pub use field_types::first_misfit;
-pub use groups::Groups;
+pub use groups::{Groups, MAX_SPENT_IDS, group_names};
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};
-pub use parse::{BadFilter, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
+pub use parse::{BadFilter, Dialect, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
+pub use path::{Shapes, loose_path, strict_path};
 pub use payload::{COST_PER_TURN, Document};
 pub use tree::{Condition, Conditions, Filter, Test};

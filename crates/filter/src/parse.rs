@@ -4,10 +4,13 @@ use std::ops::Bound;
 
 use serde_json::{Number, Value};
 use trellis_types::PointKey;
+use trellis_types::format::FormatVersion;
 
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
+use crate::path::{loose_path, strict_path};
 use crate::payload::items;
+use crate::rounding::misread_numbers;
 use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test, foregone};
 
@@ -37,15 +40,41 @@ pub struct BadFilter {
 }
 
 type Result<T = ()> = std::result::Result<T, BadFilter>;
-pub(crate) type KeyOfId<'a> = &'a dyn Fn(&Value) -> std::result::Result<PointKey, String>;
+type KeyOfId<'a> = &'a dyn Fn(&Value) -> std::result::Result<PointKey, String>;
 
 fn bad(advice: impl Into<String>) -> BadFilter {
     BadFilter { place: String::new(), advice: advice.into() }
 }
 
-fn vacuous(needed: &str) -> BadFilter {
-    let all = Filter::EVERY_POINT;
-    bad(format!("a write needs {needed}; to choose every point, give {all} as the whole filter"))
+/// Which API a filter came through. Trellis's own has [loose paths](crate::path), and Qdrant's strict ones.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Dialect {
+    Own,
+    Qdrant,
+}
+
+impl Dialect {
+    /// The path for a key, in a cluster that has reached `format`.
+    pub(crate) fn path(self, format: FormatVersion, key: &str) -> Result<String> {
+        let path = if self.is_strict(format) { strict_path(key) } else { loose_path(key) };
+        path.ok_or_else(|| {
+            bad("give a `key` such as `a`, `a.b` or `a[].b`; an index or quotes are not supported")
+        })
+    }
+
+    fn is_strict(self, format: FormatVersion) -> bool {
+        self == Self::Qdrant && format >= FormatVersion::PRECONDITIONS
+    }
+
+    fn vacuous(self, needed: &str) -> BadFilter {
+        let advice = match self {
+            Self::Own => {
+                r#"name a field that none has: {"must":{"is_empty":{"key":"no_such_field"}}}"#
+            }
+            Self::Qdrant => "give {} as the whole filter",
+        };
+        bad(format!("a write needs {needed}; to choose every point, {advice}"))
+    }
 }
 
 /// Says that an error is in the member `name`.
@@ -54,23 +83,36 @@ fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
 }
 
 impl Filter {
-    /// The one filter by which a write may choose every point.
-    pub const EVERY_POINT: &str = r#"{"must":[{}]}"#;
-
-    /// `key_of_id` reads an id of the collection, or says what is wrong with it.
+    /// Reads a filter of Trellis's own API, in the newest format.
     pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
-        Self::build(&Self::read_json(json)?, key_of_id, false)
+        Self::parse_in((Dialect::Own, FormatVersion::NEWEST), json, key_of_id)
+    }
+
+    /// Reads a filter for a cluster that has reached `format`. `key_of_id` reads an id of the collection, or
+    /// says what is wrong with it.
+    pub fn parse_in(
+        (dialect, format): (Dialect, FormatVersion),
+        json: &str,
+        key_of_id: KeyOfId,
+    ) -> Result<Self> {
+        let mut json = Self::read_json(json)?;
+        if format < FormatVersion::PRECONDITIONS {
+            misread_numbers(&mut json);
+        }
+        Ok(Self::build((dialect, format), &json, key_of_id, false)?.readable_in(format))
     }
 
     /// Checks a filter that chooses the points to delete or change, apart from its ids. A part that says
     /// nothing holds for any point, and is usually a list or a value that its sender failed to fill.
-    pub fn check_for_write(json: &str) -> Result {
+    pub fn check_for_write(dialect: Dialect, json: &str) -> Result {
         let json = Self::read_json(json)?;
-        if json == Self::read_json(Self::EVERY_POINT)? {
+        if dialect == Dialect::Qdrant && json.as_object().is_some_and(|all| all.is_empty()) {
             return Ok(());
         }
-        match foregone(Self::build(&json, &|_| Ok(PointKey::FIRST), true)?.root()) {
-            Some(true) => Err(vacuous("a condition that some point could fail")),
+        let filter =
+            Self::build((dialect, FormatVersion::NEWEST), &json, &|_| Ok(PointKey::FIRST), true)?;
+        match foregone(filter.root()) {
+            Some(true) => Err(dialect.vacuous("a condition that some point could fail")),
             _ => Ok(()),
         }
     }
@@ -91,9 +133,22 @@ impl Filter {
         }
     }
 
-    pub(crate) fn build(json: &Value, key_of_id: KeyOfId, is_for_write: bool) -> Result<Self> {
-        let mut parser =
-            Parser { nodes: Vec::new(), conditions: 0, values: 0, key_of_id, is_for_write };
+    fn build(
+        (dialect, format): (Dialect, FormatVersion),
+        json: &Value,
+        key_of_id: KeyOfId,
+        is_for_write: bool,
+    ) -> Result<Self> {
+        let mut parser = Parser {
+            nodes: Vec::new(),
+            conditions: 0,
+            values: 0,
+            dialect,
+            format,
+            key_of_id,
+            is_for_write,
+            is_nested: false,
+        };
         parser.filter(json, 1)?;
         Ok(Self { nodes: parser.nodes })
     }
@@ -108,13 +163,20 @@ struct Parser<'a> {
     nodes: Vec<Node>,
     conditions: usize,
     values: usize,
+    dialect: Dialect,
+    format: FormatVersion,
     key_of_id: KeyOfId<'a>,
     is_for_write: bool,
+    is_nested: bool,
 }
 
 impl Parser<'_> {
     fn write_needs(&self, needed: &str, is_given: bool) -> Result {
-        if self.is_for_write && !is_given { Err(vacuous(needed)) } else { Ok(()) }
+        if self.is_for_write && !is_given { Err(self.dialect.vacuous(needed)) } else { Ok(()) }
+    }
+
+    fn path(&self, key: Option<&Value>) -> Result<String> {
+        self.dialect.path(self.format, key.and_then(Value::as_str).unwrap_or(""))
     }
 
     /// Adds conditions, all of which hold if the filter does.
@@ -205,12 +267,16 @@ impl Parser<'_> {
     }
 
     fn named(&mut self, name: &str, body: &Value, depth: usize) -> Result {
-        let key = || path(members(body, ["key"])?[0]);
+        let key = || self.path(members(body, ["key"])?[0]);
         let test = match name {
             "is_null" => Test::IsNull(key()?),
             "is_empty" => {
+                let path = key()?;
                 self.nodes.push(Node { test: Test::NoneOf, descendants: 1 });
-                Test::HasValue(key()?)
+                Test::HasValue(path)
+            }
+            "has_id" if self.is_nested && self.dialect == Dialect::Qdrant => {
+                return Err(bad("it is not supported inside `nested`"));
             }
             "has_id" => {
                 let ids = self.values(body)?.iter().map(|id| (self.key_of_id)(id).map_err(bad));
@@ -221,8 +287,16 @@ impl Parser<'_> {
             _ => {
                 let [key, filter] = members(body, ["key", "filter"])?;
                 let filter = filter.ok_or_else(|| bad("give a `filter`"))?;
-                let fill = |parser: &mut Self| parser.filter(filter, depth + 1);
-                return self.group(Test::Nested(path(key)?), fill).map_err(inside("filter"));
+                let mut path = self.path(key)?;
+                if self.dialect.is_strict(self.format) {
+                    let list = path.strip_suffix("[]").unwrap_or(&path);
+                    path = format!(".{}[]", list.trim_start_matches('.'));
+                }
+                let was_nested = std::mem::replace(&mut self.is_nested, true);
+                let added =
+                    self.group(Test::Nested(path), |parser| parser.filter(filter, depth + 1));
+                self.is_nested = was_nested;
+                return added.map_err(inside("filter"));
             }
         };
         self.leaf(test);
@@ -232,7 +306,7 @@ impl Parser<'_> {
     fn field(&mut self, condition: &Value) -> Result {
         let [key, tests @ ..] =
             members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
-        let path = path(key)?;
+        let path = self.path(key)?;
         let test = match tests {
             [Some(wanted), None, None] => self.matching(path, wanted).map_err(inside("match"))?,
             [None, Some(bounds), None] => {
@@ -267,13 +341,16 @@ impl Parser<'_> {
             }
         };
         let advice = "match only strings, numbers, true and false; for one of several, use `any`";
-        Ok(Test::In(path, set.ok_or_else(|| bad(advice))?))
+        let test = if MATCHES[position] == "except" { Test::InOrCompound } else { Test::In };
+        Ok(test(path, set.ok_or_else(|| bad(advice))?))
     }
 
     fn range(&self, range: &Value) -> Result<KeySet> {
         let bounds = members(range, BOUNDS)?;
         if bounds.iter().flatten().any(|bound| !bound.is_number()) {
-            return Err(bad("give numbers as bounds; store a date as a Unix time"));
+            return Err(bad(
+                "give numbers as bounds; dates are not supported, so store a date as a Unix time",
+            ));
         }
         self.write_needs("a bound", bounds.iter().any(Option::is_some))?;
         let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
@@ -323,16 +400,6 @@ fn members_beside<'v, const N: usize>(
         }
     }
     Ok(found)
-}
-
-/// A path leads through lists anyway, so `a[].b` is `a.b`.
-pub(crate) fn path(key: Option<&Value>) -> Result<String> {
-    let path = key.and_then(Value::as_str).unwrap_or("").replace("[].", ".");
-    let path = path.strip_suffix("[]").unwrap_or(&path);
-    if path.split('.').any(str::is_empty) || path.contains(['[', ']', '"']) {
-        return Err(bad("give a `key` such as `a`, `a.b` or `a[].b`, with no index or quotes"));
-    }
-    Ok(path.to_owned())
 }
 
 fn side<'v>(open: Option<&'v Number>, closed: Option<&'v Number>) -> [Bound<&'v Number>; 2] {

@@ -7,8 +7,10 @@ use serde_json::Value;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, PointKey};
 
+use crate::groups::is_name;
 use crate::json::Json;
 use crate::keys::key_as;
+use crate::path::{Shapes, any_at};
 use crate::text::Words;
 use crate::tree::{Condition, Filter, Test};
 
@@ -44,6 +46,11 @@ impl Document {
         Self(json.and_then(|json| Some(Json::parse(json).ok()?.value)).unwrap_or_default())
     }
 
+    /// Adds where it has lists along a declared field's path.
+    pub fn add_shape(&self, path: &str, shapes: &mut Shapes) {
+        shapes.add(&self.0, path, 0);
+    }
+
     /// The distinct keys of a declared field, in order. `None` if they would not stand for its values: if
     /// it has one of another type from before it was declared, a list with a null, or a very long list.
     pub fn keys<'k>(
@@ -77,12 +84,20 @@ fn holds(
             children.filter(|&at| child_holds(at)).take(least).count() == least
         }
         Test::Nested(path) => any(path, &mut |value| {
-            items(value)
-                .iter()
-                .any(|at| at.is_object() && holds((&Test::All, children), id, at, words))
+            // A strict path has led into the list already.
+            let objects =
+                if path.starts_with('.') { std::slice::from_ref(value) } else { items(value) };
+            objects.iter().any(|at| at.is_object() && holds((&Test::All, children), id, at, words))
         }),
         Test::In(path, set) => {
             any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
+        }
+        Test::InOrCompound(path, set) => any(path, &mut |value| {
+            items(value).iter().any(|at| at.is_array() || at.is_object() || set.contains(at))
+        }),
+        Test::InGroups(path, set) => {
+            any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
+                && !any(path, &mut |value| !items(value).iter().all(is_name))
         }
         Test::HasValue(path) => {
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())
@@ -103,19 +118,6 @@ fn holds(
         }
         &Test::KeyWithin(first, last) => (first..=last).contains(&id),
         Test::HasId(ids) => ids.binary_search(&id).is_ok(),
-    }
-}
-
-/// Whether any member at `path` is `wanted`. A path leads through every item of a list.
-pub(crate) fn any_at<'v>(
-    value: &'v Value,
-    path: &str,
-    wanted: &mut dyn FnMut(&'v Value) -> bool,
-) -> bool {
-    match (value, path.split_once('.')) {
-        (Value::Array(items), _) => items.iter().any(|item| any_at(item, path, wanted)),
-        (_, Some((name, rest))) => value.get(name).is_some_and(|inner| any_at(inner, rest, wanted)),
-        (_, None) => value.get(path).is_some_and(wanted),
     }
 }
 

@@ -6,30 +6,27 @@
 //! is not marked as exact has every double that they would read as one of its members.
 
 use serde_json::Value;
+use trellis_types::format::FormatVersion;
 
 use crate::keys::{Span, covers, float_key, float_of_key};
-use crate::parse::{BadFilter, KeyOfId};
 use crate::tree::{Filter, Test};
 
 /// How many doubles away a misread one can be: one for each rounding on the way, and one to spare.
 const MAX_ERROR: u64 = 5;
 
 impl Filter {
-    /// Like [`Self::parse`], for a cluster that may have servers of format 7.
-    pub fn parse_for_format_7(json: &str, key_of_id: KeyOfId) -> Result<Self, BadFilter> {
-        let mut json = Self::read_json(json)?;
-        misread_numbers(&mut json);
-        let mut filter = Self::build(&json, key_of_id, false)?;
-        for node in &mut filter.nodes {
-            if let Test::In(_, set) = &mut node.test {
-                *set = set.unmarked();
+    /// The nearest filter that every server of a cluster in `format` can read.
+    pub(crate) fn readable_in(mut self, format: FormatVersion) -> Self {
+        for node in self.nodes.iter_mut().filter(|_| format < FormatVersion::PRECONDITIONS) {
+            if let Some((path, set)) = node.test.values() {
+                node.test = Test::In(path.to_owned(), set.unmarked());
             }
         }
-        Ok(filter)
+        self
     }
 }
 
-fn misread_numbers(json: &mut Value) {
+pub(crate) fn misread_numbers(json: &mut Value) {
     match json {
         Value::Array(items) => items.iter_mut().for_each(misread_numbers),
         Value::Object(members) => {

@@ -2,20 +2,29 @@
 //! recursion, and any list of nodes is some tree.
 
 use serde::{Deserialize, Deserializer, Serialize};
-use trellis_types::PointKey;
+use trellis_types::format::{Format, FormatVersion};
+use trellis_types::{FieldType, PointKey};
 
-use crate::keys::KeySet;
+use crate::keys::{KeySet, Span};
 use crate::parse::MAX_CONDITIONS;
+use crate::path::{Shapes, is_within};
 use crate::text::TextMatch;
 
 /// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
 const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
+const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Filter {
     /// The conditions, all of which must hold.
     #[serde(deserialize_with = "bounded")]
     pub(crate) nodes: Vec<Node>,
+}
+
+/// A scan of replicas sends one by itself.
+impl Format for Filter {
+    const NAME: &'static str = "filter";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +41,7 @@ impl Node {
     }
 }
 
-/// A string in a test is a path such as `a.b`, unless it says otherwise.
+/// A string in a test is a [path](crate::path).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
     All,
@@ -53,6 +62,49 @@ pub enum Test {
     HasId(Vec<PointKey>),
     /// The point's key is from the first to the second. Only a server adds this.
     KeyWithin(PointKey, PointKey),
+    /// Some value at the path is in the set, or is a list or an object. From format 8.
+    InOrCompound(String, KeySet),
+    /// Some value at the path is in the set, and all are strings or integers. From format 8.
+    InGroups(String, KeySet),
+}
+
+impl Test {
+    /// The path and the set, if it asks for a value in a set.
+    #[inline]
+    pub(crate) fn values(&self) -> Option<(&str, &KeySet)> {
+        match self {
+            Self::In(path, set) | Self::InOrCompound(path, set) | Self::InGroups(path, set) => {
+                Some((path, set))
+            }
+            _ => None,
+        }
+    }
+
+    /// The [keys](crate::Document::keys) of which a point needs one to pass, if it tests this declared field.
+    #[inline]
+    pub fn needed_keys(&self, field: &str, kind: FieldType) -> Option<&[Span]> {
+        let (path, spans) = match self {
+            Self::HasValue(path) => (&**path, ALL_KEYS),
+            _ => self.values().map(|(path, set)| (path, set.spans(kind)))?,
+        };
+        is_within(path, field).then_some(spans)
+    }
+
+    /// Whether one of the [needed keys](Self::needed_keys) is also enough, for payloads of these shapes.
+    #[inline]
+    pub fn is_decided_by_keys(&self, kind: FieldType, shapes: &Shapes) -> bool {
+        match self {
+            Self::In(path, _) | Self::InOrCompound(path, _) | Self::HasValue(path) => {
+                shapes.agree_with(path)
+            }
+            Self::InGroups(path, _) => {
+                matches!(kind, FieldType::Keyword | FieldType::Integer)
+                    && shapes.agree_with(path)
+                    && !(shapes.has_null && path.contains('['))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Some conditions side by side, each with the conditions beneath it.
@@ -93,14 +145,17 @@ impl Filter {
 
     /// Whether it names a number from 2^63 to 2^64, which servers from before format 8 round.
     pub fn has_large_integers(&self) -> bool {
-        self.tests().any(|test| matches!(test, Test::In(_, set) if set.lists_large_integers()))
+        self.tests().filter_map(Test::values).any(|(_, set)| set.lists_large_integers())
     }
 
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
             Test::All | Test::AtLeast(_) | Test::NoneOf | Test::KeyWithin(..) => 0,
             Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) => path.len(),
-            Test::In(path, set) | Test::Count(path, set) => path.len() + set.memory_bytes(),
+            Test::In(path, set)
+            | Test::InOrCompound(path, set)
+            | Test::InGroups(path, set)
+            | Test::Count(path, set) => path.len() + set.memory_bytes(),
             Test::Text(path, wanted) => path.len() + wanted.text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),
         };
@@ -124,13 +179,12 @@ pub(crate) fn foregone((test, children): Condition) -> Option<bool> {
     let (sure, open) = (count(Some(true)), count(None));
     let at_least = |least| (sure >= least || sure + open < least).then_some(sure >= least);
     match test {
-        Test::All => at_least(outcomes.len()),
+        Test::All | Test::Nested(_) => at_least(outcomes.len()),
         Test::AtLeast(least) => at_least(*least),
         Test::NoneOf => at_least(1).map(|any| !any),
-        Test::Nested(_) => at_least(outcomes.len()).filter(|all| !all),
         Test::HasId(ids) => ids.is_empty().then_some(false),
         // Strictly, it says that the field has a value. But its list is as likely unfilled as any other.
-        Test::In(_, set) if *set == KeySet::default().complement() => Some(true),
+        Test::InOrCompound(_, set) if *set == KeySet::default().complement() => Some(true),
         Test::In(_, set) => (*set == KeySet::default()).then_some(false),
         _ => None,
     }

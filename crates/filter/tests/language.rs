@@ -2,7 +2,8 @@
 
 use serde_json::{Number, Value, json};
 use trellis_filter::{
-    BadFilter, Document, Filter, Groups, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test, covers,
+    BadFilter, Dialect, Document, Filter, Groups, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test,
+    covers,
 };
 use trellis_types::FieldType;
 use trellis_types::payload::Payload;
@@ -159,8 +160,17 @@ fn a_null_unknown_repeated_or_rounded_condition_is_refused() {
 }
 
 #[test]
+fn a_long_double_may_be_spelt_as_javascript_does() {
+    for number in ["123456789012345680000", "-9223372036854778000", "18446744073709552000"] {
+        let filter = format!(r#"{{"must": {{"key": "a", "match": {{"value": {number}}}}}}}"#);
+        let stored = Payload { id_text: "", json: &format!(r#"{{"a": {number}}}"#) }.encode();
+        assert!(Filter::parse(&filter, &|_| unreachable!()).unwrap().matches(7.into(), &stored));
+    }
+}
+
+#[test]
 fn a_write_takes_no_part_that_says_nothing() {
-    let check = |filter: &Value| Filter::check_for_write(&filter.to_string());
+    let check = |filter: &Value| Filter::check_for_write(Dialect::Own, &filter.to_string());
     for part in [
         json!({}),
         json!({"must": null}),
@@ -176,10 +186,12 @@ fn a_write_takes_no_part_that_says_nothing() {
         assert!(check(&filter).is_err() && parse(filter).is_ok(), "{part}");
     }
     assert!(check(&json!({"must_not": {"has_id": []}})).is_err());
-    assert!(check(&json!({"must": {"key": "a", "match": {"except": []}}})).is_err());
+    assert!(check(&json!({"must": [{}]})).is_err());
+    let unfilled = json!({"must": {"key": "a", "match": {"except": []}}});
+    assert!(check(&unfilled).is_err());
+    assert!(check(&json!({"must": {"nested": {"key": "b", "filter": unfilled}}})).is_err());
     let spelled_out = json!({"key": "a", "range": {"lt": 1, "gt": null}, "geo_radius": null});
     for filter in [
-        json!({"must": [{}]}),
         json!({"must": {"has_id": []}}),
         json!({"must": [spelled_out], "should": null, "must_not": []}),
     ] {
@@ -210,7 +222,10 @@ fn numbers_keep_their_order_over_all_of_i64_u64_and_f64() {
             ] {
                 assert_eq!(matches(condition.clone(), json), holds, "{condition} of {json}");
                 let filter = parse(json!({"must": condition})).unwrap();
-                let Some(Test::In(_, set)) = filter.tests().next() else { panic!() };
+                let Some(Test::In(_, set) | Test::InOrCompound(_, set)) = filter.tests().next()
+                else {
+                    panic!()
+                };
                 let document = Document::parse(&Payload { id_text: "", json }.encode());
                 for kind in [FieldType::Integer, FieldType::Float, FieldType::Bool] {
                     if let Some(&[key]) = document.keys("n", kind, &mut Vec::new()) {

@@ -1,7 +1,8 @@
 //! Filters that pass between servers of format 7 and newer ones.
 
 use serde_json::{Value, json};
-use trellis_filter::{Filter, KeySet, Test};
+use trellis_filter::{Dialect, Filter, KeySet, Test};
+use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 
 /// Numbers, each with what 54b9b63d reads it as.
@@ -35,7 +36,12 @@ fn a_number_equals_itself_on_old_and_new_replicas_during_an_upgrade() {
     for (number, as_read) in misread() {
         let json = &json!({"t": number}).to_string();
         for (filter, holds) in conditions(&number) {
-            let parsed = Filter::parse_for_format_7(&filter, &|_| unreachable!()).unwrap();
+            let parsed = Filter::parse_in(
+                (Dialect::Own, FormatVersion::FLOOR),
+                &filter,
+                &|_| unreachable!(),
+            )
+            .unwrap();
             let sent = postcard::to_stdvec(&parsed).unwrap();
             let received: Filter = postcard::from_bytes(&sent).unwrap();
             let payload = Payload { id_text: "", json }.encode();
@@ -61,4 +67,9 @@ fn an_exact_filter_stays_exact_when_it_is_sent() {
             assert_eq!(postcard::from_bytes::<Filter>(&sent).unwrap(), parsed);
         }
     }
+}
+
+#[test]
+fn golden_bytes_are_unchanged() {
+    trellis_golden::check::<Filter>();
 }

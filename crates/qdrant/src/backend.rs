@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, FilterRequest, Id, IdType, Metric,
-    Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply,
+    Alias, Collection, CollectionSettings, CollectionUpdate, Datatype, GetReply, Id, IdType,
+    Metric, Point, PointPage, Result, SearchReply, SearchRequest, StoredPoint, WriteReply,
 };
 
-use crate::Selection;
+use crate::{Filter, Selection};
 
 /// The collection that a request's name or alias stood for.
 pub struct Target {
@@ -17,6 +17,7 @@ pub struct Target {
     pub name: String,
     pub id: u32,
     pub metric: Metric,
+    pub datatype: Datatype,
     pub id_type: IdType,
 }
 
@@ -33,8 +34,9 @@ impl<T, F: Future<Output = Result<T>> + Send> Pending<T> for F {}
 
 /// One request, and Trellis's own calls on its behalf.
 pub trait Backend: Sync {
-    /// Parses the request's body, which can be done once.
+    /// Parses the request's body, which can be done only once unless it [is kept](Self::keeps_body).
     fn body<T: DeserializeOwned + Send + 'static>(&self) -> impl Pending<T>;
+    fn keeps_body(&self) -> bool;
     fn elapsed(&self) -> Duration;
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> + Send;
     /// Runs a long computation where it holds up no other request.
@@ -61,45 +63,50 @@ pub trait Backend: Sync {
         assumed: Vec<Alias>,
     ) -> impl Pending<()>;
 
-    /// The target may have been deleted long since. Calls on it then fail.
-    fn resolve(&self, name: &str) -> impl Pending<Target>;
-    /// The id of the collection that `name` stands for now.
-    fn id_of(&self, name: &str) -> impl Pending<u32>;
+    /// A target that `may_be_stale` costs no lookup, but may have been deleted long since. Calls on it then fail.
+    fn resolve(&self, name: &str, may_be_stale: bool) -> impl Pending<Target>;
     /// The distances that a search for `query` would give these points.
     fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
     /// Skips the points that do not exist.
     fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;
-    fn edit_payloads_by_filter(
+    /// Deletes the matches if there is no `edit`.
+    fn edit_matches(
         &self,
         target: &Target,
-        request: FilterRequest,
-        edit: PayloadEdit,
+        filter: &Filter,
+        deadline_ms: u32,
+        edit: Option<PayloadEdit>,
     ) -> impl Pending<()>;
     fn delete(&self, target: &Target, ids: Vec<Id>) -> impl Pending<WriteReply>;
-    fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
-    fn count(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
-    /// Fails if an absent point may have been lost.
+    fn count(&self, target: &Target, filter: &Filter, deadline_ms: u32) -> impl Pending<u64>;
+    /// Those of the points that exist and match.
     fn get(
         &self,
         target: &Target,
-        ids: Vec<Id>,
+        ids: &[Id],
+        filter: &Filter,
         selection: &Selection,
-    ) -> impl Pending<Vec<StoredPoint>>;
+    ) -> impl Pending<GetReply>;
     /// The `from` of a page that begins at this id.
     fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id>;
     fn scroll(
         &self,
         target: &Target,
-        request: ScrollRequest,
+        filter: &Filter,
+        from_and_limit: (Option<Id>, u32),
+        deadline_ms: u32,
         selection: &Selection,
     ) -> impl Pending<PointPage>;
     fn search(
         &self,
         target: &Target,
         search: SearchRequest,
+        filter: &Filter,
         selection: &Selection,
     ) -> impl Pending<SearchReply>;
+    /// Charges for one more copy of a point that has been read.
+    fn hold_copy(&self, point: &StoredPoint) -> Result<()>;
     /// Says that the points read so far have been dropped, so that their memory no longer counts.
     fn release_points(&self);
 }

@@ -5,15 +5,17 @@
 use std::collections::BTreeMap;
 
 use percent_encoding::percent_decode_str;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use trellis_api::{
     Collection, CollectionSettings, CollectionUpdate, Datatype, Error, ErrorCode, FieldType,
     IdType, Metric, Result,
 };
+use trellis_filter::loose_path;
 
 use crate::route::CollectionCall;
-use crate::values::{Unsupported, by_first_byte, plain_path};
+use crate::values::{Unnamed, Unsupported, bad_key, by_first_byte};
 use crate::writes::completed;
 use crate::{Backend, aliases, unsupported};
 
@@ -23,7 +25,7 @@ const DISTANCES: [(&str, Metric); 3] =
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Config {
-    vectors: Option<VectorParams>,
+    vectors: Option<Vectors>,
     sharding_method: Option<String>,
     sparse_vectors: Unsupported,
     strict_mode_config: Unsupported,
@@ -35,11 +37,25 @@ struct Config {
 #[serde(default)]
 struct VectorParams {
     #[serde(rename = "")]
-    unnamed: Option<Box<Self>>,
+    unnamed: Option<IgnoredAny>,
     size: Option<u32>,
     distance: String,
     datatype: Option<String>,
     multivector_config: Unsupported,
+}
+
+/// One vector's settings, given bare or under the empty name.
+#[derive(Default)]
+struct Vectors(VectorParams);
+
+impl<'de> Deserialize<'de> for Vectors {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "anything but one dense vector, with a `size`, a `distance` and no name, is not supported";
+        by_first_byte(deserializer, expected, |_, raw| match VectorParams::deserialize(raw)? {
+            bare @ VectorParams { unnamed: None, .. } => Ok(Self(bare)),
+            _ => Unnamed::deserialize(raw).map(|Unnamed(params)| Self(params)),
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -104,8 +120,10 @@ pub async fn answer(backend: &impl Backend, name: &str, call: CollectionCall<'_>
             (percent_decode_str(field).decode_utf8_lossy().into(), None)
         }
     };
-    let update =
-        CollectionUpdate { fields: [(plain_path(&field)?, kind)].into(), target_recall: None };
+    let update = CollectionUpdate {
+        fields: [(loose_path(&field).ok_or_else(bad_key)?, kind)].into(),
+        target_recall: None,
+    };
     backend.update_collection(name, update).await.map(|_| completed())
 }
 
@@ -120,8 +138,7 @@ fn settings(config: Config) -> Result<CollectionSettings> {
     if config.sharding_method.is_some_and(|method| method != "auto") {
         return Err(unsupported("custom sharding"));
     }
-    let mut params = config.vectors.unwrap_or_default();
-    let params = params.unnamed.take().map_or(params, |unnamed| *unnamed);
+    let Vectors(params) = config.vectors.unwrap_or_default();
     let dim = params
         .size
         .ok_or_else(|| unsupported("anything but one dense vector, with a `size` and no name,"))?;

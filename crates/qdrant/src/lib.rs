@@ -7,7 +7,10 @@
 mod aliases;
 mod backend;
 mod collections;
+mod filter;
 mod groups;
+mod hits;
+mod ids;
 mod query;
 mod reads;
 mod route;
@@ -22,14 +25,15 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::Serialize;
 use serde_json::{Value, json};
-use trellis_api::{Error, Result};
+use trellis_api::{Error, ErrorCode, Result};
 
 pub use self::backend::{Backend, PayloadEdit, Target};
+pub use self::filter::Filter;
+use self::ids::PointId;
 use self::reads::Shown;
 pub use self::route::Route;
 use self::route::{Call, PointCall};
 pub use self::selection::Selection;
-use self::values::PointId;
 
 /// The oldest and the newest release 1.x of Qdrant's clients that the tests use.
 const MINOR_VERSIONS: (u32, u32) = (18, 21);
@@ -95,14 +99,45 @@ async fn dispatch(backend: &impl Backend, route: Route<'_>, deadline_ms: u32) ->
         Call::ListAliases => aliases::list(backend, None).await?,
         Call::ChangeAliases => aliases::change(backend).await?,
         Call::Collection(name, call) => collections::answer(backend, name, call).await?,
-        Call::Points(name, call) => {
-            let points = Points { backend, target: backend.resolve(name).await?, deadline_ms };
-            return match points.answer(call).await {
-                Err(error) if error.code.blames_request() => Err(points.confirm(name, error).await),
-                outcome => outcome,
-            };
-        }
+        Call::Points(name, call) => return on_points(backend, name, call, deadline_ms).await,
     }))
+}
+
+/// Makes a call on what this server takes `name` to stand for. If the call is refused, and the name has come to
+/// stand for another collection, it is made again on that.
+async fn on_points(
+    backend: &impl Backend,
+    name: &str,
+    call: PointCall<'_>,
+    deadline_ms: u32,
+) -> Result<Answer> {
+    let target = backend.resolve(name, backend.keeps_body()).await?;
+    let mut points = Points { backend, target, deadline_ms };
+    loop {
+        let refusal = match points.answer(call).await {
+            Err(error) if error.code.blames_request() || error.code == ErrorCode::Unavailable => {
+                error
+            }
+            outcome => return outcome,
+        };
+        points.target = match Box::pin(backend.resolve(name, false)).await {
+            Ok(now) if now.id == points.target.id => return Err(refusal),
+            Ok(now) if backend.keeps_body() => now,
+            Ok(_) => {
+                return Err(Error::unavailable(
+                    "the collection was replaced during the call; try again",
+                ));
+            }
+            Err(error) => {
+                return Err(if refusal.code.blames_request() || error.code.blames_request() {
+                    error
+                } else {
+                    refusal
+                });
+            }
+        };
+        backend.release_points();
+    }
 }
 
 /// One request's access to the points of its collection.
@@ -118,21 +153,12 @@ impl<B: Backend> Points<'_, B> {
         match call {
             PointCall::Query(form) => self.query(self.backend.body().await?, form).await,
             PointCall::QueryBatch(form) => Box::pin(self.query_batch(form)).await,
-            PointCall::Groups => Box::pin(self.groups()).await,
+            PointCall::Groups(form) => Box::pin(self.groups(form)).await,
             PointCall::Get(id) => Box::pin(self.get(id)).await,
             PointCall::Retrieve => Box::pin(self.retrieve()).await,
             PointCall::Scroll => Box::pin(self.scroll()).await,
             PointCall::Count => Box::pin(self.count()).await,
             PointCall::Write(kind) => Box::pin(self.write(kind)).await.map(Answer::Plain),
-        }
-    }
-
-    /// A request is at fault only if the target is still what `name` stands for.
-    async fn confirm(&self, name: &str, refusal: Error) -> Error {
-        match self.backend.id_of(name).await {
-            Ok(id) if id == self.target.id => refusal,
-            Ok(_) => Error::unavailable("the collection was replaced during the call; try again"),
-            Err(error) => error,
         }
     }
 

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_api::{
-    Error, ErrorCode, FilterRequest, Id, Result, ScrollRequest, StoredPoint, limits,
-};
+use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint, limits};
 use trellis_types::json_text::JsonText;
 
+use crate::filter::{Filter, FilterJson};
+use crate::ids::PointId;
 use crate::scores::as_stored;
 use crate::selection::{Selection, WithPayload, WithVector};
-use crate::values::{Filter, List, PointId, Unsupported};
+use crate::values::{List, Unsupported};
 use crate::{Answer, Backend, Points};
 
 pub const DEFAULT_LIMIT: usize = 10;
@@ -47,7 +48,7 @@ struct Retrieve {
 struct Scroll {
     offset: Option<PointId>,
     limit: Option<usize>,
-    filter: Option<Filter>,
+    filter: Option<FilterJson>,
     with_payload: Option<WithPayload>,
     #[serde(alias = "with_vectors")]
     with_vector: Option<WithVector>,
@@ -58,7 +59,7 @@ struct Scroll {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Count {
-    filter: Option<Filter>,
+    filter: Option<FilterJson>,
     /// Every count is exact.
     exact: Option<bool>,
     shard_key: Unsupported,
@@ -83,24 +84,43 @@ impl<B: Backend> Points<'_, B> {
         })
     }
 
-    pub async fn existing(&self, id: &PointId, selection: &Selection) -> Result<StoredPoint> {
-        let found = self.backend.get(&self.target, vec![id.to_own()], selection).await?.pop();
-        found.ok_or_else(|| {
-            Error::new(ErrorCode::NotFound, format!("there is no point {:.60}", id.to_own()))
-        })
+    /// Fails if an absent point may have been lost.
+    async fn present(&self, ids: &[Id], selection: &Selection) -> Result<Vec<StoredPoint>> {
+        self.backend
+            .get(&self.target, ids, &Filter::default(), selection)
+            .await?
+            .into_whole(ids.len())
+    }
+
+    /// Fails if any of the points is absent.
+    pub async fn existing(&self, ids: &[Id], selection: &Selection) -> Result<Vec<StoredPoint>> {
+        let found = self.present(ids, selection).await?;
+        let is_at = |at: usize, id: &Id| {
+            found.get(at).is_some_and(|one| one.id().to_string() == id.to_string())
+        };
+        match ids.iter().enumerate().find(|&(at, id)| !is_at(at, id)) {
+            Some((_, id)) => {
+                Err(Error::new(ErrorCode::NotFound, format!("there is no point {id:.60}")))
+            }
+            None => Ok(found),
+        }
     }
 
     pub async fn get(&self, id: &str) -> Result<Answer> {
-        let all = &Selection::whole(true, true);
-        self.show(self.existing(&Id::from(id).into(), all).await?, None, all).map(Answer::Point)
+        let id = PointId::stored((*percent_decode_str(id).decode_utf8_lossy()).into());
+        let (id, all) = (self.own_id(id).await?, &Selection::whole(true, true));
+        self.show(self.existing(&[id], all).await?.remove(0), None, all).map(Answer::Point)
     }
 
     pub async fn retrieve(&self) -> Result<Answer> {
-        let Retrieve { ids, with_payload, with_vector, .. } = self.backend.body().await?;
+        let Retrieve { ids: List(mut ids), with_payload, with_vector, .. } =
+            self.backend.body().await?;
         let (selection, mut seen) =
             (Selection::new(with_payload, true, with_vector)?, BTreeSet::new());
-        let ids = ids.0.iter().filter(|&id| seen.insert(id)).map(PointId::to_own).collect();
-        let found = self.backend.get(&self.target, ids, &selection).await?.into_iter();
+        ids.retain(|id| !id.is_quoted_integer());
+        let mut ids = self.own_ids(&ids).await?;
+        ids.retain(|id| seen.insert(id.clone()));
+        let found = self.present(&ids, &selection).await?.into_iter();
         found
             .map(|point| self.show(point, None, &selection))
             .collect::<Result<_>>()
@@ -113,35 +133,39 @@ impl<B: Backend> Points<'_, B> {
         let (selection, limit) =
             (Selection::new(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
-        let from =
-            offset.map(|id| self.backend.cursor_at(&self.target, &id.to_own())).transpose()?;
+        let first = match offset {
+            Some(id) if id.marked().is_none() => Some(self.own_id(id).await?),
+            _ => offset.and_then(|id| id.marked()),
+        };
+        let from = first.map(|id| self.backend.cursor_at(&self.target, &id)).transpose()?;
+        let filter = &self.filter(filter).await?;
         let mut found = self.first_matches(filter, from, limit + 1, &selection).await?.into_iter();
         let points = found.by_ref().take(limit).map(|point| self.show(point, None, &selection));
         let points = points.collect::<Result<_>>()?;
         Ok(Answer::Page {
             points,
-            next_page_offset: found.next().map(|next| PointId::stored(next.id())),
+            next_page_offset: found.next().map(|next| PointId::offset_at(next.id())),
         })
     }
 
     /// Trellis's pages may be short, but Qdrant's are not.
     pub async fn first_matches(
         &self,
-        filter: Option<Filter>,
-        from: Option<Id>,
+        filter: &Filter,
+        mut from: Option<Id>,
         count: usize,
         selection: &Selection,
     ) -> Result<Vec<StoredPoint>> {
-        let mut request =
-            ScrollRequest { filter: filter.map(|it| it.0), from, ..Default::default() };
         let mut points = Vec::new();
         loop {
-            request.limit = Some((count - points.len()).min(limits::MAX_BATCH) as u32);
-            request.deadline_ms = Some(self.time_left_ms()?);
-            let page = self.backend.scroll(&self.target, request.clone(), selection).await?;
+            let page = (from, (count - points.len()).min(limits::MAX_BATCH) as u32);
+            let page = self
+                .backend
+                .scroll(&self.target, filter, page, self.time_left_ms()?, selection)
+                .await?;
             points.extend(page.points);
-            request.from = page.next.map(Id::String);
-            if request.from.is_none() || points.len() == count {
+            from = page.next.map(Id::String);
+            if from.is_none() || points.len() == count {
                 return Ok(points);
             }
         }
@@ -149,11 +173,8 @@ impl<B: Backend> Points<'_, B> {
 
     pub async fn count(&self) -> Result<Answer> {
         let Count { filter, .. } = self.backend.body().await?;
-        let request = FilterRequest {
-            filter: filter.map(|it| it.0),
-            deadline_ms: Some(self.time_left_ms()?),
-        };
-        let count = self.backend.count(&self.target, request).await?;
+        let filter = self.filter(filter).await?;
+        let count = self.backend.count(&self.target, &filter, self.time_left_ms()?).await?;
         Ok(Answer::Plain(json!({"count": count})))
     }
 }

@@ -39,7 +39,7 @@ pub(crate) enum PointCall<'a> {
     Count,
     Query(Form),
     QueryBatch(Form),
-    Groups,
+    Groups(Form),
     Write(WriteKind),
 }
 
@@ -64,11 +64,16 @@ pub(crate) enum WriteKind {
 impl<'a> Route<'a> {
     pub fn is_search(self) -> bool {
         use PointCall::{Groups, Query, QueryBatch};
-        matches!(self.0, Call::Points(_, Query(_) | QueryBatch(_) | Groups))
+        matches!(self.0, Call::Points(_, Query(_) | QueryBatch(_) | Groups(_)))
     }
 
     pub fn is_write_of_points(self) -> bool {
         matches!(self.0, Call::Points(_, PointCall::Write(_)))
+    }
+
+    /// The name or alias in a call on points.
+    pub fn collection(self) -> Option<&'a str> {
+        if let Call::Points(name, _) = self.0 { Some(name) } else { None }
     }
 
     /// `None` if the path is not of Qdrant's API.
@@ -138,7 +143,8 @@ fn point_call<'a>(method: &str, path: &[&'a str]) -> Option<PointCall<'a>> {
         ("POST", ["query", "batch"]) => PointCall::QueryBatch(Form::Query),
         ("POST", ["search" | "recommend"]) => PointCall::Query(Form::Older),
         ("POST", ["search" | "recommend", "batch"]) => PointCall::QueryBatch(Form::Older),
-        ("POST", ["query" | "search" | "recommend", "groups"]) => PointCall::Groups,
+        ("POST", ["query", "groups"]) => PointCall::Groups(Form::Query),
+        ("POST", ["search" | "recommend", "groups"]) => PointCall::Groups(Form::Older),
         ("PUT", []) => PointCall::Write(WriteKind::Upsert),
         ("POST", ["delete"]) => PointCall::Write(WriteKind::Delete),
         ("POST", ["payload"]) => PointCall::Write(WriteKind::SetPayload),

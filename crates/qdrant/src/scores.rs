@@ -12,12 +12,12 @@ pub fn score(metric: Metric, distance: f32) -> f32 {
 }
 
 pub fn passes(metric: Metric, score: f32, threshold: f32) -> bool {
-    if metric == Metric::L2 { score <= threshold } else { score >= threshold }
+    if metric == Metric::L2 { score < threshold } else { score > threshold }
 }
 
 /// A vector as Qdrant stores it, which under the cosine is at unit length.
 pub fn as_stored(metric: Metric, mut vector: Vec<f32>) -> Vec<f32> {
-    if metric == Metric::Cosine {
+    if metric == Metric::Cosine && vector.iter().any(|&x| x != 0.0) {
         let length = vector.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
         vector.iter_mut().for_each(|x| *x = (f64::from(*x) / length) as f32);
     }

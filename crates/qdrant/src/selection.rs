@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, de};
 use trellis_api::{Result, StoredPoint};
+use trellis_filter::loose_path;
 use trellis_types::json_text;
 
 use crate::unsupported;
-use crate::values::{List, by_first_byte, plain_path};
+use crate::values::{List, bad_key, by_first_byte};
 
 /// Each member of each payload is compared with every key.
 const MAX_KEYS: usize = 256;
@@ -57,7 +58,7 @@ impl<'de> Deserialize<'de> for WithVector {
 pub struct Selection {
     pub has_payload: bool,
     pub has_vector: bool,
-    /// The paths of the members to include, or else to exclude.
+    /// The members to include, or else to exclude, each as a dot and its key.
     pub(crate) paths: Vec<String>,
     pub(crate) includes: bool,
 }
@@ -69,8 +70,13 @@ impl Selection {
         Self { has_payload, has_vector, paths: Vec::new(), includes: false }
     }
 
-    pub(crate) fn of_member(path: &str) -> Self {
-        Self { has_payload: true, has_vector: false, paths: vec![path.to_owned()], includes: true }
+    pub(crate) fn of_member(key: &str) -> Self {
+        Self {
+            has_payload: true,
+            has_vector: false,
+            paths: vec![format!(".{key}")],
+            includes: true,
+        }
     }
 
     /// `by_default` says whether there is a payload if the request does not say.
@@ -91,7 +97,8 @@ impl Selection {
             }
             WithVector::Named(_) => return Err(unsupported("a named vector")),
         };
-        let paths = paths.iter().map(|path| plain_path(path)).collect::<Result<_>>()?;
+        let paths = paths.iter().map(|key| loose_path(key).map(|_| format!(".{key}")));
+        let paths = paths.collect::<Option<_>>().ok_or_else(bad_key)?;
         Ok(Self { has_payload, has_vector, paths, includes })
     }
 
@@ -105,7 +112,7 @@ impl Selection {
             return self.has_payload.then_some(json);
         }
         let paths = Vec::from_iter(self.paths.iter().map(String::as_str));
-        Some(self.select(&json, &paths).unwrap_or(json))
+        Some(self.select(&json, &paths))
     }
 
     pub fn trim(&self, point: &mut StoredPoint) {
@@ -115,27 +122,32 @@ impl Selection {
         }
     }
 
-    /// What is left of a value, whose members the `paths` name. Numbers stay as they were written.
-    fn select(&self, value: &str, paths: &[&str]) -> Option<String> {
+    /// What is left of a value, whose parts the `paths` name. Numbers stay as they were written.
+    fn select(&self, value: &str, paths: &[&str]) -> String {
         if let Some(items) = json_text::items(value) {
-            let kept = Vec::from_iter(items.iter().filter_map(|item| self.select(item, paths)));
-            return Some(format!("[{}]", kept.join(",")));
+            let inner = Vec::from_iter(paths.iter().filter_map(|path| path.strip_prefix("[]")));
+            let kept = items.iter().filter_map(|item| self.select_part(item, &inner));
+            return format!("[{}]", Vec::from_iter(kept).join(","));
         }
-        let Some(members) = json_text::members(value) else {
-            return (!self.includes).then(|| value.to_owned());
-        };
+        let Some(members) = json_text::members(value) else { return value.to_owned() };
         let mut kept = BTreeMap::new();
         for (name, member) in members {
-            let inner = Vec::from_iter(
-                paths.iter().filter_map(|path| path.strip_prefix(&name)?.strip_prefix('.')),
-            );
-            let is_named = paths.contains(&&*name);
-            let member = match is_named || inner.is_empty() {
-                true => (is_named == self.includes).then(|| member.to_owned()),
-                false => self.select(member, &inner),
-            };
+            let inner = paths.iter().filter_map(|path| path.strip_prefix('.')?.strip_prefix(&name));
+            let inner = inner.filter(|rest| {
+                (rest.is_empty() || rest.starts_with(['.', '['])) && !name.contains(['.', '['])
+            });
+            let member = self.select_part(member, &Vec::from_iter(inner));
             kept.extend(member.map(|member| (name, member)));
         }
-        Some(json_text::object(&kept))
+        json_text::object(&kept)
+    }
+
+    /// The same for a member or an item, given the rest of each path that leads to it.
+    fn select_part(&self, part: &str, rests: &[&str]) -> Option<String> {
+        let is_named = rests.contains(&"");
+        match is_named || rests.is_empty() {
+            true => (is_named == self.includes).then(|| part.to_owned()),
+            false => Some(self.select(part, rests)),
+        }
     }
 }

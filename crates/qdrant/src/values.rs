@@ -1,63 +1,13 @@
-//! The values that many requests have: ids, vectors, filters, and options that Trellis lacks.
+//! The values that many requests have: lists, vectors, and options that Trellis lacks.
 
 use std::fmt::{self, Formatter};
 use std::marker::PhantomData;
 
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
-use trellis_api::{Error, Id, Result, check_write_filter, limits};
-use uuid::Uuid;
-
-/// An unsigned integer or a UUID, which one collection may mix. Trellis has both as strings: plain digits,
-/// or in lower case with hyphens.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(from = "Id")]
-pub struct PointId(Id);
-
-impl From<Id> for PointId {
-    fn from(id: Id) -> Self {
-        let uuid = if let Id::String(text) = &id { Uuid::try_parse(text).ok() } else { None };
-        Self(uuid.map_or(id, |uuid| uuid.hyphenated().to_string().into()))
-    }
-}
-
-impl PointId {
-    /// An id that Trellis gave. One that was written through its own API may be any string.
-    pub(crate) fn stored(id: Id) -> Self {
-        let plain = |text: &str| text.parse().ok().filter(|id: &u64| id.to_string() == text);
-        Self(match id {
-            Id::String(text) => plain(&text).map_or(Id::String(text), Id::Integer),
-            id => id,
-        })
-    }
-
-    pub(crate) fn to_own(&self) -> Id {
-        self.0.to_string().into()
-    }
-
-    /// A new point's id must be one that would come back as it was sent.
-    pub(crate) fn to_new(&self) -> Result<Id> {
-        match &self.0 {
-            Id::String(text) if Uuid::try_parse(text).is_err() => Err(Error::invalid(format!(
-                "{:?} is not a valid point id; give an unsigned integer or a UUID",
-                format!("{text:.60}")
-            ))),
-            _ => Ok(self.to_own()),
-        }
-    }
-}
-
-impl Serialize for PointId {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.0 {
-            Id::Integer(id) => id.serialize(serializer),
-            Id::String(text) => text.serialize(serializer),
-        }
-    }
-}
+use trellis_api::{Error, Result, limits};
 
 /// A list of a bounded length, which is usually what Trellis takes in one call.
 pub struct List<T, const MOST: usize = { limits::MAX_BATCH }>(pub Vec<T>);
@@ -142,53 +92,7 @@ impl<'de> Deserialize<'de> for Unsupported {
     }
 }
 
-/// A filter's JSON, with its ids as Trellis has them. The language is otherwise the same.
-#[derive(Clone)]
-pub struct Filter(pub String);
-
-impl Filter {
-    /// The filter of a delete or a change, for which only `{}` means every point. Trellis's own
-    /// spelling is what JavaScript makes of a condition whose value is `undefined`.
-    pub fn for_write(self) -> Result<String> {
-        const EVERY_POINT: &str = trellis_filter::Filter::EVERY_POINT;
-        let is = |json: &str| self.0.chars().filter(|c| !c.is_whitespace()).eq(json.chars());
-        if is("{}") {
-            return Ok(EVERY_POINT.to_owned());
-        }
-        let checked = check_write_filter(Some(&*self.0).filter(|_| !is(EVERY_POINT)));
-        checked.map_err(|error| Error::invalid(error.message.replace(EVERY_POINT, "{}")))?;
-        Ok(self.0)
-    }
-}
-
-impl<'de> Deserialize<'de> for Filter {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = <&RawValue>::deserialize(deserializer)?.get();
-        if !text.contains("has_id") {
-            return Ok(Self(text.to_owned()));
-        }
-        let mut filter = trellis_filter::Filter::read_json(text).map_err(de::Error::custom)?;
-        convert_ids(&mut filter).map_err(de::Error::custom)?;
-        Ok(Self(filter.to_string()))
-    }
-}
-
-fn convert_ids(value: &mut Value) -> serde_json::Result<()> {
-    for id in value.get_mut("has_id").and_then(Value::as_array_mut).into_iter().flatten() {
-        *id = json!(PointId::deserialize(&*id)?.to_own());
-    }
-    match value {
-        Value::Array(items) => items.iter_mut().try_for_each(convert_ids),
-        Value::Object(members) => members.values_mut().try_for_each(convert_ids),
-        _ => Ok(()),
-    }
-}
-
-/// A path leads through lists anyway, so `a[].b` is `a.b`.
-pub fn plain_path(path: &str) -> Result<String> {
-    let path = path.replace("[]", "");
-    match path.contains(['[', ']', '"']) {
-        true => Err(crate::unsupported("a key with an index or quotes")),
-        false => Ok(path),
-    }
+/// What to say of a key for which there is no path.
+pub fn bad_key() -> Error {
+    crate::unsupported("a key with an index, quotes or an empty name")
 }

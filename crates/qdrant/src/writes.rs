@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use trellis_api::{
-    Error, ErrorCode, FilterRequest, Id, Outcome, Point, Result, StoredPoint, WriteResult, payload,
-};
+use trellis_api::{Datatype, Error, ErrorCode, Outcome, Point, Result, WriteResult, payload};
 
+use crate::filter::FilterJson;
+use crate::ids::PointId;
 use crate::route::WriteKind;
-use crate::values::{Checked, Filter, List, PointId, Unnamed, Unsupported};
+use crate::scores::as_stored;
+use crate::values::{Checked, List, Unnamed, Unsupported};
 use crate::{Backend, PayloadEdit, Points, Selection, unsupported};
 
 type Json = Box<RawValue>;
@@ -65,7 +66,7 @@ struct Columns {
 #[serde(default, deny_unknown_fields)]
 struct Selected {
     points: Option<List<PointId>>,
-    filter: Option<Filter>,
+    filter: Option<FilterJson>,
     payload: Option<Json>,
     keys: Option<List<String>>,
     key: Unsupported,
@@ -105,100 +106,93 @@ impl<B: Backend> Points<'_, B> {
 
     async fn carry_out(&self, operation: Operation) -> Result<()> {
         self.time_left_ms()?;
-        let Self { backend, target, .. } = self;
         let (set, selected, replaces) = match operation {
-            Operation::Upsert(upsert) => {
-                return all_saved(&backend.upsert(target, upsert.into_points()?).await?.results);
-            }
-            Operation::Delete(selected) => return self.delete(selected).await,
-            Operation::SetPayload(selected) => (selected.to_set()?, selected, false),
-            Operation::OverwritePayload(selected) => (selected.to_set()?, selected, true),
-            Operation::DeletePayload(selected) => (selected.to_remove()?, selected, false),
+            Operation::Upsert(upsert) => return self.upsert(upsert.into_columns()?).await,
+            Operation::Delete(selected) => return self.change(selected, None).await,
+            Operation::SetPayload(mut selected) => (selected.take_set()?, selected, false),
+            Operation::OverwritePayload(mut selected) => (selected.take_set()?, selected, true),
+            Operation::DeletePayload(mut selected) => (selected.take_removed()?, selected, false),
             Operation::ClearPayload(selected) => (Members::new(), selected, true),
         };
         let json = serde_json::to_string(&set).map_err(Error::internal)?;
-        self.change_payloads(selected, PayloadEdit { json, replaces }).await
+        self.change(selected, Some(PayloadEdit { json, replaces })).await
     }
 
-    async fn delete(&self, selected: Selected) -> Result<()> {
-        match (selected.points, selected.filter) {
-            (Some(ids), None) => {
-                let ids = ids.0.iter().map(PointId::to_own).collect();
-                all_saved(&self.backend.delete(&self.target, ids).await?.results)
-            }
-            (None, Some(filter)) => {
-                let filter = Some(filter.for_write()?);
-                let request = FilterRequest { filter, deadline_ms: Some(self.time_left_ms()?) };
-                self.backend.delete_by_filter(&self.target, request).await.map(drop)
-            }
-            _ => Err(no_selection()),
+    async fn upsert(&self, columns: Columns) -> Result<()> {
+        let Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads } = columns;
+        let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
+        if ids.len() != vectors.len() || ids.len() != payloads.len() {
+            return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
         }
+        let (target, spellings) = (&self.target, self.spellings(&ids).await?);
+        let point = |((id, vector), payload): ((PointId, Box<[f32]>), Option<Json>)| {
+            let payload = payload.map(|json| Box::<str>::from(json).into());
+            // Rounding a very short or long vector to 16 bits would lose its direction.
+            let vector = match target.datatype {
+                Datatype::F16 => as_stored(target.metric, vector.into()),
+                _ => vector.into(),
+            };
+            Ok(Point { payload, ..Point::new(id.to_new(&spellings)?, vector) })
+        };
+        let points =
+            ids.into_iter().zip(vectors).zip(payloads).map(point).collect::<Result<_>>()?;
+        all_saved(&self.backend.upsert(target, points).await?.results)
     }
 
-    async fn change_payloads(&self, selected: Selected, edit: PayloadEdit) -> Result<()> {
+    /// Deletes the points if there is no `edit`.
+    async fn change(&self, selected: Selected, edit: Option<PayloadEdit>) -> Result<()> {
         let Self { backend, target, .. } = self;
+        // The sender meant another call, which would lose less.
+        if selected.payload.is_some() || selected.keys.is_some() {
+            let name = if selected.keys.is_some() { "keys" } else { "payload" };
+            return Err(unsupported(&format!("`{name}` in this call")));
+        }
         match (selected.points, selected.filter) {
-            (Some(ids), None) => {
+            (Some(List(mut ids)), None) => {
+                ids.retain(|id| edit.is_some() || !id.is_quoted_integer());
+                let ids = self.own_ids(&ids).await?;
+                let Some(edit) = edit else {
+                    return all_saved(&backend.delete(target, ids).await?.results);
+                };
                 // A point that has been deleted since it was read is as if it had been changed first.
-                let ids = self.all_existing(&ids.0).await?.iter().map(StoredPoint::id).collect();
+                self.existing(&ids, &Selection::whole(false, false)).await?;
                 backend.release_points();
                 backend.edit_payloads(target, ids, edit).await
             }
-            (None, Some(filter)) => {
-                let filter = Some(filter.for_write()?);
-                let request = FilterRequest { filter, deadline_ms: Some(self.time_left_ms()?) };
-                backend.edit_payloads_by_filter(target, request, edit).await
+            (None, filter @ Some(_)) => {
+                let filter = self.filter(filter).await?;
+                backend.edit_matches(target, &filter, self.time_left_ms()?, edit).await
             }
-            _ => Err(no_selection()),
-        }
-    }
-
-    async fn all_existing(&self, ids: &[PointId]) -> Result<Vec<StoredPoint>> {
-        let ids = Vec::from_iter(ids.iter().map(PointId::to_own));
-        let found =
-            self.backend.get(&self.target, ids.clone(), &Selection::whole(false, false)).await?;
-        let is_at = |at: usize, id: &Id| {
-            found.get(at).is_some_and(|one| one.id().to_string() == id.to_string())
-        };
-        match ids.iter().enumerate().find(|&(at, id)| !is_at(at, id)) {
-            Some((_, id)) => {
-                Err(Error::new(ErrorCode::NotFound, format!("there is no point {id:.60}")))
-            }
-            None => Ok(found),
+            _ => Err(Error::invalid("give either `points` or `filter`")),
         }
     }
 }
 
 impl Upsert {
-    fn into_points(self) -> Result<Vec<Point>> {
+    fn into_columns(self) -> Result<Columns> {
         if self.update_mode.is_some_and(|mode| mode != "upsert") {
             return Err(unsupported("an `update_mode` other than `upsert`"));
         }
-        let point = |((id, vector), payload): ((PointId, Box<[f32]>), Option<Json>)| {
-            let payload = payload.map(|json| Box::<str>::from(json).into());
-            Ok(Point { payload, ..Point::new(id.to_new()?, vector.into()) })
-        };
         match (self.points, self.batch) {
-            (Some(points), None) => points
-                .0
-                .into_iter()
-                .map(|new| point(((new.id, new.vector.0), new.payload)))
-                .collect(),
-            (None, Some(Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads })) => {
-                let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
-                if ids.len() != vectors.len() || ids.len() != payloads.len() {
-                    return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
-                }
-                ids.into_iter().zip(vectors).zip(payloads).map(point).collect()
+            (Some(List(points)), None) => {
+                let rows = points.into_iter().map(|new| (new.id, new.vector.0, new.payload));
+                let (ids, vectors, payloads) = rows.collect();
+                Ok(Columns {
+                    ids: List(ids),
+                    vectors: Unnamed(List(vectors)),
+                    payloads: Some(List(payloads)),
+                })
             }
+            (None, Some(columns)) => Ok(columns),
             _ => Err(Error::invalid("give either `points` or `batch`")),
         }
     }
 }
 
 impl Selected {
-    fn to_set(&self) -> Result<Members> {
-        let json = self.payload.as_deref().map_or("", RawValue::get);
+    fn take_set(&mut self) -> Result<Members> {
+        let json = self.payload.take();
+        let json = json.as_deref().map_or("", RawValue::get);
         payload::check_length(json)?;
         let set: Members = serde_json::from_str(json)
             .map_err(|_| Error::invalid("give an object as `payload`"))?;
@@ -210,17 +204,13 @@ impl Selected {
         }
     }
 
-    fn to_remove(&self) -> Result<Members> {
-        let List(keys) = self.keys.as_ref().ok_or_else(|| Error::invalid("give `keys`"))?;
+    fn take_removed(&mut self) -> Result<Members> {
+        let List(keys) = self.keys.take().ok_or_else(|| Error::invalid("give `keys`"))?;
         match keys.iter().any(|key| key.contains(['.', '[', '"'])) {
             true => Err(unsupported("deleting a nested key")),
-            false => Ok(keys.iter().map(|key| (key.clone(), None)).collect()),
+            false => Ok(keys.into_iter().map(|key| (key, None)).collect()),
         }
     }
-}
-
-fn no_selection() -> Error {
-    Error::invalid("give either `points` or `filter`")
 }
 
 /// As in Trellis's own API, only a 504 or a 500 leaves it open whether something was written.

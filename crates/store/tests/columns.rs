@@ -6,12 +6,13 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::{collection, option};
 use serde_json::{Value, json};
-use trellis_filter::Filter;
+use trellis_filter::{Dialect, Filter};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
     Blobs, BlockCache, ColumnRoom, Columns, Manifest, MemoryDisk, Naming, PAGE_BYTES, Record,
     SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
 };
+use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
 
@@ -126,6 +127,58 @@ proptest! {
             let count: u64 = slabs.iter().map(|slab| tally(slab).unnamed).sum();
             prop_assert_eq!(count as usize, model.values().filter(|stored| filter.matches(1.into(), stored)).count());
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
+        }
+    }
+}
+
+#[test]
+fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
+    let ends = [json!(1), json!([1]), json!([[1]]), json!(null), json!(1.5), json!({})];
+    let members = Vec::from_iter(ends.iter().flat_map(|b| {
+        [json!({"b": b}), json!([{"b": b}]), json!([{"b": 1}, {"b": b}]), json!([[{"b": b}]])]
+    }));
+    let filters = |key: &str| {
+        let parse = |condition: Value| {
+            let json = json!({"must": condition}).to_string();
+            Filter::parse_in((Dialect::Qdrant, FormatVersion::NEWEST), &json, &|_| unreachable!())
+        };
+        [
+            parse(json!({"key": key, "match": {"value": 1}})),
+            parse(json!({"must_not": {"key": key, "match": {"except": [2]}}})),
+            parse(json!({"is_empty": {"key": key}})),
+            Filter::default().in_other_groups(FormatVersion::NEWEST, key, &[]),
+        ]
+        .map(Result::unwrap)
+    };
+    let all = ["a.b", "a[].b", "a.b[]", "a[].b[]", "a[][].b", "a.b[][]"].map(filters).concat();
+    for (member, (kind, is_built_first)) in members.iter().flat_map(|member| {
+        [(FieldType::Integer, true), (FieldType::Integer, false), (FieldType::Float, true)]
+            .map(|how| (member, how))
+    }) {
+        let stored = Payload { id_text: "", json: &json!({"a": member}).to_string() }.encode();
+        let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+        let build = |index: &mut VectorIndex| {
+            let columns = index.begin_columns(&[("a.b".into(), kind)].into()).run();
+            index.install_columns(columns);
+        };
+        is_built_first.then(|| build(&mut index));
+        let place = index.records.push(Record::new(1.into(), 1, &VECTOR, &stored));
+        let at = index.graph.insert(CellId(0), &[0.0; 2], place);
+        index.note_payload(at, &stored);
+        (!is_built_first).then(|| build(&mut index));
+        let (columns, (slab, slot)) = (&index.columns, SlabId::of(at));
+        for filter in &all {
+            let verdict = columns.verdict(filter, at);
+            let wrong = if filter.matches(1.into(), &stored) { Verdict::No } else { Verdict::Yes };
+            assert_ne!(verdict, wrong, "{member} {filter:?}");
+            assert_eq!(columns.select(filter, slab, 1).contains(slot), verdict != Verdict::No);
+            assert_eq!(
+                columns.select_surely(filter, slab, 1).contains(slot),
+                verdict == Verdict::Yes
+            );
+        }
+        for (key, usual) in [("a.b", json!({"b": [1]})), ("a[].b", json!([{"b": 1}]))] {
+            assert!(*member != usual || columns.verdict(&filters(key)[0], at) == Verdict::Yes);
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Scrolling through the points that match a filter, counting them, and editing or deleting them.
 
 use trellis_api::{
-    ErrorCode, FilterRequest, PointCount, PointPage, Result, ScrollRequest, check_write_filter,
-    limits, parse_filter,
+    ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest, limits,
 };
 use trellis_replica::Edit;
+use trellis_types::format::FormatVersion;
 
 use super::call::Call;
+use super::counts::Traffic;
 use super::edits::Editor;
 use super::matches::Matches;
 use super::reads::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
@@ -23,10 +24,22 @@ impl Service {
         request: ScrollRequest,
     ) -> Result<PointPage> {
         let ScrollRequest { filter, from, limit, deadline_ms } = request;
+        self.scroll_matches(call, name, &filter, from, limit, deadline_ms).await
+    }
+
+    pub async fn scroll_matches(
+        &self,
+        call: &Call,
+        name: &str,
+        filter: &dyn GivenFilter,
+        from: Option<Id>,
+        limit: Option<u32>,
+        deadline_ms: Option<u32>,
+    ) -> Result<PointPage> {
         let limit = limit.unwrap_or(limits::DEFAULT_PAGE_POINTS) as usize;
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         let mut matches =
-            Matches::of((self, call), name, filter.as_deref(), from.as_ref(), deadline_ms).await?;
+            Matches::of((self, call), name, filter, from.as_ref(), deadline_ms).await?;
         let (first, id_type) = (matches.cursor(), matches.id_type);
         let (mut points, mut bytes, mut held) = (Vec::new(), 0, 0);
         let next = 'page: loop {
@@ -64,9 +77,17 @@ impl Service {
         name: &str,
         request: FilterRequest,
     ) -> Result<PointCount> {
-        let FilterRequest { filter, deadline_ms } = request;
-        let mut matches =
-            Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
+        self.count_matches(call, name, &request.filter, request.deadline_ms).await
+    }
+
+    pub async fn count_matches(
+        &self,
+        call: &Call,
+        name: &str,
+        filter: &dyn GivenFilter,
+        deadline_ms: Option<u32>,
+    ) -> Result<PointCount> {
+        let mut matches = Matches::of((self, call), name, filter, None, deadline_ms).await?;
         if let Some(count) = matches.count_quickly().await? {
             return Ok(PointCount { count });
         }
@@ -83,7 +104,7 @@ impl Service {
         name: &str,
         request: FilterRequest,
     ) -> Result<PointCount> {
-        self.edit_by_filter(call, name, request, Edit::Delete).await
+        self.edit_by_filter(call, name, &request.filter, request.deadline_ms, Edit::Delete).await
     }
 
     /// Edits the matches, each only if it still matches when its edit commits, and counts those.
@@ -91,21 +112,27 @@ impl Service {
         &self,
         call: &Call,
         name: &str,
-        request: FilterRequest,
+        filter: &dyn GivenFilter,
+        deadline_ms: Option<u32>,
         edit: Edit,
     ) -> Result<PointCount> {
-        let FilterRequest { filter, deadline_ms } = request;
-        let mut matches =
-            Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
-        check_write_filter(filter.as_deref())?;
-        let filter = parse_filter(filter.as_deref(), matches.id_type)?.map(Into::into);
+        // How many points would have been written is unknown, so such a failure counts as one.
+        let count_unwritten = |error: &_| self.count_failed(name, Traffic::Writes, 1, error);
+        let mut matches = Matches::of((self, call), name, filter, None, deadline_ms)
+            .await
+            .inspect_err(count_unwritten)?;
+        filter.check_for_write()?;
+        let filter = filter.parse(FormatVersion::NEWEST, matches.id_type)?.map(Into::into);
         if edit == Edit::Delete {
             matches.expect_deletion();
         }
         let collection = matches.collection;
         let mut editor = Editor { service: self, call, name, collection, edit, filter, count: 0 };
         while matches.cursor().is_some() {
-            let edited = async { editor.edit(matches.next_keys().await?).await }.await;
+            let edited = async {
+                editor.edit(matches.next_keys().await.inspect_err(count_unwritten)?).await
+            }
+            .await;
             edited.map_err(|error| editor.failure(error))?;
         }
         Ok(PointCount { count: editor.count })

@@ -21,8 +21,9 @@ use tokio::time::timeout;
 use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, Result};
+use trellis_filter::Filter;
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
-use trellis_types::{CollectionId, PointKey, ServerId};
+use trellis_types::{CollectionId, PointKey, ServerId, format};
 
 use super::call::Call;
 use super::replica_scan::{self, failure, pack_keys, unpack_keys};
@@ -64,7 +65,7 @@ impl Service {
     pub async fn scan_matches(
         &self,
         call: &Call,
-        (id, filter): (CollectionId, &str),
+        (id, filter): (CollectionId, &Filter),
         wanted: Sought,
     ) -> Result<Option<Scanned>> {
         let mut failed = Vec::new();
@@ -86,7 +87,7 @@ impl Service {
     fn share_out(
         &self,
         call: &Call,
-        (id, filter): (CollectionId, &str),
+        (id, filter): (CollectionId, &Filter),
         wanted: Sought,
         failed: &[ServerId],
     ) -> Result<Option<Vec<Part>>> {
@@ -112,7 +113,7 @@ impl Service {
             (&self.handle.transport, layout.version.searched_generation());
         let part = |(server, partitions)| {
             let (steps, sent) = unbounded();
-            let (filter, is_count) = (filter.into(), wanted == Sought::Count);
+            let (filter, is_count) = (format::encode(filter).into(), wanted == Sought::Count);
             let begin = Begin { collection: id.0, generation, partitions, filter, is_count };
             steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
             if server == me {

@@ -10,7 +10,7 @@ use std::future::ready;
 use std::time::Instant;
 
 use tokio::time::timeout_at;
-use trellis_api::{Error, Id, Result, limits, matching_time, parse_filter, parse_filter_in};
+use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time};
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
@@ -39,7 +39,6 @@ pub struct Matches<'a> {
     pub id_type: IdType,
     dim: usize,
     filter: Option<Filter>,
-    filter_json: String,
     ends_at: Instant,
     method: Method,
     /// The next keys that may match, and where those after them begin.
@@ -64,17 +63,15 @@ impl<'a> Matches<'a> {
     pub async fn of(
         (service, call): (&'a Service, &'a Call),
         name: &str,
-        filter: Option<&str>,
+        given: &dyn GivenFilter,
         from: Option<&Id>,
         deadline_ms: Option<u32>,
     ) -> Result<Self> {
         let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
-        let json = filter;
-        let filter_json = filter.unwrap_or_default().to_owned();
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
-            Ok((stored.schema.dim, id_type, parse_filter(filter, id_type)?, first))
+            Ok((stored.schema.dim, id_type, given.parse(FormatVersion::NEWEST, id_type)?, first))
         };
         let (collection, (dim, id_type, filter, first)) =
             service.resolve(name, 1, |stored| ready(check(stored))).await?;
@@ -89,7 +86,7 @@ impl<'a> Matches<'a> {
                 "older servers round numbers from 2^63 to 2^64, so finalize the upgrade first",
             ));
         }
-        let filter = parse_filter_in(metadata.format(), json, id_type)?;
+        let filter = given.parse(metadata.format(), id_type)?;
         let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
             None => (Method::Listing, Vec::new(), Some(first)),
             Some(None) => (Method::Trial { reads_left: FIRST_READS }, Vec::new(), Some(first)),
@@ -107,7 +104,6 @@ impl<'a> Matches<'a> {
             id_type,
             dim,
             filter,
-            filter_json,
             ends_at,
             method,
             queue,
@@ -186,8 +182,9 @@ impl<'a> Matches<'a> {
 
     /// Scans the replicas, and adds the moved points that match. If they cannot tell, only listing is left.
     async fn scan(&mut self, wanted: Sought) -> Result<Option<Scanned>> {
-        let json = if self.filter.is_some() { &self.filter_json } else { r#"{"must": [{}]}"# };
-        let scan = self.service.scan_matches(self.call, (self.collection, json), wanted);
+        let every_point = Filter::default();
+        let filter = self.filter.as_ref().unwrap_or(&every_point);
+        let scan = self.service.scan_matches(self.call, (self.collection, filter), wanted);
         let Some(mut scanned) =
             timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??
         else {

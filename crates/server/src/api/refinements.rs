@@ -74,7 +74,8 @@ impl Finder<'_> {
     ) -> Result<()> {
         if let Some(id) = like {
             request.vector = self.vector_of(id).await?;
-            request.filter = Some(Arc::new(Filter::without_id(request.filter.as_deref(), id)));
+            request.filter =
+                Some(Arc::new(Filter::without(request.filter.as_deref(), &[id].into())));
         }
         // The ids to leave out are usually the nearest, as those of earlier pages are. Asking for so many
         // more hits is far cheaper than a filter that the best vertices keep failing.

@@ -10,11 +10,11 @@ use futures::{Stream, StreamExt};
 use tokio::time::sleep;
 use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{ScanReply, ScanStep};
-use trellis_api::{Error, Result, parse_filter_in};
+use trellis_api::{Error, Result};
 use trellis_filter::Filter;
 use trellis_store::{Naming, SharedIndex, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
-use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey};
+use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
 use super::call::Call;
 use crate::backup::catch_up;
@@ -64,13 +64,11 @@ pub fn serve(
 impl ReplicaScan {
     fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
         let Begin { collection, generation, partitions, filter, is_count } = begin;
-        let (id, metadata, view) = (CollectionId(collection), handle.metadata()?, handle.view());
+        let (id, view) = (CollectionId(collection), handle.view());
         let absent = || Error::unavailable("this server lacks a replica");
-        let (stored, open) =
-            metadata.collections.get(&id).zip(view.collections.get(&id)).ok_or_else(absent)?;
+        let open = view.collections.get(&id).ok_or_else(absent)?;
         let filter =
-            parse_filter_in(metadata.format(), Some(&filter), stored.point_schema.id_type)?;
-        let filter = Arc::new(filter.ok_or_else(|| Error::invalid("a scan needs a filter"))?);
+            Arc::new(format::decode(&filter).map_err(|bad| Error::invalid(bad.to_string()))?);
         let replicas = partitions.iter().map(|&id| open.local.get(&PartitionId(id)).cloned());
         let replicas: Vec<_> = replicas.collect::<Option<_>>().ok_or_else(absent)?;
         if replicas.iter().any(|replica| replica.applied() == u64::MAX) {

@@ -8,8 +8,8 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::oneshot;
 use trellis_api::{
-    BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
-    SearchRequest, Trace, limits, parse_filter_in,
+    BatchSearchReply, BatchSearchRequest, Error, ErrorCode, GivenFilter, Hit, Result, SearchReply,
+    SearchRequest, Trace, limits,
 };
 use trellis_qdrant::Selection;
 use trellis_search::{Answer, EngineHit, EngineRequest, SearchError};
@@ -53,6 +53,16 @@ impl SearchTarget {
         search: &mut SearchRequest,
         time_left: Duration,
     ) -> Result<(EngineRequest, ReplyShape)> {
+        self.admit_with(search, None, time_left)
+    }
+
+    /// The same, with any `filter` in place of the search's own.
+    fn admit_with(
+        &self,
+        search: &mut SearchRequest,
+        filter: Option<&dyn GivenFilter>,
+        time_left: Duration,
+    ) -> Result<(EngineRequest, ReplyShape)> {
         search.validate()?;
         if search.id.is_none() {
             let or_id =
@@ -62,7 +72,7 @@ impl SearchTarget {
                 .map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
         let filter =
-            parse_filter_in(self.format, search.filter.as_deref(), self.id_type)?.map(Arc::new);
+            filter.unwrap_or(&search.filter).parse(self.format, self.id_type)?.map(Arc::new);
         let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
         if self.presumed.is_some() && filter.as_ref().is_some_and(|it| it.listed_ids().is_some()) {
             // Its caller now makes a lookup.
@@ -120,7 +130,7 @@ impl<'a> CallSearches<'a> {
 
     async fn run(&self, search: SearchRequest) -> Result<SearchReply> {
         let mut charge = self.call.new_charge();
-        let reply = self.run_charging(search, None, &mut charge).await;
+        let reply = self.run_charging(search, None, None, &mut charge).await;
         self.call.keep(charge);
         reply
     }
@@ -128,6 +138,7 @@ impl<'a> CallSearches<'a> {
     async fn run_charging(
         &self,
         mut search: SearchRequest,
+        filter: Option<&dyn GivenFilter>,
         selection: Option<Arc<Selection>>,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
@@ -135,7 +146,7 @@ impl<'a> CallSearches<'a> {
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
         let time_left = || budget.saturating_sub(began.elapsed());
-        let mut admit = |target: &SearchTarget| target.admit(&mut search, time_left());
+        let mut admit = |target: &SearchTarget| target.admit_with(&mut search, filter, time_left());
         let (request, shape) = match self.known.as_ref().map(&mut admit) {
             Some(Ok(admitted)) => admitted,
             _ => {
@@ -183,17 +194,19 @@ impl Service {
         CallSearches::new(self, call, name, search.deadline_ms).run(search).await
     }
 
-    /// The same, but the reply has only some members of the payloads. The caller gets their charge.
+    /// The same for Qdrant's API, which names no alias. The reply has only some members of the payloads, and
+    /// the caller gets their charge.
     pub async fn search_selecting(
         &self,
         call: &Call,
         name: &str,
         search: SearchRequest,
+        filter: &dyn GivenFilter,
         selection: Option<Arc<Selection>>,
     ) -> Result<(SearchReply, Charge)> {
         let (searches, mut charge) =
             (CallSearches::new(self, call, name, search.deadline_ms), call.new_charge());
-        Ok((searches.run_charging(search, selection, &mut charge).await?, charge))
+        Ok((searches.run_charging(search, Some(filter), selection, &mut charge).await?, charge))
     }
 
     /// Runs a batch. Each search ends as it would have alone, but the call fails as a whole if it is

@@ -70,7 +70,8 @@ impl ColumnBuild {
             let mut found = vec![(Vec::new(), Vec::new()); columns.fields.len()];
             for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
                 let document = cursor.payload(slab.place(slot)).ok().map(Document::parse);
-                for (field, (entries, odd)) in columns.fields.iter().zip(&mut found) {
+                for (field, (entries, odd)) in columns.fields.iter_mut().zip(&mut found) {
+                    document.iter().for_each(|it| it.add_shape(&field.path, &mut field.shapes));
                     match document
                         .as_ref()
                         .and_then(|it| it.keys(&field.path, field.kind, &mut keys))

@@ -11,7 +11,6 @@ use super::{Columns, Field, SlotMask};
 
 /// So few slots are tested one by one, which touches less memory than a pass over the column.
 pub(super) const FEW_SLOTS: usize = 24;
-const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
@@ -21,13 +20,21 @@ pub enum Verdict {
     Yes,
 }
 
+impl Field {
+    /// Whether a point that has one of the keys which the test needs is sure to pass.
+    #[inline]
+    fn decides(&self, test: &Test) -> bool {
+        test.is_decided_by_keys(self.kind, &self.shapes)
+    }
+}
+
 impl Columns {
-    /// The field of a test, and the keys of which a point needs one, if a column can answer the test.
+    /// The field of a test, and the keys of which a point needs one, if that field has columns.
     #[inline]
     pub(super) fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
-        let (Test::In(path, _) | Test::HasValue(path)) = test else { return None };
-        let field = self.fields.iter().find(|field| field.path == *path)?;
-        Some((field, if let Test::In(_, set) = test { set.spans(field.kind) } else { ALL_KEYS }))
+        self.fields
+            .iter()
+            .find_map(|field| Some((field, test.needed_keys(&field.path, field.kind)?)))
     }
 
     #[inline]
@@ -38,7 +45,9 @@ impl Columns {
     /// Whether every verdict is yes or no, but for odd slots.
     pub fn can_decide(&self, filter: &Filter) -> bool {
         let is_logic = |test: &Test| matches!(test, Test::All | Test::AtLeast(_) | Test::NoneOf);
-        filter.tests().all(|test| is_logic(test) || self.question(test).is_some())
+        filter.tests().all(|test| {
+            is_logic(test) || self.question(test).is_some_and(|(field, _)| field.decides(test))
+        })
     }
 
     /// Whether a live vertex matches.
@@ -59,7 +68,11 @@ impl Columns {
             }
             _ => {
                 let passes = self.question(test).and_then(|(field, spans)| {
-                    field.columns.get(number).map_or(Some(false), |column| column.test(slot, spans))
+                    field
+                        .columns
+                        .get(number)
+                        .map_or(Some(false), |column| column.test(slot, spans))
+                        .filter(|&has_key| !has_key || field.decides(test))
                 });
                 passes.map_or(
                     Verdict::Maybe,
@@ -119,7 +132,10 @@ impl Columns {
                 }
                 retain(slots, |slot| usize::from(counts[slot]) >= least);
             }
-            _ => match self.question(test).map(|(field, spans)| (field.columns.get(number), spans))
+            _ => match self
+                .question(test)
+                .filter(|(field, _)| with_maybe || field.decides(test))
+                .map(|(field, spans)| (field.columns.get(number), spans))
             {
                 Some((Some(column), spans)) => narrow_by(column, spans, with_maybe, slots),
                 None if with_maybe => {}

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use trellis_filter::{Document, coarse_key};
+use trellis_filter::{Document, Shapes, coarse_key};
 use trellis_graph::SlabId;
 use trellis_types::{Address, FieldType, Fields};
 
@@ -46,6 +46,8 @@ pub struct Columns {
 struct Field {
     path: String,
     kind: FieldType,
+    /// Of every payload since the columns were built.
+    shapes: Shapes,
     /// By the slab's number.
     columns: Vec<Column>,
     /// Each [coarse key](coarse_key) with the number of each slab that has it. It leads straight to one
@@ -60,6 +62,7 @@ impl Columns {
         let field = |(path, &kind): (&String, _)| Field {
             path: path.clone(),
             kind,
+            shapes: Shapes::default(),
             columns: Vec::new(),
             holders: BTreeSet::new(),
             odd_slabs: BTreeSet::new(),
@@ -117,7 +120,8 @@ impl Columns {
         columns().for_each(|column| column.prefetch_key(slot));
         let other_bytes = self.share.bytes() - self.bytes_with(number);
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
-        for Field { path, kind, columns, holders, odd_slabs } in &mut self.fields {
+        for Field { path, kind, shapes, columns, holders, odd_slabs } in &mut self.fields {
+            document.add_shape(path, shapes);
             let (column, keys) =
                 (&mut columns[number as usize], document.keys(path, *kind, &mut keys));
             if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -13,15 +14,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, FilterRequest, Id,
-    Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, StoredPoint, WriteReply,
-    payload,
+    Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, GetReply,
+    GivenFilter, Id, Outcome, Point, PointPage, Result, SearchReply, SearchRequest, StoredPoint,
+    WriteReply, payload, string_key,
 };
 use trellis_cluster::CollectionMetadata;
-use trellis_qdrant::{ADVICE, Backend, PayloadEdit, Route, Selection, Target};
+use trellis_qdrant::{ADVICE, Backend, Filter, PayloadEdit, Route, Selection, Target};
 use trellis_replica::Edit;
 use trellis_types::CollectionId;
-use trellis_types::timing::LOOKUP_TIMEOUT;
+use trellis_types::payload::Payload;
 
 use super::json::parse_body;
 use crate::api::call::Call;
@@ -37,14 +38,18 @@ use crate::memory::Claim;
 const POINT_BYTES: usize = 256;
 /// Points that take more than this are claimed, and not charged.
 const MAX_CHARGED_BYTES: usize = 1 << 20;
+/// A body up to this size is kept, so that its call can be made again.
+const MAX_KEPT_BYTES: usize = 128 << 10;
 
 struct OwnCalls<'a> {
     service: &'a Service,
     call: &'a Call,
     body: Mutex<Bytes>,
+    /// Present if the body is kept once it has been parsed.
+    body_charge: Option<Charge>,
     began: Instant,
-    /// What the call counts as if its collection cannot be looked up.
-    traffic: Option<Traffic>,
+    /// Whether one of the server's own calls has failed, and so has counted that in the metrics.
+    has_counted_failure: AtomicBool,
     /// For all the points that have been read. One request may make many calls, each of which replaces
     /// the charge of the one before.
     points: Mutex<Held>,
@@ -66,14 +71,23 @@ pub async fn serve(
     query: &str,
     body: Bytes,
 ) -> Response {
-    let body = Mutex::new(if body.is_empty() { "{}".into() } else { body });
-    let traffic = (route.is_search().then_some(Traffic::Searches))
-        .or(route.is_write_of_points().then_some(Traffic::Writes));
-    let own =
-        OwnCalls { service, call, traffic, body, began: Instant::now(), points: Mutex::default() };
+    let mut charge = call.new_charge();
+    let is_kept = body.len() <= MAX_KEPT_BYTES && charge.resize(body.len()).is_ok();
+    let own = OwnCalls {
+        service,
+        call,
+        body: Mutex::new(if body.is_empty() { "{}".into() } else { body }),
+        body_charge: is_kept.then_some(charge),
+        began: Instant::now(),
+        has_counted_failure: false.into(),
+        points: Mutex::default(),
+    };
     let result = match trellis_qdrant::answer(&own, route, query).await {
         Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
-        Err(error) => return refuse(error),
+        Err(error) => {
+            own.count_failure(route, &error);
+            return refuse(error);
+        }
     };
     let Held { bytes, charge, claim } = own.points.into_inner();
     charge.into_iter().for_each(|charge| call.keep(charge));
@@ -95,6 +109,23 @@ pub fn refuse(error: Error) -> Response {
 }
 
 impl OwnCalls<'_> {
+    /// Counts a search or a write that has failed in another of its steps, such as a lookup or a get.
+    fn count_failure(&self, route: Route, error: &Error) {
+        let traffic = (route.is_search().then_some(Traffic::Searches))
+            .or(route.is_write_of_points().then_some(Traffic::Writes));
+        if let Some((name, traffic)) = route.collection().zip(traffic)
+            && !self.has_counted_failure.load(Ordering::Relaxed)
+        {
+            self.service.count_failed(name, traffic, 1, error);
+        }
+    }
+
+    /// Passes on the outcome of a call that counts itself.
+    fn counted<T>(&self, outcome: Result<T>, is_whole: impl Fn(&T) -> bool) -> Result<T> {
+        self.has_counted_failure.fetch_or(!outcome.as_ref().is_ok_and(is_whole), Ordering::Relaxed);
+        outcome
+    }
+
     /// Checks a change of payload against the collection's fields.
     async fn admit(
         &self,
@@ -141,14 +172,25 @@ impl OwnCalls<'_> {
     }
 }
 
+fn is_saved(reply: &WriteReply) -> bool {
+    reply.results.iter().all(|one| one.outcome == Outcome::Saved)
+}
+
 impl Backend for OwnCalls<'_> {
     async fn body<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
-        let bytes = std::mem::take(&mut *self.body.lock());
+        let bytes = match self.keeps_body() {
+            true => self.body.lock().clone(),
+            false => std::mem::take(&mut *self.body.lock()),
+        };
         let parsed = parse_body(self.call, bytes, ADVICE).await;
         parsed.map_err(|error| Error {
             message: error.message.replacen(": unknown ", ": not supported: ", 1),
             ..error
         })
+    }
+
+    fn keeps_body(&self) -> bool {
+        self.body_charge.is_some()
     }
 
     fn elapsed(&self) -> Duration {
@@ -202,20 +244,19 @@ impl Backend for OwnCalls<'_> {
         self.service.switch_aliases_if(changes, assumed).await
     }
 
-    async fn resolve(&self, name: &str) -> Result<Target> {
+    async fn resolve(&self, name: &str, may_be_stale: bool) -> Result<Target> {
         let read = |stored: &CollectionMetadata| {
-            ready(Ok((stored.name.clone(), stored.schema.metric, stored.point_schema.id_type)))
+            ready(Ok((stored.name.clone(), stored.schema, stored.point_schema.id_type)))
         };
-        let found = self.service.resolve(name, 1, read).await;
-        if let (Err(error), Some(traffic)) = (&found, self.traffic) {
-            self.service.count_failed(name, traffic, 1, error);
-        }
-        let (id, (name, metric, id_type)) = found?;
-        Ok(Target { name: format!("{name}@{}", id.0), id: id.0, metric, id_type })
-    }
-
-    async fn id_of(&self, name: &str) -> Result<u32> {
-        Ok(self.service.look_up_in_service(name, LOOKUP_TIMEOUT).await?.0.0)
+        let (CollectionId(id), (name, schema, id_type)) =
+            self.service.resolve(name, may_be_stale.into(), read).await?;
+        Ok(Target {
+            name: format!("{name}@{id}"),
+            id,
+            metric: schema.metric,
+            datatype: schema.datatype,
+            id_type,
+        })
     }
 
     fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>> {
@@ -229,56 +270,79 @@ impl Backend for OwnCalls<'_> {
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
-        self.service.upsert(self.call, &target.name, points).await
+        self.counted(self.service.upsert(self.call, &target.name, points).await, is_saved)
     }
 
     async fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> Result<()> {
-        self.service.edit_ids(self.call, &target.name, &ids, self.admit(target, edit).await?).await
+        let edit = self.admit(target, edit).await?;
+        self.counted(self.service.edit_ids(self.call, &target.name, &ids, edit).await, |()| true)
     }
 
-    async fn edit_payloads_by_filter(
+    async fn edit_matches(
         &self,
         target: &Target,
-        request: FilterRequest,
-        edit: PayloadEdit,
+        filter: &Filter,
+        deadline_ms: u32,
+        edit: Option<PayloadEdit>,
     ) -> Result<()> {
-        let edit = self.admit(target, edit).await?;
-        self.service.edit_by_filter(self.call, &target.name, request, edit).await.map(drop)
+        let edit = match edit {
+            Some(edit) => self.admit(target, edit).await?,
+            None => Edit::Delete,
+        };
+        let edited =
+            self.service.edit_by_filter(self.call, &target.name, filter, Some(deadline_ms), edit);
+        self.counted(edited.await.map(drop), |()| true)
     }
 
     async fn delete(&self, target: &Target, ids: Vec<Id>) -> Result<WriteReply> {
-        self.service.delete(self.call, &target.name, ids).await
+        self.counted(self.service.delete(self.call, &target.name, ids).await, is_saved)
     }
 
-    async fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> Result<u64> {
-        Ok(self.service.delete_by_filter(self.call, &target.name, request).await?.count)
-    }
-
-    async fn count(&self, target: &Target, request: FilterRequest) -> Result<u64> {
-        Ok(self.service.count(self.call, &target.name, request).await?.count)
+    async fn count(&self, target: &Target, filter: &Filter, deadline_ms: u32) -> Result<u64> {
+        Ok(self
+            .service
+            .count_matches(self.call, &target.name, filter, Some(deadline_ms))
+            .await?
+            .count)
     }
 
     async fn get(
         &self,
         target: &Target,
-        ids: Vec<Id>,
+        ids: &[Id],
+        filter: &Filter,
         selection: &Selection,
-    ) -> Result<Vec<StoredPoint>> {
-        let (mut rest, mut at_once, mut points) = (&ids[..], ids.len(), Vec::new());
+    ) -> Result<GetReply> {
+        let filter =
+            filter.parse(self.service.handle.metadata()?.format(), target.id_type)?.map(Arc::new);
+        let (mut rest, mut at_once, mut all) = (ids, ids.len(), GetReply::default());
         loop {
             let (part, later) = rest.split_at(at_once.min(rest.len()));
-            let reply = match self.service.get(self.call, &target.name, part.to_vec()).await {
-                // Trellis's own get returns whole points, and limits their size.
-                Err(error) if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ => {
-                    at_once = POINTS_PER_READ;
-                    continue;
-                }
-                reply => reply?,
-            };
-            points.extend(self.hold_stored(reply.into_whole(part.len())?, selection).await?);
-            rest = later;
+            let GetReply { mut points, partial } =
+                match self.service.get(self.call, &target.name, part.to_vec()).await {
+                    // Trellis's own get returns whole points, and limits their size.
+                    Err(error)
+                        if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ =>
+                    {
+                        at_once = POINTS_PER_READ;
+                        continue;
+                    }
+                    reply => reply?,
+                };
+            if let Some(filter) = filter.clone() {
+                let keep_matches = move || {
+                    points.retain(|point| {
+                        let stored = Payload { id_text: "", json: point.payload() }.encode();
+                        filter.matches(string_key::key_of(&point.id().to_string()), &stored)
+                    });
+                    points
+                };
+                points = self.call.offload(keep_matches).await?;
+            }
+            all.points.extend(self.hold_stored(points, selection).await?);
+            (all.partial, rest) = (all.partial.or(partial), later);
             if rest.is_empty() {
-                return Ok(points);
+                return Ok(all);
             }
         }
     }
@@ -290,10 +354,15 @@ impl Backend for OwnCalls<'_> {
     async fn scroll(
         &self,
         target: &Target,
-        request: ScrollRequest,
+        filter: &Filter,
+        (from, limit): (Option<Id>, u32),
+        deadline_ms: u32,
         selection: &Selection,
     ) -> Result<PointPage> {
-        let page = self.service.scroll(self.call, &target.name, request).await?;
+        let page = self
+            .service
+            .scroll_matches(self.call, &target.name, filter, from, Some(limit), Some(deadline_ms))
+            .await?;
         Ok(PointPage { points: self.hold_stored(page.points, selection).await?, ..page })
     }
 
@@ -301,13 +370,18 @@ impl Backend for OwnCalls<'_> {
         &self,
         target: &Target,
         search: SearchRequest,
+        filter: &Filter,
         selection: &Selection,
     ) -> Result<SearchReply> {
         let search = SearchRequest { with_payload: selection.has_payload, ..search };
         let members = selection.picks_members().then(|| Arc::new(selection.clone()));
-        let (reply, _charge) =
-            self.service.search_selecting(self.call, &target.name, search, members).await?;
+        let found = self.service.search_selecting(self.call, &target.name, search, filter, members);
+        let (reply, _charge) = self.counted(found.await, |(reply, _)| !reply.partial)?;
         self.hold(reply.hits.iter().map(|hit| (0, hit.payload()))).map(|()| reply)
+    }
+
+    fn hold_copy(&self, point: &StoredPoint) -> Result<()> {
+        self.hold([(point.vector.len(), point.payload())].into_iter())
     }
 
     fn release_points(&self) {

@@ -101,9 +101,14 @@ fn what_a_call_to_qdrants_api_does_not_return_cannot_make_it_too_large() {
     let target = Target::small().with_payloads(json!({"dim": 2}), Value::from, payloads);
     let (http, ids) = (&target.http(), Vec::from_iter(0..300));
     assert_eq!(count(&qdrant(http, "", json!({"ids": ids, "with_payload": false}))), 300);
-    let query = json!({"query": [0, 0], "limit": 300, "with_vector": true, "with_payload": ["site"], "params": {"exact": true}});
-    let last = &qdrant(http, "/query", query)["points"][299];
-    assert_eq!((&last["payload"], &last["vector"]), (&json!({"site": 299}), &json!([299.0, 0.0])));
+    for filter in [json!(null), json!({"must": {"key": "site", "range": {"gte": 0}}})] {
+        let query = json!({"query": [0, 0], "filter": filter, "limit": 300, "with_vector": true, "with_payload": ["site"], "params": {"exact": true}});
+        let last = &qdrant(http, "/query", query)["points"][299];
+        assert_eq!(
+            (&last["payload"], &last["vector"]),
+            (&json!({"site": 299}), &json!([299.0, 0.0]))
+        );
+    }
     qdrant(http, "/payload", json!({"points": ids, "payload": {"seen": true}}));
 
     http.create("wide", json!({"dim": 4096})).ok();

@@ -1,0 +1,97 @@
+//! A request's filter, with what this crate adds to it. Only the request's part is held to the limits.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use trellis_api::{GivenFilter, Id, IdType, Result};
+use trellis_filter::{Dialect, Filter as Parsed};
+use trellis_types::PointKey;
+use trellis_types::format::FormatVersion;
+
+use crate::ids::{PointId, Spellings};
+use crate::{Backend, Points};
+
+/// A filter as it was sent.
+#[derive(Clone)]
+pub struct FilterJson(Arc<str>);
+
+/// By default it matches every point.
+#[derive(Clone, Default)]
+pub struct Filter {
+    json: Option<FilterJson>,
+    spellings: Arc<Spellings>,
+    pub(crate) excluded: Vec<Id>,
+    /// With the key that the groups are by.
+    pub(crate) groups: Option<(String, InGroups)>,
+}
+
+#[derive(Clone)]
+pub(crate) enum InGroups {
+    Named(Value),
+    OtherThan(Vec<Value>),
+}
+
+impl<'de> Deserialize<'de> for FilterJson {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(<&RawValue>::deserialize(deserializer)?.get().into()))
+    }
+}
+
+impl FilterJson {
+    fn parse(
+        &self,
+        format: FormatVersion,
+        key_of: impl Fn(PointId) -> Result<PointKey>,
+    ) -> Result<Parsed> {
+        Ok(Parsed::parse_in((Dialect::Qdrant, format), &self.0, &|id| {
+            let id = PointId::deserialize(id).map_err(|error| error.to_string())?;
+            key_of(id).map_err(|error| error.message)
+        })?)
+    }
+}
+
+impl GivenFilter for Filter {
+    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Parsed>> {
+        let mut filter = match &self.json {
+            Some(json) => json.parse(format, |id| id.to_own(&self.spellings)?.key(id_type))?,
+            None => Parsed::default(),
+        };
+        filter = match &self.groups {
+            Some((key, InGroups::Named(name))) => filter.in_group(format, key, name)?,
+            Some((key, InGroups::OtherThan(names))) => {
+                filter.in_other_groups(format, key, names)?
+            }
+            None => filter,
+        };
+        if !self.excluded.is_empty() {
+            let keys = self.excluded.iter().map(|id| id.key(id_type)).collect::<Result<_>>()?;
+            filter = Parsed::without(Some(&filter), &keys);
+        }
+        Ok(Some(filter).filter(|it| !it.is_empty()))
+    }
+
+    fn check_for_write(&self) -> Result<()> {
+        Ok(Parsed::check_for_write(Dialect::Qdrant, self.json.as_ref().map_or("", |json| &json.0))?)
+    }
+}
+
+impl<B: Backend> Points<'_, B> {
+    /// Finds out which points a filter's ids name.
+    pub async fn filter(&self, json: Option<FilterJson>) -> Result<Filter> {
+        let ids = RefCell::new(Vec::new());
+        // Most filters plainly list none, and need not be parsed for that.
+        if let Some(json) =
+            json.as_ref().filter(|it| it.0.contains("has_id") || it.0.contains("\\u"))
+        {
+            json.parse(FormatVersion::NEWEST, |id| {
+                ids.borrow_mut().push(id);
+                Ok(PointKey::FIRST)
+            })?;
+        }
+        let ids = ids.into_inner();
+        Ok(Filter { json, spellings: self.spellings(&ids).await?.into(), ..Filter::default() })
+    }
+}

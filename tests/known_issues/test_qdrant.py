@@ -1,0 +1,162 @@
+"""What no comparison with the local mode of Qdrant's client can show."""
+
+import re
+import uuid
+
+from lab import matching, old_build, points
+
+from harness import TRELLIS
+
+POINTS, PLANE = "/collections/c/points", {"size": 2, "distance": "Euclid"}
+UUIDS = [uuid.uuid5(uuid.NAMESPACE_URL, str(n)) for n in range(12)]
+
+
+def qdrant(lab, path, via=0, **body):
+    return lab.ok("POST", POINTS + path, body, via)["result"]
+
+
+def test_an_id_names_the_point_that_is_spelt_so_and_otherwise_the_uuid(lab):
+    def stored():
+        return {one["id"]: one["payload"] for one in qdrant(lab, "/scroll", limit=99)["points"]}
+
+    lab.up(1)
+    lab.create(id_type="string")
+    twin, digest, new = str(UUIDS[0]), UUIDS[0].hex, UUIDS[1]
+    lab.save("upsert", [{"id": id, "vector": [1, 2]} for id in (twin, digest)])
+    changed = [{"id": id, "vector": [3, 4], "payload": {"a": 1}} for id in (digest, new.hex)]
+    lab.ok("PUT", POINTS, {"points": changed})
+    qdrant(lab, "/payload", points=[digest, new.hex], payload={"b": 2})
+    qdrant(lab, "/payload", filter={"must": {"has_id": [digest, new.hex]}}, payload={"c": 3})
+    assert stored() == {twin: {}} | dict.fromkeys([digest, str(new)], {"a": 1, "b": 2, "c": 3})
+    assert [one["id"] for one in qdrant(lab, "", ids=[digest, twin.upper()])] == [digest, twin]
+    assert lab.ok("GET", f"{POINTS}/{digest}")["result"]["id"] == digest
+    for query in [digest, {"recommend": {"positive": [digest]}}]:
+        assert [one["id"] for one in qdrant(lab, "/query", query=query)["points"]] == [
+            str(new),
+            twin,
+        ]
+    qdrant(lab, "/delete", points=[digest, new.hex])
+    assert stored() == {twin: {}}
+
+
+def test_a_scroll_keeps_its_place_if_the_next_point_is_deleted(lab):
+    lab.up(1)
+    lab.create(id_type="string")
+    ids = [id for one in UUIDS for id in (one.hex, str(one).upper(), f"exactly:{one}")]
+    lab.save("upsert", [{"id": id, "vector": [1, 2]} for id in ids])
+    ids, offset = [one["id"] for one in lab.ask("scroll")["points"]], None
+    for at in range(0, len(ids), 3):
+        page = qdrant(lab, "/scroll", limit=2, offset=offset)
+        assert [one["id"] for one in page["points"]] == ids[at : at + 2]
+        lab.save("delete", [ids[at + 2]])
+        offset = page["next_page_offset"]
+
+
+def test_groups_are_not_held_to_the_limits_of_a_filter(lab):
+    lab.up(1)
+    lab.create()
+    lab.save(
+        "upsert", points(range(99), lambda id: {"g": 0.5 if id % 3 else str(id).ljust(20_000)})
+    )
+    wide = {"must_not": matching("a", value=1)["must"] * 128}
+    for query in [[0, 0], None]:
+        found = qdrant(lab, "/query/groups", query=query, group_by="g", limit=50, filter=wide)
+        assert [group["hits"][0]["id"] for group in found["groups"]] == list(range(0, 99, 3))
+
+
+def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
+    lab.up(1)
+    lab.create()
+    lab.save("upsert", points([3], lambda _: {"a": [{"b": 1}]}))
+    unfilled = {"must": {"nested": {"key": "a", "filter": matching("b", **{"except": []})}}}
+    for method, path, body in [
+        ("POST", "/v1/collections/c/delete-by-filter", {"filter": {"must": [{}]}}),
+        ("POST", f"{POINTS}/delete", {"filter": unfilled}),
+        ("POST", f"{POINTS}/delete", {"points": [3], "keys": ["a"]}),
+        ("POST", f"{POINTS}/payload/clear", {"points": [3], "keys": ["c"]}),
+        ("POST", f"{POINTS}/query", {"query": [0, 0], "prefetch": {}}),
+        ("POST", f"{POINTS}/query/groups", {"query": [0, 0], "group_by": "a", "offset": 1}),
+        ("PUT", "/collections/d", {"vectors": {"": PLANE, "image": PLANE}}),
+    ]:
+        assert lab.call(method, path, body)[0] == 400, body
+    qdrant(lab, "/delete", points=["3"])
+    assert lab.ask("count", filter=matching("a.b", value=1))["count"] == 1
+    advised = {"must": {"is_empty": {"key": "no_such_field"}}}
+    assert lab.ask("delete-by-filter", filter=advised)["count"] == 1
+
+
+def test_a_short_vector_keeps_its_direction_in_float16(lab):
+    lab.up(1)
+    lab.ok(
+        "PUT",
+        "/collections/c",
+        {"vectors": {"size": 2, "distance": "Cosine", "datatype": "float16"}},
+    )
+    lab.ok("PUT", POINTS, {"points": [{"id": 1, "vector": [4e-8, 2.9e-8]}]})
+    [hit] = qdrant(lab, "/query", query=[4, 2.9])["points"]
+    assert hit["score"] > 0.999
+    assert qdrant(lab, "/query", query=[4, 2.9], score_threshold=hit["score"])["points"] == []
+
+
+def test_a_server_that_was_paused_calls_the_collection_that_now_has_the_name(lab):
+    lab.up(3)
+    lab.create(dim=3)
+    calls = [
+        ("PUT", POINTS, {"points": points([2])}),
+        ("PUT", POINTS, {"points": points(range(10, 20), lambda _: {"a": "x" * 20_000})}),
+        ("POST", f"{POINTS}/query", {"query": [0, 0]}),
+        ("POST", POINTS, {"ids": [1]}),
+        ("POST", f"{POINTS}/scroll", {}),
+        ("POST", f"{POINTS}/count", {}),
+        ("POST", f"{POINTS}/delete", {"points": [3]}),
+    ]
+    with lab.paused(2):
+        lab.ok("DELETE", "/collections/c")
+        lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+        lab.ok("PUT", POINTS, {"points": points([1])})
+        replies = [lab.send(*call, via=2) for call in calls]
+    replies = [receive() for receive in replies]
+    assert all(status == 200 for status, _ in replies), [str(reply)[:200] for reply in replies]
+
+
+def test_each_failed_search_or_write_counts_once_for_its_collection(lab):
+    def failures(kind):
+        line = (
+            rf'trellis_collection_{kind}_total{{collection="c",outcome="(?!full|saved)\w+"}} (\d+)'
+        )
+        return sum(map(int, re.findall(line, lab.ok("GET", "/metrics"))))
+
+    lab.up(3)
+    lab.create()
+    lab.save("upsert", points([1]))
+    before = failures("writes")
+    lab.kill(1, 2)
+    assert lab.call("POST", f"{POINTS}/count?timeout=2", {})[0] >= 500
+    for path, body in [
+        ("recommend", {"positive": [1]}),
+        ("query", {}),
+        ("payload", {"points": [1], "payload": {"a": 1}}),
+        ("delete", {"filter": {}}),
+        ("delete", {"points": [1]}),
+    ]:
+        assert lab.call("POST", f"{POINTS}/{path}?timeout=1", body)[0] >= 500
+    assert (failures("searches"), failures("writes") - before) == (2, 3)
+
+
+def test_ids_filters_and_groups_work_beside_older_servers(lab):
+    lab.up(5, program=old_build("1ee3939b"))
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+    stored = points(range(30), lambda id: {"a": [{"g": 0.5 if id % 10 else id}]})
+    lab.ok("PUT", POINTS, {"points": [*stored, {"id": UUIDS[0].hex, "vector": [0, 0]}]})
+    # One of these has no replica, and so sends its filters to other servers.
+    for server in (4, 3, 2, 1):
+        lab.kill(server)
+        lab.start(server, program=TRELLIS)
+        lab.await_ready(server)
+        [point] = qdrant(lab, "", server, ids=[UUIDS[0].hex])
+        assert point["id"] == str(UUIDS[0])
+        whole = matching("a[].g", **{"except": [0.5]})
+        assert qdrant(lab, "/count", server, filter=whole)["count"] == 3
+        assert len(qdrant(lab, "/query", server, query=[0, 0], filter=whole)["points"]) == 3
+        found = qdrant(lab, "/query/groups", server, query=[0, 0], group_by="a[].g", limit=3)
+        assert [group["id"] for group in found["groups"]] == [0, 10, 20]

@@ -1,0 +1,79 @@
+"""Random calls get from a cluster what they get from the local mode of Qdrant's Python client.
+
+Set SEEDS to try more of them.
+"""
+
+import json
+import os
+
+import pytest
+from pydantic_core import to_jsonable_python
+from qdrant_client import QdrantClient, models
+from qdrant_client.http.exceptions import UnexpectedResponse
+from random_calls import DIM, IDS, RandomCalls
+from shop import assert_same
+
+ROUNDS, READS_PER_ROUND = 25, 12
+
+
+def with_exact_payloads(value):
+    """Payloads are compared as text, so that a null counts, and 1 is neither true nor 1.0."""
+    if isinstance(value, dict):
+        return {
+            name: json.dumps(member, sort_keys=True)
+            if name == "payload"
+            else with_exact_payloads(member)
+            for name, member in value.items()
+        }
+    return list(map(with_exact_payloads, value)) if isinstance(value, list) else value
+
+
+@pytest.mark.filterwarnings("ignore:Local mode")
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", "3"))))
+def test_random_calls(cluster, seed):
+    calls, name = RandomCalls(seed), f"random-{seed}"
+    remote, local = QdrantClient(url=cluster.urls[seed % 3], timeout=60), QdrantClient(":memory:")
+
+    def compare(method, options):
+        try:
+            found = getattr(remote, method)(name, **options)
+        except UnexpectedResponse as refusal:
+            assert refusal.status_code == 400, (method, options)
+            if b"a write needs" not in refusal.content:
+                with pytest.raises(ValueError):
+                    getattr(local, method)(name, **options)
+            return None
+        expected = getattr(local, method)(name, **options)
+        if not isinstance(found, models.UpdateResult):
+            try:
+                assert_same(*with_exact_payloads(to_jsonable_python([found, expected])))
+            except AssertionError as difference:
+                raise AssertionError(
+                    f"{method} {to_jsonable_python(options, exclude_none=True)}"
+                ) from difference
+        return found
+
+    def present():
+        return [point.id for point in compare("scroll", {"limit": 100, "with_vectors": True})[0]]
+
+    distance = ["Cosine", "Euclid", "Dot"][seed % 3]
+    compare(
+        "create_collection", {"vectors_config": models.VectorParams(size=DIM, distance=distance)}
+    )
+    for round in range(ROUNDS):
+        if round % 5 == 0 or len(present()) < len(IDS) / 2:
+            compare(*calls.upsert(IDS))
+        ids = present()
+        # An index would refuse the next write, so it is there only for the reads.
+        indexed = sorted({calls.key() for _ in range(6)}) if round % 10 == 5 else []
+        for key in indexed:
+            remote.create_payload_index(
+                name, key, calls.choice(["keyword", "integer", "float", "bool"])
+            )
+        for _ in range(READS_PER_ROUND * (1 + len(indexed))):
+            compare(*calls.read(ids))
+        for key in indexed:
+            remote.delete_payload_index(name, key)
+        compare(*calls.write(ids))
+        present()
+    compare("delete_collection", {})

@@ -19,7 +19,8 @@ as `Recode`. Both commands are in format 8.
 | One command, which fails if the slab has changed | A slab that is written without pause would never be done. Instead, inserts get a second code meanwhile. |
 | Put the new slab's image in the journal | An image has the places of records, which a checkpoint under way may change. |
 
-Only the chosen design was built.
+Only the chosen design was built. Its first version failed 3 of 80 simulated seeds: a linking search took its vertex's new code for a reused slot, and left the vertex unlinked.
+Such searches now begin again.
 
 **Cost.** After a partition's first delete, its leader reads all of its records once, and about 65 bytes for each vector of 96 dimensions go through the log (by arithmetic).
 That is paid from the budget for sweeps.

@@ -88,6 +88,10 @@ impl AnchorEraser {
         }
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.lap.is_empty() && !self.is_waiting
+    }
+
     pub fn handle_applied(&mut self) {
         self.is_waiting = false;
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{LinkCandidate, SlotState as Slot};
+use trellis_graph::{LinkCandidate, SlabId, SlotState as Slot};
 use trellis_search::LinkBaton;
 use trellis_types::{Address, Moment};
 
@@ -99,6 +99,12 @@ impl Linking {
 
     pub fn handle_linked(&mut self, vertex: Address) {
         self.proposed.remove(&vertex);
+    }
+
+    /// Begins the slab's searches again, since their vertices' new codes would pass for reused slots.
+    pub fn handle_reanchored(&mut self, slab: SlabId) {
+        let void = self.searches.extract_if(.., |_, (vertex, ..)| SlabId::of(*vertex).0 == slab);
+        self.fresh.extend(void.map(|(_, (vertex, ..))| vertex));
     }
 
     pub fn handle_neighbours(

@@ -184,9 +184,8 @@ impl Leader {
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
                 StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
                 StateEvent::Reanchoring => self.anchor_eraser.handle_applied(),
-                StateEvent::Compared { .. }
-                | StateEvent::Relisted { .. }
-                | StateEvent::Reanchored(_) => {}
+                StateEvent::Compared { .. } | StateEvent::Relisted { .. } => {}
+                StateEvent::Reanchored(slab) => self.linking.handle_reanchored(slab),
             }
         }
     }
@@ -286,7 +285,10 @@ impl Leader {
     /// Speeds up all background work for a check, and returns whether none is left.
     pub fn drain(&mut self, state: &PartitionState, now: Moment) -> bool {
         self.reclaim_scheduler.hurry(now);
-        self.proposals.is_idle() && state.is_at_rest() && self.orphans.are_none(state)
+        self.proposals.is_idle()
+            && state.is_at_rest()
+            && self.orphans.are_none(state)
+            && self.anchor_eraser.is_at_rest()
     }
 
     /// Does the turn's work. If that proposes a log entry, returns the entry's index and the writes

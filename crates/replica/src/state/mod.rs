@@ -182,6 +182,7 @@ impl PartitionState {
         counts.fresh + counts.tombstones + protocol.mailboxes.backlog() == 0
             && protocol.under_linked.is_empty()
             && protocol.offers.is_empty()
+            && protocol.reanchoring.is_none()
             && !protocol.reclaim.is_in_round()
             && !protocol.reclaim.is_sweeping()
             && !protocol.reclaim.has_arrears()

@@ -309,6 +309,11 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-329-write-tied-to-a-dropped-collection.md](bug-329-write-tied-to-a-dropped-collection.md): a Python write was tied to a dropped collection.
 - [bug-330-groups-lacking-beside-changes.md](bug-330-groups-lacking-beside-changes.md): Qdrant's groups were too few while their field changed.
 - [bug-331-arrow-nulls-removed-members.md](bug-331-arrow-nulls-removed-members.md): `set_payload` with an Arrow column removed members.
+- [bug-332-tensor-mask-taken-for-ids.md](bug-332-tensor-mask-taken-for-ids.md): Python took a PyTorch mask for ids 0 and 1.
+- [bug-333-arrow-float32-widened.md](bug-333-arrow-float32-widened.md): Python widened the float32 of an Arrow column.
+- [bug-334-searches-tied-to-a-dropped-collection.md](bug-334-searches-tied-to-a-dropped-collection.md): `search_many` was tied to a dropped collection.
+- [bug-336-alias-outlasts-a-counts-deadline.md](bug-336-alias-outlasts-a-counts-deadline.md): counts, scrolls and deletes by filter through an alias overran their deadline.
+- [bug-337-append-abandons-batches.md](bug-337-append-abandons-batches.md): after a rejected batch, an append abandoned those in flight.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.

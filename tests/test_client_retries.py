@@ -153,3 +153,21 @@ def test_a_refusal_ties_a_write_to_no_collection(monkeypatch):
     monkeypatch.setattr(Servers, "change", noted)
     play([stale, outcomes({1: "saved"})], lambda points: points.delete([1]), [])
     assert paths == ["/v1/collections/c/delete"] * 2
+
+
+def test_a_search_that_reached_nothing_ties_the_others_to_no_collection(monkeypatch):
+    def batch(id, partial):
+        results = [{"hits": [], "partial": partial, "missing_partitions": []}]
+        headers = {"Trellis-Collection-Id": id, "Trellis-Id-Type": "integer"}
+        return web.json_response({"results": results}, headers=headers)
+
+    read, paths = Servers.read, []
+
+    def noted(servers, path, *rest):
+        paths.append(path)
+        return read(servers, path, *rest)
+
+    monkeypatch.setattr(Servers, "read", noted)
+    replies = [batch("7", True), batch("8", False), batch("8", False)]
+    play(replies, lambda c: c.search_many([[0]] * 3, deadline=9, at_once=1, allow_partial=True), [])
+    assert [path.split("/")[3] for path in paths if "search" in path] == ["c", "c", "@8"]

@@ -105,6 +105,17 @@ def test_a_write_through_an_alias_keeps_its_time_limit(lab):
         promised(max(pool.map(seconds, range(6))) < 6.5)
 
 
+def test_a_call_by_filter_through_an_alias_ends_at_its_deadline(lab):
+    lab.up(3)
+    lab.create()
+    lab.ok("PUT", "/v1/aliases/live", {"collection": "c"})
+    lab.kill(1, 2)
+    for verb in ("count", "scroll", "delete-by-filter"):
+        request = {"filter": {"must": {"has_id": [1]}}, "deadline_ms": 100}
+        status, reply = lab.post(verb, request, "live")
+        promised(status == 504 and "within the deadline" in reply["error"]["message"])
+
+
 def test_qdrants_timeout_bounds_a_batch_of_writes(lab):
     lab.up(3)
     lab.ok("PUT", QDRANT, PLANE)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
@@ -49,20 +49,7 @@ pub async fn append(
     let batches =
         stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten();
     let (window, interrupted) = (Cell::new(1), interruption()?);
-    let saving = async {
-        let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
-        let mut unsaved = Vec::new();
-        // After a failure, the batches in flight are waited for, so that their outcomes are known.
-        loop {
-            tokio::select! {
-                Some(batch) = batches.next(), if unsaved.is_empty() && in_flight.len() < window.get() => {
-                    in_flight.push(save(client, name, batch?, progress))
-                }
-                Some(results) = in_flight.next() => unsaved.extend(results?),
-                else => return all_saved(&unsaved),
-            }
-        }
-    };
+    let saving = save_all(batches, &window, |batch| save(client, name, batch, progress));
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
@@ -77,6 +64,29 @@ pub async fn append(
     let filled = client.collection(name).await?;
     ensure!(filled.id == *id, "the collection was replaced by another during the import");
     Ok(ImportSummary { rows, partitions: filled.partitions })
+}
+
+/// After any failure, the batches in flight are waited for, so that their outcomes are known.
+async fn save_all<F: Future<Output = Result<Vec<WriteResult>>>>(
+    batches: impl Stream<Item = Result<Vec<Point>>>,
+    window: &Cell<usize>,
+    save: impl Fn(Vec<Point>) -> F,
+) -> Result<()> {
+    let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
+    let (mut unsaved, mut failure) = (Vec::new(), None);
+    loop {
+        let may_send = failure.is_none() && unsaved.is_empty() && in_flight.len() < window.get();
+        let step = tokio::select! {
+            Some(batch) = batches.next(), if may_send => batch.map(|batch| in_flight.push(save(batch))),
+            Some(results) = in_flight.next() => results.map(|results| unsaved.extend(results)),
+            else => break,
+        };
+        failure = failure.or(step.err());
+    }
+    match failure {
+        Some(failure) => all_saved(&unsaved).context(format!("{failure:#}")).and(Err(failure)),
+        None => all_saved(&unsaved),
+    }
 }
 
 /// Halves the number of batches in flight while over 1% of searches are slow, and otherwise raises it.
@@ -137,4 +147,24 @@ fn all_saved(unsaved: &[WriteResult]) -> Result<()> {
     bail!(
         "{reason}; the rows with these ids may still take effect, once, even after a later write: {ids}"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failure_waits_for_the_batches_in_flight_and_names_their_unknown_rows() {
+        let batch = |id: u64| Ok(vec![Point::new(id, vec![0.0])]);
+        for second in [batch(2), Err(anyhow!("broken"))] {
+            let save = async |batch: Vec<Point>| {
+                ensure!(batch[0].id == 1, "broken");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                Ok(vec![serde_json::from_str(r#"{"id": 1, "outcome": "unknown"}"#)?])
+            };
+            let ended = save_all(stream::iter([batch(1), second]), &Cell::new(2), save).await;
+            let said = format!("{:#}", ended.unwrap_err());
+            assert!(said.starts_with("broken") && said.ends_with("later write: 1"), "{said}");
+        }
+    }
 }

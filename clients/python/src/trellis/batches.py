@@ -70,7 +70,8 @@ def as_id(id: Any) -> int | str:
         if not 0 < len(id.encode()) <= MAX_ID_BYTES:
             raise ValueError(f"an id must have 1 to {MAX_ID_BYTES} bytes of UTF-8, unlike {id!r}")
         return str.__str__(id)
-    if isinstance(id, bool | np.bool_):
+    # The elements of NumPy's, PyTorch's and other arrays give Python's value by `item`.
+    if isinstance(id.item() if hasattr(id, "item") else id, bool):
         raise TypeError("a boolean is not an id; if this is a mask, pass the ids that it selects")
     return operator.index(id)
 
@@ -98,6 +99,9 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
+    rows = vectors if axes == 2 and isinstance(vectors, list | tuple) else [vectors]
+    if any(map(np.ma.is_masked, rows)):
+        raise ValueError("some of a vector's components are masked")
     array = np.asarray(vectors)
     if axes == 2 and array.ndim == 1 and array.dtype == object and len(array):
         array = stacked(array)

@@ -427,8 +427,10 @@ class AsyncCollection:
             async with pin.turn():
                 began, path = monotonic(), f"{pin.path}/search/batch"
                 reply = await self._client._servers.read(path, deadline, body)
-                pin.learn(reply)
-            results = reply["results"]
+                results = reply["results"]
+                # A server that is behind may find nothing in a collection that has been dropped.
+                if any(one.get("hits") or one.get("partial") is False for one in results):
+                    pin.learn(reply)
             batches.record(len(results), monotonic() - began)
             if error := next((result["error"] for result in results if "error" in result), None):
                 raise TrellisError(error["code"], error["message"])

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from orjson import Fragment
 
-from .batches import as_list
 from .results import Ids
 
 AnyPayload = Mapping[str, Any]
@@ -40,7 +39,7 @@ def narrowing(
 
 
 def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayload | None]:
-    listed = as_list(payloads)
+    listed = typed_rows(payloads) if is_typed(payloads) else list(payloads)
     if not all(payload is None or isinstance(payload, Mapping) for payload in listed):
         raise ValueError("expected a dict for each id")
     if len(listed) != count:
@@ -48,14 +47,43 @@ def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayloa
     return listed
 
 
+def is_typed(column: object) -> bool:
+    """Whether this is a column of Arrow, pandas or Polars whose rows all have the same members."""
+    is_arrow = hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_c_stream__")
+    return is_arrow and str(getattr(column, "dtype", "")) != "object"
+
+
+def typed_rows(column: object) -> list[Any]:
+    """Python's values have no float32, so those are told by the column's type."""
+    import pyarrow as pa  # type: ignore[import-untyped]
+
+    def as_typed(value: Any, kind: Any) -> Any:
+        if isinstance(value, float):
+            is_narrow = getattr(kind, "value_type", kind) in (pa.float16(), pa.float32())
+            return np.float32(value) if is_narrow else value
+        if isinstance(value, dict):
+            return {name: as_typed(member, kind.field(name).type) for name, member in value.items()}
+        if isinstance(value, tuple):
+            return [as_typed(member, kind.field(at).type) for at, member in enumerate(value)]
+        if isinstance(value, list):
+            return [as_typed(item, kind.value_type) for item in value]
+        return value
+
+    whole = pa.chunked_array(column)
+    return [as_typed(row, whole.type) for row in whole.to_pylist()]
+
+
 def as_plain(value: object) -> Any:
     if isinstance(value, np.generic | np.ndarray):
         # These would become the `null` that removes a member or a bound.
         if np.ma.is_masked(value) or (value.dtype.kind in "mM" and np.isnat(value).any()):
             raise ValueError("NaT and masked values are not JSON compliant")
-        if value.dtype in (np.float16, np.float32):
+        is_narrow = value.dtype.kind == "f" and value.dtype.itemsize <= 4
+        if is_narrow and value.ndim == 0:
             # The shortest spelling, as `trellis import` stores it: 19.99, not 19.989999771118164.
-            return np.asarray(value, np.float32).astype(str).astype(float).tolist()
+            return float(np.format_float_scientific(np.float32(value.item())))
+        if is_narrow or value.dtype.names:
+            return list(np.asarray(value)[()])
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)
@@ -66,10 +94,9 @@ def combined(ids: Ids, changes: Iterable[AnyPayload]) -> list[AnyPayload]:
     """Gives each row all the changes of its id, since only an id's last row is sent."""
     by_id: dict[Any, dict[str, Any]] = {}
     # Each row of a typed column has the members of every other, as nulls.
-    is_arrow = hasattr(changes, "to_pylist") or hasattr(changes, "__arrow_c_stream__")
-    is_typed = is_arrow and str(getattr(changes, "dtype", "")) != "object"
+    has_filled_rows = is_typed(changes)
     for id, change in zip(ids, checked(changes, len(ids)), strict=True):
-        if is_typed and any(member is None for member in (change or {}).values()):
+        if has_filled_rows and any(member is None for member in (change or {}).values()):
             raise ValueError(
                 "a null in a column may mean a removal or no change; pass a list of dicts"
             )

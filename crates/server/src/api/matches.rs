@@ -23,6 +23,7 @@ use super::match_scan::{Scanned, Sought};
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
+use super::search::late_lookup;
 use super::service::Service;
 use crate::connections::Charge;
 
@@ -73,8 +74,9 @@ impl<'a> Matches<'a> {
             let first = first_key(from, id_type)?;
             Ok((stored.schema.dim, id_type, given.parse(FormatVersion::NEWEST, id_type)?, first))
         };
+        let found = service.resolve(name, 1, |stored| ready(check(stored)));
         let (collection, (dim, id_type, filter, first)) =
-            service.resolve(name, 1, |stored| ready(check(stored))).await?;
+            timeout_at(ends_at.into(), found).await.map_err(|_| late_lookup())??;
         let metadata = service.handle.metadata()?;
         if metadata.partitions_of(collection).any(|id| metadata.losses(id) > 0) {
             return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));

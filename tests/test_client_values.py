@@ -1,0 +1,57 @@
+"""What the Python client makes of other libraries' arrays, before anything is sent."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from trellis.batches import as_floats, as_ids
+from trellis.payloads import as_json
+
+
+class Tensor:
+    """An element of a PyTorch tensor, which is an index even if it is a boolean."""
+
+    def __init__(self, value):
+        self.item = lambda: value
+
+    def __index__(self):
+        return int(self.item())
+
+
+def test_a_mask_of_tensors_is_no_list_of_ids():
+    assert as_ids([Tensor(8), Tensor(9)]).tolist() == [8, 9]
+    with pytest.raises(TypeError, match="mask"):
+        as_ids([Tensor(False), Tensor(True)])
+
+
+@pytest.mark.parametrize("form", [lambda matrix: matrix, list])
+def test_what_lies_under_a_mask_is_no_vector(form):
+    with pytest.raises(ValueError, match="masked"):
+        as_floats(form(np.ma.array([[1.0, 2.0]], mask=[[False, True]])), axes=2)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        lambda column: column,
+        lambda column: pa.chunked_array([column]),
+        lambda column: pd.Series(column, dtype=pd.ArrowDtype(column.type)),
+    ],
+)
+def test_a_float32_of_a_typed_column_has_its_shortest_spelling(form):
+    inner = pa.list_(pa.struct({"c": pa.float32()}))
+    kind = pa.struct({"a": pa.float32(), "b": inner, "wide": pa.float64()})
+    row = {"a": 19.99, "b": [{"c": 0.1}, None], "wide": 19.989999771118164}
+    wanted = b'{"a":19.99,"b":[{"c":0.1},null],"wide":19.989999771118164}'
+    assert as_json(form(pa.array([row], kind)), 1) == [wanted]
+
+
+def test_numpys_float32_is_spelt_alike_in_any_layout_and_under_any_print_options():
+    payload = {
+        "a": np.float32(1234567),
+        "b": np.array([[19.99]], ">f4"),
+        "c": np.array([(19.99, 1)], "f4,i4"),
+    }
+    with np.printoptions(legacy="1.13"):
+        assert as_json([payload], 1) == [b'{"a":1234567.0,"b":[[19.99]],"c":[[19.99,1]]}']

@@ -83,20 +83,38 @@ def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(la
     promised(not within(10, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
 
 
-@known_issue(104)
-def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
+def up_with_two_volumes(lab):
     for server in (0, 1):
         lab.add_volume(server)
     lab.up(3)
     lab.create()
     lab.save("upsert", points([1]))
+
+
+def test_a_bind_mount_of_a_bare_mount_point_vouches_for_no_old_disk(lab):
+    up_with_two_volumes(lab)
+    roll_one_back_and_unmount_another(lab)
+    # From within a container, the host's directory is just another file system.
+    run("mount", "-t", "tmpfs", "host", lab.volume(1))
+    lab.cleanup.callback(run, "umount", "--lazy", lab.volume(1))
+    assert_no_old_answer(lab)
+
+
+def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
+    up_with_two_volumes(lab)
     for change in (lab.unmount, lab.mount):
         lab.kill(1, number=signal.SIGTERM)
         change(1)
         lab.start(1)
         lab.await_ready(1)
         time.sleep(3)
+    roll_one_back_and_unmount_another(lab)
+    assert_no_old_answer(lab)
+
+
+def roll_one_back_and_unmount_another(lab):
     lab.await_whole()
+    time.sleep(3)
     with lab.paused(2):
         lab.snapshot(0)
         lab.processes[2].kill()
@@ -105,7 +123,18 @@ def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
     lab.kill(0, 1)
     lab.roll_back(0)
     lab.unmount(1)
-    lab.cleanup.callback(lab.mount, 1)
+
+
+def assert_no_old_answer(lab):
     for server in range(3):
         lab.start(server)
-    promised(not within(15, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
+
+    def found():
+        return lab.post("get", {"ids": [2]})[1].get("points")
+
+    is_absent = within(15, lambda: found() == [])
+    lab.kill(1)
+    lab.mount(1)
+    promised(not is_absent)
+    lab.start(1)
+    eventually(found)

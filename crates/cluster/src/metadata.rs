@@ -99,9 +99,6 @@ pub struct ServerMetadata {
     /// The number of its search threads.
     pub threads: u32,
     pub build: Build,
-    /// Where the file system of its data directory is mounted, unless that is the root.
-    #[serde(with = "Since::<8>")]
-    pub volume: Option<String>,
 }
 
 /// What a collection's owner chooses.

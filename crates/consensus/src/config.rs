@@ -5,6 +5,8 @@ use std::time::Duration;
 use trellis_types::ServerId;
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, TICK};
 
+use crate::witness::BootId;
+
 /// The heartbeat period between servers that share no group. It grows with the cluster, so that the
 /// number of heartbeats that an idle server sends each tick does not.
 pub(crate) fn distant_heartbeat_ticks(peers: usize) -> u8 {
@@ -33,6 +35,9 @@ pub struct Config {
     pub seed: u64,
     /// The identity of the data directory: a number that differs in a copy of it.
     pub directory: u64,
+    /// The identity of the place where the directory is: a number that differs on another volume, and
+    /// stays when the directory is emptied or rolled back.
+    pub volume: u64,
     /// How much of a group's log a replica keeps in RAM for members that lag. If no member lags, it
     /// keeps a sixteenth of this. A leader keeps up to eight times this for a member that is
     /// catching up.
@@ -44,8 +49,20 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn boot_id(&self) -> BootId {
+        BootId::new(self.seed, self.volume)
+    }
+
     pub fn new(server: ServerId, seed: u64) -> Self {
         let dead_after = Duration::from_secs(300);
-        Self { server, seed, directory: 0, tail_bytes: 16 << 20, log_bytes: 256 << 20, dead_after }
+        Self {
+            server,
+            seed,
+            directory: 0,
+            volume: 0,
+            tail_bytes: 16 << 20,
+            log_bytes: 256 << 20,
+            dead_after,
+        }
     }
 }

@@ -7,6 +7,10 @@
 //! So must they if the disk has a group's only vote. Any other old replica needs a second voter, which knows
 //! better. This one could answer alone, and what it did alone was never notarised.
 //!
+//! A disk counts as lost only if its server answers from the same volume without it. From any other, the
+//! server is a **stand-in**: its own volume may only have failed to mount, and be alone in knowing that this
+//! disk is old. A stand-in counts as silent until some group has rebuilt it.
+//!
 //! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
 //!
@@ -48,6 +52,17 @@ pub(crate) struct Jury<'a> {
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
     /// The server is a majority of some group by itself.
     pub has_only_vote: bool,
+    /// An operator has said that the disks which are missing are lost.
+    pub may_revive: bool,
+}
+
+impl Jury<'_> {
+    /// The incarnation in which a server was a notary of the disk. It is a surer guide than the claims
+    /// that the disk has saved, since a disk goes on hearing of others while it waits.
+    fn logged(&self, server: ServerId) -> Option<Incarnation> {
+        let logged = self.committees?.current.members.get(&server).copied();
+        logged.filter(|&logged| logged != Incarnation::default())
+    }
 }
 
 #[derive(Debug, Default)]
@@ -55,10 +70,10 @@ pub(crate) struct Probation {
     /// If the directory is a copy, the servers that share a group with it. Copies are often restored
     /// to several servers at once.
     partners_of_copy: BTreeSet<ServerId>,
-    /// The incarnation in which each server last vouched, or `None` if its own disk was old.
-    vouched: BTreeMap<ServerId, Option<Incarnation>>,
-    /// Those of them that take part in the cluster, and so have had their own disks vouched for.
-    admitted: BTreeSet<ServerId>,
+    /// The claim with which each server last vouched, or `None` if its own disk was old.
+    vouched: BTreeMap<ServerId, Option<Claim>>,
+    /// The boot in which each did so.
+    boots: BTreeMap<ServerId, BootId>,
     /// The incarnations of other servers that the disk had heard of, each with its last boot.
     known: BTreeMap<(ServerId, Incarnation), BootId>,
     /// A witness knew this server in another incarnation first.
@@ -80,37 +95,48 @@ impl Probation {
 
     /// Whether the server is known by another disk, and no witness so far dates from this one's time.
     pub fn is_forgotten(&self, jury: &Jury) -> bool {
-        let is_contemporary = |(&server, &life): (&ServerId, &Option<Incarnation>)| {
-            // The committee is the surer guide, since a disk goes on hearing of others while it waits.
-            let logged = jury.committees.and_then(|both| both.current.members.get(&server));
-            match logged.filter(|&&logged| logged != Incarnation::default()) {
-                Some(&logged) => life.is_none_or(|life| life == logged),
-                None => life.is_none_or(|life| self.known.contains_key(&(server, life))),
-            }
+        let is_contemporary = |(&server, claim): (&ServerId, &Option<Claim>)| {
+            claim.is_none_or(|claim| self.knew(server, claim.incarnation, jury))
         };
         self.has_other_incarnation && !self.vouched.iter().any(is_contemporary)
     }
 
-    /// `claim` is the witness's own, or `None` if its disk is old.
-    pub fn vouch(&mut self, witness: ServerId, claim: Option<Claim>) {
-        self.vouched.insert(witness, claim.map(|claim| claim.incarnation));
-        if claim.is_some_and(|claim| claim.synced > claim.started_at) {
-            self.admitted.insert(witness);
-        }
+    /// Whether this incarnation of a server dates from the disk's time.
+    fn knew(&self, server: ServerId, life: Incarnation, jury: &Jury) -> bool {
+        jury.logged(server)
+            .map_or(self.known.contains_key(&(server, life)), |logged| logged == life)
+    }
+
+    /// `claim` is the witness's own, and `is_old` says that it shows an old disk.
+    pub fn vouch(&mut self, witness: ServerId, claim: Claim, is_old: bool) {
+        self.vouched.insert(witness, (!is_old).then_some(claim));
+        self.boots.insert(witness, claim.boot_id);
+    }
+
+    /// The claim with which a member of a committee has vouched, if it still has what it saved as one.
+    fn word_of(&self, notary: ServerId, committee: &Committee) -> Option<Claim> {
+        self.vouched.get(&notary)?.filter(|claim| claim.incarnation == committee.members[&notary])
+    }
+
+    pub fn is_stand_in(&self, server: ServerId, jury: &Jury) -> bool {
+        let Some(boot) = self.boots.get(&server) else { return false };
+        let lives = self.known.range((server, Incarnation(0))..=(server, Incarnation(u64::MAX)));
+        let mut former = lives.filter(|((_, life), _)| self.knew(server, *life, jury));
+        former.any(|(_, &former)| former.had_other_volume_than(*boot))
+            && self.vouched[&server].is_none_or(|claim| !self.knew(server, claim.incarnation, jury))
+            && jury.peers.leases_of(server).is_empty()
     }
 
     fn is_silent(&self, server: ServerId, jury: &Jury) -> bool {
-        !self.vouched.contains_key(&server)
+        (!self.vouched.contains_key(&server) || self.is_stand_in(server, jury) && !jury.may_revive)
             && !jury.required.waived.contains(&server)
             && !(jury.is_removed)(server)
     }
 
     /// How many more of a committee's members must vouch.
     fn shortfall(&self, committee: &Committee, jury: &Jury) -> usize {
-        let counts = |notary| {
-            let remembers = |&life| life == Some(committee.members[&notary]);
-            self.vouched.get(&notary).is_some_and(remembers) && !(jury.is_removed)(notary)
-        };
+        let counts =
+            |notary| self.word_of(notary, committee).is_some() && !(jury.is_removed)(notary);
         let is_excused = |notary| jury.required.waived.contains(&notary);
         let unexcused = committee.count(|notary| !counts(notary) && !is_excused(notary));
         committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
@@ -121,11 +147,10 @@ impl Probation {
     fn unconfirmed_notaries(&self, committees: &Committees) -> Vec<ServerId> {
         let Committees { current, absent, .. } = committees;
         let present = || current.servers().filter(|notary| !absent.contains(notary));
-        let vouched =
-            || present().filter(|id| self.vouched.get(id) == Some(&Some(current.members[id])));
+        let vouched = || present().filter_map(|notary| self.word_of(notary, current));
         let is_confirmed = absent.is_empty()
             || vouched().count() >= 2
-            || vouched().any(|id| self.admitted.contains(&id));
+            || vouched().any(|claim| claim.synced > claim.started_at);
         if is_confirmed { Vec::new() } else { present().collect() }
     }
 

@@ -31,6 +31,19 @@ pub struct Incarnation(pub u64);
 pub(crate) struct BootId(pub u64);
 
 impl BootId {
+    /// The low 16 bits are of the volume's identity, so whoever remembers a boot can tell whether a later one
+    /// has the same volume. This byte comes above them. Builds of format 7 drew all bits at random.
+    const NAMES_VOLUME: u8 = 0x76;
+
+    pub fn new(seed: u64, volume: u64) -> Self {
+        Self(Self(seed).draw("boot") << 24 | u64::from(Self::NAMES_VOLUME) << 16 | volume & 0xffff)
+    }
+
+    /// Whether this boot is known to have had a volume that `later` has not.
+    pub fn had_other_volume_than(self, later: Self) -> bool {
+        (self.0 >> 16) as u8 == Self::NAMES_VOLUME && self.0 as u16 != later.0 as u16
+    }
+
     /// A random number that is fixed for this boot and purpose.
     pub fn draw(self, purpose: &str) -> u64 {
         xxh3_64_with_seed(purpose.as_bytes(), self.0)

@@ -9,15 +9,12 @@ use trellis_replica::EraseWithin;
 use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
-use crate::Location;
-
 #[derive(Clone, Debug)]
 pub struct Config {
     /// What the cluster is told about this server.
     pub server: ServerMetadata,
-    /// Where the data directory is. `server` leaves that out, since a cluster of any format must be able
-    /// to read a request to join.
-    pub location: Location,
+    /// The identity of the volume and the path of the data directory. It outlasts what they hold.
+    pub volume: u64,
     /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
     /// Whether this is its cluster's only server. It then restarts without waiting for any other, and
@@ -86,9 +83,8 @@ impl Config {
                 memory_bytes: 1 << 30,
                 threads: 1,
                 build: Build::current(env!("CARGO_PKG_VERSION")),
-                volume: None,
             },
-            location: Location::default(),
+            volume: 0,
             join: Vec::new(),
             alone: false,
             cluster: None,

@@ -228,6 +228,7 @@ fn open_log(
         server,
         seed,
         directory,
+        volume: config.volume,
         log_bytes,
         tail_bytes,
         dead_after: config.rebuild_after,

@@ -117,8 +117,7 @@ pub struct Config {
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,
-    /// This data directory is a copy that replaces its server for good, at a new address, or
-    /// replaces a volume that is lost
+    /// This data directory is a copy that replaces its server for good, at a new address
     #[serde(skip)]
     #[arg(long)]
     pub moved: bool,
@@ -214,7 +213,6 @@ impl Config {
                 memory_bytes,
                 threads: threads as u32,
                 build: Build::current(build),
-                volume: None,
             },
             join,
             alone: self.alone,

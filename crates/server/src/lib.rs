@@ -124,10 +124,7 @@ fn start(
     let gate = Arc::new(WalkGate::default());
     let node_config = trellis_node::Config {
         gate: gate.clone(),
-        location: trellis_node::Location {
-            data_dir: data_dir.canonicalize()?,
-            mount_point: trellis_store::mount_point(data_dir)?,
-        },
+        volume: trellis_store::volume_identity(data_dir)?,
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();

@@ -160,7 +160,6 @@ fn server(number: usize, zone: char) -> ServerMetadata {
         zone: Some(zone.into()),
         memory_bytes: 1 << 30,
         threads: 1,
-        volume: None,
     }
 }
 

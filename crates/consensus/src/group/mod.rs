@@ -190,7 +190,7 @@ impl Group {
     }
 
     pub fn recover(id: GroupId, durable: RecoveredGroup, config: &Config, now: Moment) -> Self {
-        let mut group = Self::new(id, durable, BootId(config.seed), config.tail_bytes);
+        let mut group = Self::new(id, durable, config.boot_id(), config.tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
         group

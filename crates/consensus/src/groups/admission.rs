@@ -31,10 +31,9 @@ impl Groups {
         self.required = required;
     }
 
-    /// While this is set the server vouches for no disk, because its own may be standing in for one that
-    /// knows more.
-    pub fn set_abstaining(&mut self, is_abstaining: bool) {
-        self.is_abstaining = is_abstaining;
+    /// Whether this server has yet to take part, and `server` has answered without the volume that it had.
+    pub fn is_stand_in(&self, server: ServerId) -> bool {
+        matches!(&self.admission, Admission::Restarted(probation) if probation.is_stand_in(server, &self.jury()))
     }
 
     /// The servers of which more must answer, with no time-out: after a restart to vouch for this
@@ -60,7 +59,14 @@ impl Groups {
     fn jury(&self) -> Jury<'_> {
         let Self { notaries, required, peers, is_removed, .. } = self;
         let has_only_vote = self.groups.values().any(Group::may_have_only_vote);
-        Jury { committees: notaries.committees(), required, peers, is_removed, has_only_vote }
+        Jury {
+            committees: notaries.committees(),
+            required,
+            peers,
+            is_removed,
+            has_only_vote,
+            may_revive: self.may_revive,
+        }
     }
 
     pub(super) fn claim(&self) -> Claim {
@@ -92,7 +98,7 @@ impl Groups {
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
-            self.handle_verdict(from, verdict.lacks.is_none().then_some(*claim), own);
+            self.handle_verdict(from, *claim, verdict.lacks.is_some(), own);
         }
         if verdict.lacks.is_some() {
             return false;
@@ -115,8 +121,14 @@ impl Groups {
         true
     }
 
-    /// `claim` is that of the witness, or `None` if its own disk is old.
-    fn handle_verdict(&mut self, witness: ServerId, claim: Option<Claim>, verdict: DiskVerdict) {
+    /// `claim` is that of the witness, and `is_old` says that its own disk is old.
+    fn handle_verdict(
+        &mut self,
+        witness: ServerId,
+        claim: Claim,
+        is_old: bool,
+        verdict: DiskVerdict,
+    ) {
         if verdict.boot_id != self.boot_id {
             return;
         }
@@ -130,7 +142,7 @@ impl Groups {
             self.begin_new_incarnation();
         } else if let (Admission::Restarted(probation), None) = (&mut self.admission, verdict.lacks)
         {
-            probation.vouch(witness, claim);
+            probation.vouch(witness, claim, is_old);
             self.admit_if_vouched_for();
         }
     }
@@ -187,7 +199,7 @@ impl Groups {
         self.notaries = Notaries::default();
         self.doubt = None;
         self.effects.discard_unsent();
-        self.boot_id = BootId(self.boot_id.draw("next run"));
+        self.boot_id = BootId::new(self.boot_id.0, self.config.volume);
         self.incarnation = Incarnation(self.boot_id.draw("life"));
         self.admission = Admission::New(self.effects.log.await_witness());
         self.roles_stale = true;

@@ -322,7 +322,6 @@ impl Groups {
             heartbeats.values_mut().for_each(|beat| beat.hearsay = Some(Box::new(hearsay)));
         }
         for (&to, beat) in &mut heartbeats {
-            beat.verdict.take_if(|verdict| self.is_abstaining && verdict.lacks.is_none());
             let other =
                 beat.verdict.and_then(|on| self.witness.first_known_instead(to, on.boot_id));
             beat.hearsay = other.map(|claim| Box::new((to, claim))).or(beat.hearsay.take());

@@ -55,8 +55,6 @@ pub struct Groups {
     is_disk_full: bool,
     may_revive: bool,
     format: FormatVersion,
-    /// This server vouches for no disk.
-    is_abstaining: bool,
     /// Why the host allows no revival yet.
     revival_hold: Option<String>,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
@@ -72,7 +70,7 @@ impl Groups {
     pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, BadLog> {
         let mut log = recovery.resume_log(config.log_bytes);
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
-        let boot_id = BootId(config.seed);
+        let boot_id = config.boot_id();
         let renamed = recovery.renamed_directory.filter(|&present| directory != Some(present));
         let directory =
             renamed.inspect(|&present| _ = log.push(LogRecord::Directory(present))).or(directory);
@@ -112,7 +110,6 @@ impl Groups {
             is_disk_full: false,
             may_revive: false,
             format: FormatVersion::FLOOR,
-            is_abstaining: false,
             revival_hold: None,
             is_removed: Box::new(|_| false),
             ticks: 0,

@@ -63,7 +63,7 @@ impl Process {
         server: ServerId,
         seed: u64,
         disk: &Disk,
-        directory: u64,
+        (directory, volume): (u64, u64),
         tail_bytes: u64,
         now: Moment,
     ) -> Self {
@@ -73,7 +73,7 @@ impl Process {
         }
         // Small enough that tests outgrow the log.
         let (log_bytes, dead_after) = (64 << 10, DEAD_AFTER);
-        let config = Config { tail_bytes, log_bytes, server, seed, directory, dead_after };
+        let config = Config { tail_bytes, log_bytes, server, seed, directory, volume, dead_after };
         let groups = Groups::new(config, recovery, now).unwrap();
         let replicas = groups.checkpoints().map(|(group, checkpoint)| {
             let state = State::from_manifest(&checkpoint.manifest);

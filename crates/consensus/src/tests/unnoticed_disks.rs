@@ -124,3 +124,53 @@ fn a_notary_that_has_run_all_along_needs_no_second_beside_one_that_was_away() {
     [0, 2].into_iter().for_each(|server| cluster.start(server));
     assert!(cluster.write() < ms(3000));
 }
+
+/// Server 1's volume fails to mount, and what is under its mount point is empty, an earlier copy of its
+/// directory, or a directory of its own from an earlier such failure.
+#[test]
+fn a_server_on_another_volume_vouches_for_no_old_disk() {
+    for under_mount_point in 0..3 {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let start_on = |cluster: &mut Cluster, volume, disk| {
+            cluster.servers[1].volume = volume;
+            cluster.restart_with(1, disk);
+        };
+        let mut directories = vec![Disk::new()];
+        for volume in [1, 0] {
+            start_on(&mut cluster, volume, Disk::new());
+            wait_for_three_voters(&mut cluster);
+            directories.push(cluster.servers[1].disk.clone());
+            cluster.write();
+            cluster.run_for(ms(3000));
+        }
+        let old = cluster.servers[0].disk.clone();
+        cluster.kill(2);
+        cluster.write();
+        (0..2).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+
+        let intact = cluster.servers[1].disk.clone();
+        start_on(&mut cluster, 1, directories.remove(under_mount_point));
+        cluster.restart_with(0, old);
+        cluster.start(2);
+        cluster.assert_waits(0, &[1]);
+        cluster.kill(0);
+        cluster.start(0);
+        cluster.assert_waits(0, &[1]);
+        start_on(&mut cluster, 0, intact);
+        wait_for_three_voters(&mut cluster);
+    }
+}
+
+#[test]
+fn servers_that_were_rebuilt_on_new_volumes_vouch_for_one_that_was_away() {
+    let mut cluster = four_at_rest();
+    cluster.kill(3);
+    for server in 0..2 {
+        cluster.servers[server].volume = 1;
+        cluster.restart_with(server, Disk::new());
+        wait_for_three_voters(&mut cluster);
+    }
+    cluster.start(3);
+    cluster.wait_until("it takes part", |c| c.groups(3).is_admitted());
+}

@@ -203,9 +203,6 @@ impl Member {
         member.metadata_voter.open(&mut member.cx);
         member.offer_applied_metadata();
         member.adopt(member.cx.metadata.clone());
-        if let Some(warning) = witnesses::warning(&member.cx) {
-            tracing::warn!("{warning}");
-        }
         member
     }
 

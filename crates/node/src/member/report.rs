@@ -87,7 +87,6 @@ impl Member {
                 cx.unreadables.warnings(cx.now),
                 self.gossip.warnings(cx),
                 self.keeper.warnings(cx),
-                Vec::from_iter(super::witnesses::warning(cx)),
             ]
             .concat(),
             clock: Some(clock),

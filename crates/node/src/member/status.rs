@@ -68,6 +68,11 @@ pub fn status(
                     "saves no write that a replica lacks until server {witness}, or another of its \
                      notaries, answers"
                 ),
+                false if cx.liveness.is_up(*witness) => format!(
+                    "takes no part until server {witness}, or enough others, can confirm that its \
+                     disk is not old; server {witness} is up, so check that it can be reached and \
+                     has its own volume mounted, without which it counts as gone"
+                ),
                 false => format!(
                     "takes no part until server {witness}, or enough others, can confirm that its \
                      disk is not old"

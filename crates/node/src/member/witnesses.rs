@@ -53,7 +53,9 @@ impl Witnesses {
             cx.groups.forbid_revival();
         }
         let has_lapsed = |waiver: &Waiver| match *waiver {
-            Waiver::Witness(server) => cx.groups.peer(server).is_some_and(|peer| peer.up),
+            Waiver::Witness(server) => {
+                cx.groups.peer(server).is_some_and(|peer| peer.up) && !cx.groups.is_stand_in(server)
+            }
             Waiver::LostWrites => is_revived,
         };
         let lapsed = Vec::from_iter(self.waivers.extract_if(.., has_lapsed));
@@ -89,7 +91,6 @@ impl Witnesses {
 
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
-        cx.groups.set_abstaining(missing_volume(cx).is_some());
         let MemberContext { me, metadata, config, groups, lone_wait, .. } = cx;
         if metadata.servers.len() > 1 {
             *lone_wait = Default::default();
@@ -108,22 +109,6 @@ impl Witnesses {
         };
         groups.require_witnesses(required);
     }
-}
-
-/// The mount point of this server's volume, if it has started empty without that. See [`crate::location`].
-fn missing_volume(cx: &MemberContext) -> Option<&str> {
-    let volume = cx.metadata.servers.get(&cx.me)?.volume.as_deref()?;
-    let is_empty = cx.groups.checkpoints().next().is_none();
-    (is_empty && !cx.config.moved && cx.config.location.lacks(volume)).then_some(volume)
-}
-
-pub fn warning(cx: &MemberContext) -> Option<String> {
-    let volume = missing_volume(cx)?;
-    Some(format!(
-        "server {} vouches for no other's disk, because its volume is not mounted at {volume}; stop \
-         it and mount that, or if the volume is lost for good, start it once with --moved",
-        cx.me
-    ))
 }
 
 /// A leader that cannot load its replica may yet be given up, and the group then needs reviving again.

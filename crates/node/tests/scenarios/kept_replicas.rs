@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, Location, WriteOutcome};
+use trellis_node::{Config, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
@@ -59,12 +59,12 @@ fn a_replica_with_writes_that_its_group_has_lost_is_kept_and_can_be_read() {
 #[test]
 fn a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk() {
     let mut cluster = Cluster::of(&ALL);
-    let start_b = |cluster: &mut Cluster, mount_point: &str, moved, disk| {
-        let location = Location { data_dir: "/mnt/data".into(), mount_point: mount_point.into() };
-        cluster.start("b", Config { location, moved, ..config("b") }, disk);
+    let (mounted, bare) = (1, 2);
+    let start_b = |cluster: &mut Cluster, volume, disk| {
+        cluster.start("b", Config { volume, ..config("b") }, disk);
     };
     let disk = cluster.kill("b");
-    start_b(&mut cluster, "/mnt", false, disk);
+    start_b(&mut cluster, mounted, disk);
     cluster.run_for(3);
     let collection = cluster.create();
     assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
@@ -73,19 +73,26 @@ fn a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk() {
     let intact = cluster.kill("b");
     start(&mut cluster, "a", false, old.into());
     start(&mut cluster, "c", false, behind);
-    start_b(&mut cluster, "/", false, Arc::default());
+    start_b(&mut cluster, bare, Arc::default());
     cluster.run_for(15);
     let warnings = cluster.warnings("a");
-    assert!(warnings.iter().any(|text| text.contains("not mounted at /mnt")), "{warnings:?}");
+    assert!(
+        warnings.iter().any(|text| text.contains("has its own volume mounted")),
+        "{warnings:?}"
+    );
 
-    start_b(&mut cluster, "/mnt", false, intact);
+    start_b(&mut cluster, mounted, intact);
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("a", collection), [1, 2]);
 
     // An operator says that the volume is lost.
+    let lost = cluster.metadata("a").server_at("b").unwrap();
     let others = ["a", "c"].map(|at| (at, cluster.kill(at)));
-    start_b(&mut cluster, "/", true, Arc::default());
-    others.into_iter().for_each(|(at, disk)| start(&mut cluster, at, false, disk));
+    start_b(&mut cluster, bare, Arc::default());
+    for (at, disk) in others {
+        cluster.start(at, Config { without_witnesses: [lost].into(), ..config(at) }, disk);
+        cluster.run_for(3);
+    }
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("b", collection), [1, 2]);
 }

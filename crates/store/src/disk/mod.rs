@@ -18,7 +18,7 @@ use std::sync::Arc;
 pub use memory::{Faults, MemoryDisk};
 pub use pages::{PAGE_BYTES, Pages};
 pub use real::RealDisk;
-pub use volume::mount_point;
+pub use volume::volume_identity;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;

@@ -29,6 +29,7 @@ pub struct Server {
     /// The data directory's identity. It changes when files are restored, but not when a whole
     /// volume is rolled back.
     pub directory: u64,
+    pub volume: u64,
     pub process: Option<Process>,
     pub sync_time: Duration,
     /// It takes effect at the next start. By default it is so small that tests outgrow it.
@@ -107,6 +108,7 @@ impl Cluster {
         let server = |_| Server {
             disk: Disk::new(),
             directory: 0,
+            volume: 0,
             process: None,
             sync_time: SYNC,
             tail_bytes: 16 << 10,
@@ -185,8 +187,9 @@ impl Cluster {
 
     pub fn start(&mut self, server: usize) {
         let (id, now) = (ServerId(server as u32), self.clock(server));
-        let Server { disk, directory, tail_bytes, .. } = &self.servers[server];
-        let mut process = Process::start(id, self.rng.random(), disk, *directory, *tail_bytes, now);
+        let Server { disk, directory, volume, tail_bytes, .. } = &self.servers[server];
+        let mut process =
+            Process::start(id, self.rng.random(), disk, (*directory, *volume), *tail_bytes, now);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         process.groups.set_format(trellis_types::format::FormatVersion::NEWEST);
         let zone = |at: usize| Some((ServerId(at as u32), (at % self.zones?).to_string()));

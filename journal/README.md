@@ -314,6 +314,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-334-searches-tied-to-a-dropped-collection.md](bug-334-searches-tied-to-a-dropped-collection.md): `search_many` was tied to a dropped collection.
 - [bug-336-alias-outlasts-a-counts-deadline.md](bug-336-alias-outlasts-a-counts-deadline.md): counts, scrolls and deletes by filter through an alias overran their deadline.
 - [bug-337-append-abandons-batches.md](bug-337-append-abandons-batches.md): after a rejected batch, an append abandoned those in flight.
+- [bug-335-groups-had-an-id-twice.md](bug-335-groups-had-an-id-twice.md): Qdrant's groups had two versions of one point.
+- [bug-338-deleting-an-index-dropped-a-collection.md](bug-338-deleting-an-index-dropped-a-collection.md): deleting the index on `..` dropped the collection.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.

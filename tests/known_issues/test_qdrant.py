@@ -1,7 +1,9 @@
 """What no comparison with the local mode of Qdrant's client can show."""
 
+import random
 import re
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import matching, old_build, points
 
@@ -64,6 +66,33 @@ def test_groups_are_not_held_to_the_limits_of_a_filter(lab):
         assert [group["hits"][0]["id"] for group in found["groups"]] == list(range(0, 99, 3))
 
 
+def test_groups_have_one_version_of_each_point_while_all_are_overwritten(lab):
+    def write():
+        new = [
+            {
+                "id": id,
+                "vector": [chance.random(), 0],
+                "payload": {"g": [chance.randrange(30), "all"]},
+            }
+            for id in range(60)
+        ]
+        lab.ok("PUT", POINTS, {"points": new})
+
+    chance = random.Random(1)
+    lab.up(1)
+    lab.create()
+    write()
+    query = {"query": [0, 0], "group_by": "g", "limit": 18, "group_size": 3}
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(60):
+            writing = pool.submit(write)
+            groups = qdrant(lab, "/query/groups", **query)["groups"]
+            hits = [(hit["id"], hit["score"]) for one in groups for hit in one["hits"]]
+            ids = [hit["id"] for one in groups if one["id"] != "all" for hit in one["hits"]]
+            assert len(set(hits)) == len(dict(hits)) and len(set(ids)) == len(ids), groups
+            writing.result()
+
+
 def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
     lab.up(1)
     lab.create()
@@ -76,6 +105,8 @@ def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
         ("POST", f"{POINTS}/payload/clear", {"points": [3], "keys": ["c"]}),
         ("POST", f"{POINTS}/query", {"query": [0, 0], "prefetch": {}}),
         ("POST", f"{POINTS}/query/groups", {"query": [0, 0], "group_by": "a", "offset": 1}),
+        # What a client makes of deleting the index on "..".
+        ("DELETE", "/collections/c/", None),
         ("PUT", "/collections/d", {"vectors": {"": PLANE, "image": PLANE}}),
     ]:
         assert lab.call(method, path, body)[0] == 400, body

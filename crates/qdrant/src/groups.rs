@@ -1,9 +1,11 @@
 //! Queries whose hits are grouped by a field. A point is in the group of each of its values, so Trellis's
 //! own `group_by`, which returns a point once, will not do.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
-use trellis_api::{Error, Result, StoredPoint, limits};
+use trellis_api::{Error, Id, Result, StoredPoint, limits};
 use trellis_filter::{Json, MAX_SPENT_IDS, group_names, strict_path};
 
 use crate::filter::InGroups;
@@ -17,8 +19,6 @@ use crate::{Answer, Backend, Points, Selection, unsupported};
 const DEFAULT_SIZE: usize = 3;
 /// A search for more groups asks for this many hits for each that is lacking.
 const HITS_PER_GROUP: usize = 3;
-/// How often values are sought, since a group may lose its points before they are searched for.
-const MAX_ROUNDS: usize = 32;
 
 /// A group's name, and its hits.
 type Group = (Value, Vec<Found>);
@@ -53,6 +53,46 @@ impl Grouping {
     }
 }
 
+/// The groups so far. Each comes from another search, so a point may change between two of them. The
+/// version that was taken first then stands for it in every group.
+#[derive(Default)]
+struct Filled {
+    groups: Vec<Group>,
+    /// Each point's first group, and its position there.
+    places: BTreeMap<Id, (usize, usize)>,
+    /// The points that have since been seen in another version.
+    changed: Vec<Id>,
+}
+
+impl Filled {
+    fn version_of(&self, id: &Id) -> Option<&Found> {
+        self.places.get(id).map(|&(group, at)| &self.groups[group].1[at])
+    }
+
+    /// Returns whether any of these hits has changed.
+    fn note_changes(&mut self, found: &[Found]) -> bool {
+        let differs =
+            |hit: &&Found| self.version_of(&hit.1.id()).is_some_and(|first| first != *hit);
+        let changed = Vec::from_iter(found.iter().filter(differs).map(|(_, hit)| hit.id()));
+        self.changed.retain(|id| !changed.contains(id));
+        self.changed.extend_from_slice(&changed);
+        !changed.is_empty()
+    }
+
+    fn without_changed(&self, search: &Search) -> Search {
+        let mut search = search.clone();
+        search.filter.excluded.extend_from_slice(&self.changed);
+        search
+    }
+
+    fn add(&mut self, name: Value, found: Vec<Found>) {
+        for (at, (_, hit)) in found.iter().enumerate() {
+            self.places.entry(hit.id()).or_insert((self.groups.len(), at));
+        }
+        self.groups.extend((!found.is_empty()).then_some((name, found)));
+    }
+}
+
 impl<B: Backend> Points<'_, B> {
     pub async fn groups(&self, form: Form) -> Result<Answer> {
         let mut request: Request = self.backend.body().await?;
@@ -84,24 +124,41 @@ impl<B: Backend> Points<'_, B> {
         wanted: &Grouping,
         selection: &Selection,
     ) -> Result<Vec<Group>> {
-        let fill = |name: Value| async move {
+        let needed = &selection.with_member(&wanted.key);
+        let fill = |search: &Search, name: Value| {
             let search = wanted.narrowed(search, InGroups::Named(name.clone()));
-            Ok::<_, Error>((name, self.find(&search, wanted.size, selection).await?))
+            async move { Ok::<_, Error>((name, self.find(&search, wanted.size, needed).await?)) }
         };
-        let mut groups: Vec<Group> = Vec::new();
-        for _ in 0..MAX_ROUNDS {
-            let known = groups.iter().map(|(name, _)| name.clone()).collect();
-            let mut names = self.nearest_names(search, wanted, known).await?;
-            let (expected, new) = (names.len(), names.split_off(groups.len()));
-            let filled: Vec<_> =
-                stream::iter(new).map(fill).buffered(AT_ONCE).try_collect().await?;
-            groups.extend(filled.into_iter().filter(|(_, found)| !found.is_empty()));
-            if groups.len() == expected {
-                groups.sort_by(|(_, a), (_, b)| a[0].0.total_cmp(&b[0].0));
-                return Ok(groups);
+        let mut filled = Filled::default();
+        // A group may lose its points before they are searched for. Another is then sought.
+        loop {
+            let known = filled.groups.iter().map(|(name, _)| name.clone()).collect();
+            let unchanged = filled.without_changed(search);
+            let mut names = self.nearest_names(&unchanged, wanted, known).await?;
+            let (expected, new) = (names.len(), names.split_off(filled.groups.len()));
+            let searches = stream::iter(new).map(|name| fill(&unchanged, name));
+            for (name, mut found) in searches.buffered(AT_ONCE).try_collect::<Vec<_>>().await? {
+                while filled.note_changes(&found) {
+                    (_, found) = fill(&filled.without_changed(search), name.clone()).await?;
+                }
+                for first in filled.changed.iter().filter_map(|id| filled.version_of(id)) {
+                    if !found.contains(first) && wanted.names_of(&first.1)?.contains(&name) {
+                        self.backend.hold_copy(&first.1)?;
+                        found.push(first.clone());
+                    }
+                }
+                found.sort_by(|a, b| a.0.total_cmp(&b.0));
+                found.truncate(wanted.size);
+                filled.add(name, found);
+            }
+            if filled.groups.len() == expected {
+                break;
             }
         }
-        Err(Error::unavailable("the groups kept losing their points; try again"))
+        let mut groups = filled.groups;
+        groups.sort_by(|(_, a), (_, b)| a[0].0.total_cmp(&b[0].0));
+        groups.iter_mut().flat_map(|(_, found)| found).for_each(|(_, hit)| selection.trim(hit));
+        Ok(groups)
     }
 
     /// Adds the nearest other names to `names`, until there are enough.
@@ -141,10 +198,7 @@ impl<B: Backend> Points<'_, B> {
         wanted: &Grouping,
         selection: &Selection,
     ) -> Result<Vec<Group>> {
-        let needed = match selection.has_payload {
-            true => Selection::whole(true, false),
-            false => Selection::of_member(&wanted.key),
-        };
+        let needed = selection.with_member(&wanted.key);
         let (mut names, mut hits) = (Vec::new(), vec![Vec::new(); wanted.limit]);
         for mut hit in
             self.find_diverse(search, mmr, (limits::MAX_K, limits::MAX_K), &needed).await?

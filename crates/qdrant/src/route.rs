@@ -85,6 +85,8 @@ impl<'a> Route<'a> {
             return None;
         }
         Some(Self(match (method, root, &Vec::from_iter(parts.take(5))[..]) {
+            // Clients make `/collections/c/` of `/collections/c/index/..`.
+            ("DELETE", ..) if path.ends_with('/') => Call::Unsupported,
             ("GET", "aliases", []) => Call::ListAliases,
             ("GET", "collections", []) => Call::ListCollections,
             ("POST", "collections", ["aliases"]) => Call::ChangeAliases,

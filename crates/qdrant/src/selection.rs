@@ -79,6 +79,20 @@ impl Selection {
         }
     }
 
+    /// This, and at least the member at `key` too.
+    pub(crate) fn with_member(&self, key: &str) -> Self {
+        let Self { mut paths, .. } = Self::of_member(key);
+        let includes = self.includes || !self.has_payload;
+        if includes {
+            paths.extend_from_slice(&self.paths);
+        } else {
+            let is_apart =
+                |path: &&String| path.split(['.', '[']).nth(1) != key.split(['.', '[']).next();
+            paths = self.paths.iter().filter(is_apart).cloned().collect();
+        }
+        Self { has_payload: true, has_vector: self.has_vector, paths, includes }
+    }
+
     /// `by_default` says whether there is a payload if the request does not say.
     pub(crate) fn new(
         payload: Option<WithPayload>,

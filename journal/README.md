@@ -338,6 +338,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-417-pandas-multi-index.md](bug-417-pandas-multi-index.md): only the first range of a MultiIndex was read.
 - [bug-418-import-ignores-sigterm.md](bug-418-import-ignores-sigterm.md): an import from S3 ignored SIGTERM while it checked its rows.
 - [bug-419-unreadable-old-manifest.md](bug-419-unreadable-old-manifest.md): one unreadable old manifest stopped `restore`, `verify` and `prune`.
+- [bug-420-append-splits-a-folders-type.md](bug-420-append-splits-a-folders-type.md): an append split the type of a folder's column.
+- [bug-421-distant-folder.md](bug-421-distant-folder.md): a distant folder gave a column or none, by how the path was spelt.
+- [bug-422-dotted-members.md](bug-422-dotted-members.md): dotted members were nested, and `name` beside `name.1` was refused.
 - [bug-423-sound-files-taken-for-a-table.md](bug-423-sound-files-taken-for-a-table.md): sound files were taken for an Iceberg table.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

@@ -1,5 +1,6 @@
 """A folder gives the same columns however it is named, and whatever is imported beside it."""
 
+import subprocess
 from pathlib import Path
 from uuid import UUID
 
@@ -7,6 +8,8 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+
+from harness import TRELLIS
 
 
 def part(folder: Path, id: int = 1) -> Path:
@@ -24,7 +27,7 @@ def test_folders_give_their_columns_however_the_path_is_spelt(
 ):
     monkeypatch.chdir(part(tmp_path / "night/day=3/shop=7"))
     (tmp_path / "link").symlink_to("night/day=3/shop=7")
-    assert "would be left out" in load(path, status=1)
+    assert "would be left out" in load(path, part(tmp_path / "other/day=3/shop=8", 2), status=1)
     load(path, "--payload")
     assert target.get([1]).payloads == [{"day": 3, "shop": 7}]
 
@@ -39,7 +42,7 @@ def test_a_documents_metadata_is_no_tables_log(load, target, tmp_path):
     assert target.count() == 1
 
 
-@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/x", *ICEBERG])
+@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/x", "_spark_metadata/0", *ICEBERG])
 def test_no_part_of_a_table_with_a_log_is_imported(load, tmp_path, monkeypatch, log):
     monkeypatch.chdir(part(tmp_path / "night/day=3/shop=7"))
     (tmp_path / "link").symlink_to("night/day=3/shop=7")
@@ -80,3 +83,56 @@ def test_one_of_several_senders_guesses_no_type(load, tmp_path):
     assert "--field size=" in load(
         part(tmp_path / "size=38"), "--payload", "--sender=1/2", status=1
     )
+
+
+@pytest.mark.parametrize("path", [".", "..", "../../lang=en/out", "../../links", "../../links/out"])
+def test_a_distant_folder_gives_its_column_however_the_path_is_spelt(
+    load, target, tmp_path, monkeypatch, path
+):
+    monkeypatch.chdir(part(tmp_path / "lang=en/out"))
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/out").symlink_to("../lang=en/out")
+    load(path, "--payload")
+    assert target.get([1]).payloads == [{"lang": "en"}]
+
+
+def test_a_folder_that_the_whole_import_is_in_needs_no_flag(load, target, tmp_path):
+    load(part(tmp_path / "run=3/a"), part(tmp_path / "run=3/b", 2) / "0.parquet")
+    assert target.count() == 2
+
+
+def test_a_folder_fills_no_null_and_adds_nothing_to_an_export(cluster, load, target, tmp_path):
+    (folder := tmp_path / "id=5/lang=en").mkdir(parents=True)
+    rows = {"id": [1, 2], "vector": [[1.0, 2.0]] * 2, "lang": ["de", None], "n": [1, 2]}
+    pq.write_table(pa.table(rows), folder / "rows")
+    load(folder / "rows", "--payload")
+    command = [TRELLIS, "export", "--url", cluster.urls[0], "--collection", target.name]
+    subprocess.run([*command, folder / "out"], check=True)
+    load(folder / "out", "--payload", "--append")
+    assert target.get([1, 2]).payloads == [{"lang": "de", "n": 1}, {"n": 2}]
+
+
+@pytest.mark.parametrize("name", ["month", "a[0]", "x."])
+@pytest.mark.parametrize(
+    "first, second, expected",
+    [("12", "01", 1), ("1.5", "0.50", 0.5), ("true", "False", False), ("01", "12", "12")],
+)
+def test_an_append_reads_any_spelling_by_the_collections_type(
+    load, target, tmp_path, name, first, second, expected
+):
+    for id, value in enumerate([first, second]):
+        load(part(tmp_path / f"{name}={value}", id), "--payload", "--append")
+    assert target.get([1]).payloads == [{name: expected}]
+
+
+def test_an_index_that_partitions_have_lost_matters_only_if_it_may_be_the_ids(
+    load, target, tmp_path
+):
+    frame = pd.DataFrame({"id": [5, 9], "vector": [[1.0, 2.0]] * 2, "shop": [7, 8]})
+    frame = frame.rename_axis("row")
+    frame.drop(columns="id").to_parquet(tmp_path / "without", partition_cols=["shop"])
+    assert "--id-column" in load(tmp_path / "without", "--payload", status=1)
+    frame.to_parquet(tmp_path / "with", partition_cols=["shop"])
+    assert "index=True" in load(tmp_path / "with", "--payload", "--id-column=row", status=1)
+    load(tmp_path / "with", "--payload")
+    assert target.get([5, 9]).payloads == [{"shop": 7}, {"shop": 8}]

@@ -34,6 +34,7 @@ def random_type(rng: random.Random, depth: int = 0) -> pa.DataType:
         return rng.choice(LEAVES)
     inner = random_type(rng, depth + 1)
     members = {"first": inner, "array": random_type(rng, depth + 1), "last": rng.choice(LEAVES)}
+    members["last.1"] = members["last"]
     return rng.choice(
         [
             pa.list_(inner),
@@ -181,14 +182,14 @@ def test_values_that_no_random_file_has_are_kept(stored, tmp_path):
     )
     pq.write_table(table, tmp_path / "f", use_deprecated_int96_timestamps=True)
     expected = {name: value for name, (_, value) in columns.items()}
-    assert stored(tmp_path / "f")[1][1] == expected | {"seller": {"id": "s", "home": {"town": "t"}}}
+    assert stored(tmp_path / "f")[1][1] == expected | {"seller": {"id": "s", "home.town": "t"}}
 
 
 PERIODS = pa.Table.from_pandas(pd.DataFrame({"x": pd.period_range("2024-01", periods=1, freq="M")}))
 UNFIT = {
     "periods of pandas": [("x", PERIODS["x"])],
     "two columns `x`": [("x", [1]), ("x", [2])],
-    "would overwrite": [("x", [1]), ("x.y", [2])],
+    "would overwrite": [("x", [{"y": 1}]), ("x.y", [2])],
     "a key twice": [("x", pa.array([[("k", 1), ("k", 2)]], pa.map_(pa.string(), pa.int8())))],
 }
 
@@ -198,3 +199,14 @@ def test_a_value_that_cannot_be_kept_is_refused(load, tmp_path, reason):
     names, columns = zip(("id", [1]), ("vector", [[1.0, 2.0]]), *UNFIT[reason], strict=True)
     pq.write_table(pa.table(list(columns), list(names)), tmp_path / "f")
     assert reason in load(tmp_path / "f", "--payload", status=1)
+
+
+def test_a_dotted_column_keeps_its_name_beside_one_that_can_have_no_members(stored, load, tmp_path):
+    rows = {"id": [1, 2], "vector": [[1.0, 2.0]] * 2, "name": ["a", None], "name.1": ["b", "c"]}
+    flattened = pd.json_normalize([{"seller": {"id": "s"}}, {"seller": None}])
+    pd.DataFrame(rows).join(flattened).to_parquet(path := tmp_path / "f")
+    assert "no filter could match" in load(path, "--payload", "--field=name.1=keyword", status=1)
+    assert {id: payload for id, (_, payload) in stored(path).items()} == {
+        1: {"name": "a", "name.1": "b", "seller": {"id": "s"}},
+        2: {"name.1": "c"},
+    }

@@ -6,7 +6,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import known_issue, matching, old_build, points, promised, within
+from lab import matching, old_build, points, promised, within
 
 from harness import random_vectors
 
@@ -114,7 +114,6 @@ def part(lab, folder, id, **columns):
     pq.write_table(table, lab.directory / folder / "0.parquet")
 
 
-@known_issue(420)
 def test_an_append_keeps_the_type_of_a_folders_column(lab):
     lab.up(1)
     part(lab, "december/month=12", 1)
@@ -124,7 +123,6 @@ def test_an_append_keeps_the_type_of_a_folders_column(lab):
     promised(lab.ask("count", filter={"must": {"key": "month", "range": {"gte": 1}}})["count"] == 2)
 
 
-@known_issue(421)
 def test_a_distant_folder_gives_the_same_payload_through_a_link(lab):
     lab.up(1)
     part(lab, "lang=en/out", 1)
@@ -134,7 +132,6 @@ def test_a_distant_folder_gives_the_same_payload_through_a_link(lab):
     promised(lab.ask("get", "a", ids=[1]) == lab.ask("get", "b", ids=[1]))
 
 
-@known_issue(422)
 def test_columns_whose_names_differ_by_a_dotted_suffix_are_imported(lab):
     lab.up(1)
     part(lab, "rows", 1, **{"name": ["a"], "name.1": ["b"]})

@@ -13,14 +13,15 @@ pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
     if fields.len() > MAX_FIELDS {
         return Err(Error::invalid(format!("declare at most {MAX_FIELDS} `fields`")));
     }
-    let is_bad = |path: &&String| {
-        path.len() > MAX_NAME_BYTES
-            || path.split('.').any(str::is_empty)
-            || path.contains(['[', ']', '"'])
-    };
+    let is_bad = |path: &&String| path.len() > MAX_NAME_BYTES || !is_path(path);
     fields.keys().find(is_bad).map_or(Ok(()), |path| {
         Err(Error::invalid(format!("the field `{path:.40}` needs a name of 1 to {MAX_NAME_BYTES} bytes, such as `a` or `a.b`")))
     })
+}
+
+/// Whether a filter can have this as a key.
+pub fn is_path(name: &str) -> bool {
+    !name.split('.').any(str::is_empty) && !name.contains(['[', ']', '"'])
 }
 
 /// Checks a point's id and payload, and gives its key and what is stored beside its vector.

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 use trellis::files::{FolderType, GoodRows};
+use trellis_api::payload::is_path;
 use trellis_client::{
     Client, Collection, CollectionSettings, Id, Point, ScrollRequest, StoredPoint,
 };
@@ -74,6 +75,17 @@ pub async fn folder_type(
     collection: &str,
     key: &str,
 ) -> Result<Option<FolderType>> {
+    if !is_path(key) {
+        let kind = |point: &StoredPoint| match serde_json::from_str::<Value>(point.payload())
+            .ok()?
+            .get(key)?
+        {
+            Value::Null => None,
+            Value::Number(_) | Value::Bool(_) => Some(FolderType::Literal),
+            _ => Some(FolderType::Text),
+        };
+        return find_map(client, collection, ScrollRequest::default(), kind).await;
+    }
     let is = |value: bool| json!({"key": key, "match": {"value": value}});
     let literal =
         json!({"should": [{"key": key, "range": {"gte": f64::MIN}}, is(true), is(false)]});
@@ -88,14 +100,23 @@ pub async fn folder_type(
 }
 
 async fn matches_any(client: &Client, collection: &str, filter: Value) -> Result<bool> {
-    let (filter, mut from) = (Some(filter.to_string()), None);
+    let filter = Some(filter.to_string());
+    let request = ScrollRequest { filter, limit: Some(1), ..ScrollRequest::default() };
+    Ok(find_map(client, collection, request, |_| Some(())).await?.is_some())
+}
+
+async fn find_map<T>(
+    client: &Client,
+    collection: &str,
+    mut request: ScrollRequest,
+    find: impl Fn(&StoredPoint) -> Option<T>,
+) -> Result<Option<T>> {
     loop {
-        let request =
-            ScrollRequest { filter: filter.clone(), from, limit: Some(1), deadline_ms: None };
-        let page = client.scroll(collection, request).await?;
-        if !page.points.is_empty() || page.next.is_none() {
-            return Ok(!page.points.is_empty());
+        let page = client.scroll(collection, request.clone()).await?;
+        let found = page.points.iter().find_map(&find);
+        if found.is_some() || page.next.is_none() {
+            return Ok(found);
         }
-        from = page.next.map(Id::from);
+        request.from = page.next.map(Id::from);
     }
 }

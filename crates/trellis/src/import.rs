@@ -187,6 +187,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     let implied = implied.unwrap_or(inputs.settings());
     let settings = chosen.over(CollectionSettings { dim, ..implied });
     settings.validate()?;
+    settings.fields.keys().try_for_each(|name| inputs.check_field(name))?;
     if let Some(existing) = &existing {
         existing::check_fillable(&client, existing, &settings, may_append).await?;
     }

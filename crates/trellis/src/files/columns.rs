@@ -83,10 +83,15 @@ impl ColumnChoice {
         outside: &[&str],
     ) -> Result<Columns> {
         let ranges = RangeIndex::all_of(footer)?;
-        // Every frame has an index, so one that nobody named is a column only if a flag names it.
+        // Every frame has an index, so one that nobody named is a column only if a flag names it. Nor is
+        // one whose values the file has lost, as each partition of a frame has, unless they may be its ids.
+        let stores = |name: &str| footer.schema().get_fields().iter().any(|it| it.name() == name);
+        let id_names = self.id_column.as_deref().map_or(DEFAULT_ID_NAMES.into(), |name| vec![name]);
+        let has_ids = self.row_ids || id_names.into_iter().any(stores);
         let is_column = |range: &&RangeIndex| {
             let name = range.column.name();
-            range.is_named() || self.id_column.as_deref() == Some(name) || self.is_ignored(name)
+            let is_flagged = self.id_column.as_deref() == Some(name) || self.is_ignored(name);
+            is_flagged || (range.is_named() && (range.fits || !has_ids))
         };
         let added = ranges.iter().filter(is_column).map(|range| &range.column);
         let fields = footer.schema().get_fields().iter().chain(added).cloned().collect();

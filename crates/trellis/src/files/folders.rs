@@ -8,6 +8,7 @@ use super::json::Json;
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 
+#[derive(PartialEq)]
 pub struct FolderColumn {
     pub name: String,
     pub value: Option<String>,
@@ -21,7 +22,7 @@ pub enum FolderType {
     Text,
     Number,
     Bool,
-    /// Each value is a number or a boolean if it is a [`literal`], and otherwise text.
+    /// Numbers and booleans.
     Literal,
 }
 
@@ -52,11 +53,12 @@ impl FolderType {
     pub(super) fn read(self, text: &str) -> Json {
         let integer = || serde_json::Number::from_i128(text.parse().ok()?).map(Value::from);
         let float = || text.parse().ok().filter(|x: &f64| !x.is_infinite()).map(Value::from);
+        let boolean = || text.to_lowercase().parse::<bool>().ok().map(Value::from);
         let value = match self {
             Self::Text => None,
             Self::Number => integer().or_else(float),
-            Self::Bool => text.to_lowercase().parse::<bool>().ok().map(Value::from),
-            Self::Literal => literal(text),
+            Self::Bool => boolean(),
+            Self::Literal => integer().or_else(float).or_else(boolean),
         };
         Json::of(value.unwrap_or_else(|| text.into()))
     }

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
@@ -13,7 +14,7 @@ use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::ReadOptions;
 use super::folders::{FolderColumn, FolderType, literal};
-use super::json::{Json, payload};
+use super::json::{Json, is_path, payload};
 use super::listing::Listed;
 use super::matrix::Matrix;
 use super::parquet::Parquet;
@@ -22,8 +23,24 @@ use super::parquet::Parquet;
 pub type Row = Result<Point, String>;
 /// Consecutive rows, some at a time.
 pub type Batches = Box<dyn Iterator<Item = Result<Vec<Row>>> + Send>;
-/// The columns that a file's folders give, with their values.
-pub type Shared = Vec<(String, Json)>;
+
+/// What the payloads of one file's rows have in common.
+pub struct Shared {
+    /// The columns that its folders give.
+    values: Vec<(String, Json)>,
+    plain: Arc<BTreeSet<String>>,
+}
+
+impl Shared {
+    pub fn payload<'a>(
+        &'a self,
+        exported: Option<String>,
+        mut own: Vec<(&'a str, Json)>,
+    ) -> Result<Option<String>, String> {
+        own.extend(self.values.iter().map(|(name, value)| (name.as_str(), value.clone())));
+        payload(exported, own, &self.plain)
+    }
+}
 
 pub struct Inputs {
     files: Vec<Input>,
@@ -40,6 +57,8 @@ struct Input {
     listed: Listed,
     format: Format,
     rows: Range<u64>,
+    /// The columns of its payloads that are not objects.
+    plain: Arc<BTreeSet<String>>,
 }
 
 enum Format {
@@ -48,17 +67,8 @@ enum Format {
 }
 
 impl Format {
-    fn open(listed: &Listed, options: &ReadOptions) -> Result<Self> {
-        let format = Self::recognise(listed, options)?;
-        // Only Parquet is written in partitions. Other files and exports are merely kept in such folders.
-        let is_partition = matches!(&format, Self::Parquet(it) if it.settings.is_none());
-        let columns = listed.columns.iter().filter(|column| is_partition || !column.is_above);
-        options.columns.allow_left_out(columns.map(|column| column.name.as_str()))?;
-        Ok(format)
-    }
-
     /// A file's magic bytes decide, or its extension if its format has none.
-    fn recognise(Listed { name, path, columns }: &Listed, options: &ReadOptions) -> Result<Self> {
+    fn open(Listed { name, path, columns }: &Listed, options: &ReadOptions) -> Result<Self> {
         let mut start = Vec::new();
         File::open(path)?.take(6).read_to_end(&mut start)?;
         let extension =
@@ -75,6 +85,11 @@ impl Format {
                 "its format is unknown; give Parquet, .npy, or a file of the .fbin or .fvecs family"
             )
         }
+    }
+
+    /// Whether a folder may give it a column. An export is whole, and a file's own column comes first.
+    fn takes(&self, column: &str) -> bool {
+        !matches!(self, Self::Parquet(it) if it.settings.is_some() || it.stores(column))
     }
 
     /// Ranges of rows that cover the file. Each is cheap to begin reading at.
@@ -94,6 +109,15 @@ impl Format {
 }
 
 impl Input {
+    fn choose_payload(&mut self, options: &ReadOptions) {
+        self.listed.columns.retain(|column| options.columns.is_payload(&column.name));
+        let mut plain = BTreeSet::from_iter(self.listed.columns.iter().map(|it| it.name.clone()));
+        if let Format::Parquet(parquet) = &self.format {
+            plain.extend(parquet.plain_columns());
+        }
+        self.plain = plain.into();
+    }
+
     /// Fails if pandas gave the rows other numbers than they are to get, since those may be their ids.
     fn check_numbering(&self, first_id: u64) -> Result<()> {
         let Format::Parquet(parquet) = &self.format else { return Ok(()) };
@@ -111,21 +135,41 @@ impl Input {
     }
 }
 
+/// Fails unless a flag says what becomes of each column that the files are partitioned by. A folder that
+/// the whole import is in is only where it is kept. So is any above a matrix, which has no partitions.
+fn allow_left_out(files: &[Input], options: &ReadOptions) -> Result<()> {
+    let first = files.iter().take(1).flat_map(|file| &file.listed.columns);
+    let common = Vec::from_iter(
+        first.filter(|column| files.iter().all(|file| file.listed.columns.contains(column))),
+    );
+    files.iter().try_for_each(|Input { listed, format, .. }| {
+        let is_place = |column: &FolderColumn| {
+            column.is_above && (common.contains(&column) || matches!(format, Format::Matrix(_)))
+        };
+        let partitions = listed.columns.iter().filter(|column| !is_place(column));
+        let allowed = options.columns.allow_left_out(partitions.map(|it| it.name.as_str()));
+        allowed.with_context(|| format!("cannot import {}", listed.name))
+    })
+}
+
 impl Inputs {
     pub fn open(listed: Vec<Listed>, options: &ReadOptions) -> Result<Self> {
         let formats: Vec<_> = listed.par_iter().map(|file| Format::open(file, options)).collect();
         let mut files = Vec::<Input>::new();
         for (mut listed, format) in listed.into_iter().zip(formats) {
             let format = format.with_context(|| format!("cannot import {}", listed.name))?;
-            listed.columns.retain(|column| options.columns.is_payload(&column.name));
+            listed.columns.retain(|column| format.takes(&column.name));
             let start = files.last().map_or(0, |last| last.rows.end);
             let end = start.checked_add(format.parts().last().map_or(0, |last| last.end));
             files.push(Input {
                 listed,
                 format,
                 rows: start..end.context("the files claim too many rows")?,
+                plain: Arc::default(),
             });
         }
+        allow_left_out(&files, options)?;
+        files.iter_mut().for_each(|file| file.choose_payload(options));
         let with_dim = files.iter().find_map(|file| Some((file.format.describe().0?, file)));
         let (dim, first) = with_dim.context("there are no rows with vectors to import")?;
         let id_type = first.format.describe().1;
@@ -193,6 +237,19 @@ impl Inputs {
         given.iter().flat_map(own).find(|part| !given.contains(part))
     }
 
+    /// Fails if a column of this name goes where a filter on it would not look.
+    pub fn check_field(&self, name: &str) -> Result<()> {
+        self.files.iter().try_for_each(|Input { listed, plain, .. }| {
+            ensure!(
+                !plain.contains(name) || is_path(name, plain),
+                "no filter could match `{name}` of {}, since a column that is no structure has the \
+                 first part of that name; rename one, or give --ignore-column",
+                listed.name
+            );
+            Ok(())
+        })
+    }
+
     pub(super) fn row_count(&self) -> u64 {
         self.files.last().map_or(0, |last| last.rows.end)
     }
@@ -216,7 +273,9 @@ impl Inputs {
 
     /// Whether some value of a folders' column could be read as text or as something else.
     pub fn is_ambiguous(&self, name: &str) -> bool {
-        self.folder_values(name).any(|text| literal(text).is_some())
+        let is_text =
+            |text| matches!(FolderType::Literal.read(text), Json::Scalar(it) if it.is_string());
+        !self.folder_values(name).all(is_text)
     }
 
     /// Whether a folders' column would have another type if the import had other folders too.
@@ -247,18 +306,18 @@ impl Inputs {
 
     /// Reads one of [`Self::parts`], or any of its rows if it [can seek](Self::can_seek).
     pub(super) fn read(&self, rows: Range<u64>) -> Batches {
-        let Input { listed, format, rows: own } = self.file_of(rows.start);
+        let Input { listed, format, rows: own, plain } = self.file_of(rows.start);
         let (within, first_id) =
             (rows.start - own.start..rows.end - own.start, self.first_id + own.start);
         let value = |FolderColumn { name, value, .. }: &FolderColumn| {
             Some((name.clone(), self.folder_types[name].read(value.as_deref()?)))
         };
-        let mut shared = Shared::from_iter(listed.columns.iter().filter_map(value));
-        shared.retain(|(_, value)| !matches!(value, Json::Null));
+        let mut values = Vec::from_iter(listed.columns.iter().filter_map(value));
+        values.retain(|(_, value)| !matches!(value, Json::Null));
+        let shared = Shared { values, plain: plain.clone() };
         let batches = match format {
             Format::Matrix(matrix) => {
-                let values = shared.iter().map(|(name, value)| (name.as_str(), value.clone()));
-                let payload = payload(None, values.collect()).map_err(anyhow::Error::msg);
+                let payload = shared.payload(None, Vec::new()).map_err(anyhow::Error::msg);
                 Box::new([payload.and_then(|it| matrix.read(within, first_id, it))].into_iter())
             }
             Format::Parquet(parquet) => parquet.read(within.start, first_id, shared),

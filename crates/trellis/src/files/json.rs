@@ -1,6 +1,6 @@
 //! The JSON of a payload as it is put together. Unlike a [`Value`], it keeps every digit of a number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use serde_json::Value;
@@ -54,9 +54,13 @@ impl Json {
 }
 
 /// A row's payload: the JSON that it was exported with, if any, and the values of columns.
+///
+/// To a filter, `a.b` is the member `b` of `a`, so that is where such a column goes. It keeps its whole
+/// name if `a` is among the `plain` columns, which can have no members.
 pub fn payload(
     exported: Option<String>,
     values: Vec<(&str, Json)>,
+    plain: &BTreeSet<String>,
 ) -> Result<Option<String>, String> {
     if values.is_empty() {
         return Ok(exported);
@@ -64,13 +68,24 @@ pub fn payload(
     let Ok(Json::Object(mut members)) = Json::parse(exported.as_deref().unwrap_or("{}")) else {
         return Err("its payload is not a JSON object".into());
     };
-    values.into_iter().try_for_each(|(column, value)| add_column(&mut members, column, value))?;
+    for (column, value) in values {
+        add_column(&mut members, column, is_path(column, plain), value)?;
+    }
     Ok(Some(Json::Object(members).text()))
 }
 
-/// Adds a column's value. To a filter, `a.b` is the member `b` of `a`, so that is where such a column goes.
-pub fn add_column(members: &mut Members, column: &str, value: Json) -> Result<(), String> {
-    let is_path = column.split('.').all(|name| !name.is_empty());
+/// Whether a column goes where its name leads a filter.
+pub fn is_path(column: &str, plain: &BTreeSet<String>) -> bool {
+    trellis_api::payload::is_path(column)
+        && column.match_indices('.').all(|(at, _)| !plain.contains(&column[..at]))
+}
+
+fn add_column(
+    members: &mut Members,
+    column: &str,
+    is_path: bool,
+    value: Json,
+) -> Result<(), String> {
     let mut names = column.splitn(if is_path { MAX_PAYLOAD_DEPTH } else { 1 }, '.');
     let clash = || format!("`{column}` would overwrite another value of its payload");
     let mut place = members.entry(names.next().unwrap_or_default().into()).or_default();

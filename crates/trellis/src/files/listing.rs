@@ -9,7 +9,7 @@ use uuid::Uuid;
 use super::folders::FolderColumn;
 
 /// Folders whose log says which of the files beside them are current.
-pub const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
+pub const TABLE_LOGS: [&str; 3] = ["_delta_log", ".hoodie", "_spark_metadata"];
 /// Iceberg's log is a folder of this name, if it has [such files](is_iceberg_log).
 pub const ICEBERG_LOG: &str = "metadata";
 
@@ -30,11 +30,10 @@ pub struct Listed {
 }
 
 impl Listed {
-    /// `above` leads to the folder that the user named, and `below` from there to the file.
-    pub fn new(name: String, path: PathBuf, above: &[String], below: &[String]) -> Self {
-        let folders = above.iter().map(|it| (it, true)).chain(below.iter().map(|it| (it, false)));
+    /// The file is in all of `folders`, of which `below` are under the one that the user named.
+    pub fn new(name: String, path: PathBuf, folders: &[String], below: &[String]) -> Self {
         let mut columns = Vec::<FolderColumn>::new();
-        for column in folders.filter_map(|(folder, is_above)| FolderColumn::of(folder, is_above)) {
+        for column in folders.iter().filter_map(|it| FolderColumn::of(it, !below.contains(it))) {
             columns.retain(|outer| outer.name != column.name);
             columns.push(column);
         }
@@ -45,28 +44,24 @@ impl Listed {
 /// A file itself, or a folder's files at any depth, in the order of their names.
 pub fn list(path: &Path) -> Result<Vec<Listed>> {
     let mut files = Vec::new();
-    folders_above(path)
-        .and_then(|above| add(path, &above, &[], &mut files))
-        .with_context(|| format!("cannot import {}", path.display()))?;
+    add(path, &[], &mut files).with_context(|| format!("cannot import {}", path.display()))?;
     ensure!(!files.is_empty(), "cannot import {}: the folder has no files of data", path.display());
     Ok(files)
 }
 
-/// The folders that `path` names, and the partitions that it is directly in, however it is spelt.
-fn folders_above(path: &Path) -> Result<Vec<String>> {
-    let is_file = !fs::metadata(path)?.is_dir();
-    let names = |path: &Path| {
-        let names = path.components().rev().skip(is_file.into()).map_while(|name| match name {
+/// The folders that a file is in, outermost first: its real ones, and then those of links that lead to it.
+fn folders_of(file: &Path) -> Result<Vec<String>> {
+    let folder = |file: PathBuf| file.parent().map(Path::to_owned).unwrap_or_default();
+    let spelt = folder(std::path::absolute(file)?);
+    let mut names = Vec::new();
+    for path in [&spelt, &fs::canonicalize(&spelt)?, &folder(fs::canonicalize(file)?)] {
+        names.extend(path.components().rev().map_while(|name| match name {
             Component::Normal(name) => Some(name.to_string_lossy().into_owned()),
             _ => None,
-        });
-        Vec::from_iter(names)
-    };
-    // A pipe has no real path, and is refused later.
-    let real = fs::canonicalize(path).unwrap_or_default();
-    real.ancestors().try_for_each(refuse_table)?;
-    let partitions = names(&real).into_iter().take_while(|name| name.contains('='));
-    Ok(Vec::from_iter(names(path).into_iter().chain(partitions)).into_iter().rev().collect())
+        }));
+    }
+    names.reverse();
+    Ok(names)
 }
 
 fn refuse_table(folder: &Path) -> Result<()> {
@@ -83,15 +78,21 @@ pub fn refuse_log(log: impl std::fmt::Display) -> Result<()> {
     )
 }
 
-fn add(path: &Path, above: &[String], names: &[String], files: &mut Vec<Listed>) -> Result<()> {
+fn add(path: &Path, names: &[String], files: &mut Vec<Listed>) -> Result<()> {
     let metadata = fs::metadata(path)?;
-    if !names.is_empty() && path.is_symlink() {
-        fs::canonicalize(path)?.ancestors().try_for_each(refuse_table)?;
+    if names.is_empty() || path.is_symlink() {
+        // A pipe has no real path, and is refused below.
+        fs::canonicalize(path).unwrap_or_default().ancestors().try_for_each(refuse_table)?;
     }
     if !metadata.is_dir() {
         ensure!(metadata.is_file(), "it is not a regular file, and must be read more than once");
         let folders = &names[..names.len().saturating_sub(1)];
-        files.push(Listed::new(path.display().to_string(), path.to_owned(), above, folders));
+        files.push(Listed::new(
+            path.display().to_string(),
+            path.to_owned(),
+            &folders_of(path)?,
+            folders,
+        ));
         return Ok(());
     }
     let mut entries = fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()?;
@@ -99,7 +100,7 @@ fn add(path: &Path, above: &[String], names: &[String], files: &mut Vec<Listed>)
     for entry in entries {
         let name = entry.file_name().to_string_lossy().into_owned();
         if is_data(&name)? {
-            add(&entry.path(), above, &[names, &[name]].concat(), files)?;
+            add(&entry.path(), &[names, &[name]].concat(), files)?;
         }
     }
     Ok(())

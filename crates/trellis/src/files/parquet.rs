@@ -1,5 +1,6 @@
 //! Parquet files with a column of vectors, and perhaps others for ids and payloads.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::ArrayRef;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::properties::ReaderProperties;
 use parquet::file::serialized_reader::SerializedRowGroupReader;
@@ -18,7 +20,7 @@ use trellis_client::{CollectionSettings, IdType, Part, Point};
 use super::columns::Columns;
 use super::folders::FolderType;
 use super::inputs::{Batches, Row, Shared};
-use super::json::{Json, payload};
+use super::json::Json;
 use super::pandas::{self, RangeIndex};
 use super::records::Records;
 use super::values::{to_id, to_json};
@@ -107,6 +109,27 @@ impl Parquet {
 
     pub fn id_type(&self) -> Option<IdType> {
         self.columns.ids.as_ref().map(|&(_, id_type)| id_type)
+    }
+
+    pub fn stores(&self, column: &str) -> bool {
+        self.metadata.file_metadata().schema().get_fields().iter().any(|it| it.name() == column)
+    }
+
+    /// The payload's columns that hold something other than objects. One that has only nulls holds
+    /// nothing: pandas leaves such a column where it has flattened objects of which some were missing.
+    pub fn plain_columns(&self) -> impl Iterator<Item = String> {
+        let chunks = self.metadata.row_groups().iter().flat_map(|group| group.columns());
+        let filled = chunks.filter(|chunk| {
+            let nulls = chunk.statistics().and_then(|it| it.null_count_opt());
+            nulls != Some(chunk.num_values() as u64)
+                && chunk.column_descr().logical_type_ref() != Some(&LogicalType::Unknown)
+        });
+        let filled = BTreeSet::from_iter(filled.map(|it| it.column_path().parts()[0].as_str()));
+        let plain = self.columns.payload.iter().filter(move |column| {
+            let is_list = column.get_basic_info().converted_type() == ConvertedType::LIST;
+            (column.is_primitive() || is_list) && filled.contains(column.name())
+        });
+        plain.map(|column| column.name().to_owned())
     }
 
     pub fn ranges(&self) -> &[RangeIndex] {
@@ -212,13 +235,7 @@ impl RowCursor {
                 value => values.push((column.name(), value)),
             }
         }
-        // Some writers keep a column in the file as well as in its folders.
-        for (name, value) in shared {
-            if values.iter().all(|(own, _)| own != name) {
-                values.push((name, value.clone()));
-            }
-        }
-        Ok(Point { payload: payload(exported, values)?, ..Point::new(id, vector?) })
+        Ok(Point { payload: shared.payload(exported, values)?, ..Point::new(id, vector?) })
     }
 }
 

@@ -53,7 +53,8 @@ pub async fn download(place: &str, folder: &Path, progress: &ProgressBar) -> Res
             progress.inc(bytes.len() as u64);
         }
         names.pop();
-        Ok(Listed::new(format!("{SCHEME}{bucket}/{}", object.location), path, &above, &names))
+        let folders = [&above[..], &names].concat();
+        Ok(Listed::new(format!("{SCHEME}{bucket}/{}", object.location), path, &folders, &names))
     };
     stream::iter(objects).map(fetch).buffered(OBJECTS_AT_ONCE).try_collect().await
 }

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use trellis_client::Id;
 use uuid::Uuid;
 
-use super::json::{Json, Members, add_column};
+use super::json::{Json, Members};
 use super::times;
 
 const RAW_BYTES: &str = "holds raw bytes, which JSON cannot";
@@ -52,8 +52,9 @@ pub fn to_json(array: &dyn Array, row: usize, leaves: &[Meaning]) -> Result<Json
         DataType::Struct(fields) => {
             let (mut members, mut leaves) = (Members::new(), leaves);
             for (field, member) in fields.iter().zip(array.as_struct().columns()) {
-                add_column(&mut members, field.name(), to_json(member, row, leaves)?)
-                    .map_err(|clash| format!("has a clash: {clash}"))?;
+                if members.insert(field.name().clone(), to_json(member, row, leaves)?).is_some() {
+                    return Err(format!("has two members `{}`", field.name()));
+                }
                 leaves = &leaves[leaf_count(field.data_type())..];
             }
             Ok(Json::Object(members))

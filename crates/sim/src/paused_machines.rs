@@ -20,7 +20,7 @@ use crate::world::{Stall, World};
 const SEEDS: u64 = 8;
 const PAUSE: Duration = Duration::from_secs(4);
 
-fn busy_world(seed: u64, servers: usize) -> World {
+pub fn busy_world(seed: u64, servers: usize) -> World {
     growing_world(seed, servers, None)
 }
 

@@ -236,7 +236,7 @@ pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
         Fault::Noise => world.network.noise = 0.0,
         Fault::PacketLoss => world.network.packet_loss.clear(),
         Fault::SlowBatons => world.network.baton_delay = Duration::ZERO,
-        Fault::SlowDisk => world.machines[server].disk_delay = world.scenario.disk_delay,
+        Fault::SlowDisk => world.recover_disk(server),
         Fault::FullDisk => disk.set_faults(Faults { full: false, ..disk.faults() }),
         Fault::FailingSyncs => disk.set_faults(Faults { fail_syncs: false, ..disk.faults() }),
         Fault::FailingReads => disk.set_faults(Faults { fail_reads: false, ..disk.faults() }),

@@ -74,15 +74,9 @@ impl World {
                 self.transmit(server, machine_at(&to), SimConnection::Control, message);
             }
             Output::Job(job) => {
-                let disk_delay = self.machines[server].disk_delay;
-                let delay = self.rng.delay(match job.lane() {
-                    Lane::Link => HANDOVER,
-                    Lane::Log | Lane::Quick | Lane::Transfer => disk_delay,
-                    Lane::Slow | Lane::Plan => 10 * disk_delay,
-                });
                 let number = self.take_number();
                 self.process(server).jobs.insert(number, job);
-                self.schedule(server, delay, ServerEvent::Job(number));
+                self.schedule_job(server, number);
             }
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
@@ -138,13 +132,54 @@ impl World {
     /// Runs a job, which does all of its work at one instant. Its node gets the result a little
     /// later.
     pub(super) fn run_job(&mut self, server: usize, number: u64) {
-        let done = self.process(server).jobs.remove(&number).expect("a job runs once").run();
-        self.give(server, Input::Done(done));
+        let Some(job) = self.process(server).jobs.remove(&number) else { return };
+        self.give(server, Input::Done(job.run()));
+    }
+
+    fn schedule_job(&mut self, server: usize, number: u64) {
+        let disk_delay = self.machines[server].disk_delay;
+        let usual = match self.process(server).jobs[&number].lane() {
+            Lane::Link => HANDOVER,
+            Lane::Log | Lane::Quick | Lane::Transfer => disk_delay,
+            Lane::Slow | Lane::Plan => 10 * disk_delay,
+        };
+        let delay = self.rng.delay(usual);
+        self.schedule(server, delay, ServerEvent::Job(number));
+    }
+
+    /// Gives a slow disk its usual speed. Each job under way gets a second time to end, as if it
+    /// began now, and ends at the earlier.
+    pub fn recover_disk(&mut self, server: usize) {
+        let machine = &mut self.machines[server];
+        machine.disk_delay = self.scenario.disk_delay;
+        let under_way = machine.process.iter().flat_map(|process| process.jobs.keys().copied());
+        for number in Vec::from_iter(under_way) {
+            self.schedule_job(server, number);
+        }
     }
 
     /// Hands an input to the control thread, from another thread of the same process.
     pub(super) fn give(&mut self, server: usize, input: Input) {
         let delay = self.rng.delay(HANDOVER);
         self.schedule(server, delay, ServerEvent::Control(ControlEvent::Input(input)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::paused_machines::busy_world;
+
+    #[test]
+    fn jobs_that_began_on_a_slow_disk_end_soon_after_it_recovers() {
+        let mut world = busy_world(0, 3);
+        world.machines[0].disk_delay = Duration::from_secs(3600);
+        world.run_for(Duration::from_secs(1));
+        let slowed = Vec::from_iter(world.process(0).jobs.keys().copied());
+        assert!(!slowed.is_empty());
+
+        world.recover_disk(0);
+        world.run_for(Duration::from_secs(1));
+        assert!(slowed.iter().all(|number| !world.process(0).jobs.contains_key(number)));
     }
 }

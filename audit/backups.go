@@ -122,16 +122,30 @@ func (r *recording) pruneAndDamage(collection string, clients *filters.Clients) 
 	if name == "" {
 		return fmt.Errorf("it failed on a whole cluster")
 	}
+	// A backup whose coordinator was killed counts as running until its files are ten minutes old.
+	longAgo := time.Now().Add(-11 * time.Minute)
+	if err := filepath.WalkDir(filepath.Join(r.backupPlace(), collection), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return os.Chtimes(path, longAgo, longAgo)
+	}); err != nil {
+		return err
+	}
 	if _, err := r.inPlace("prune", collection, "--keep", "1"); err != nil {
-		log.Print("no backup was damaged: ", err) // a coordinator that was killed counts as running for ten minutes
-		return nil
+		return err
 	}
 	if err := r.judgeRestore(collection, name, history.Span{From: sent, To: r.log.Now()}, clients); err != nil {
 		return err
 	}
 	var files []string
 	err := filepath.WalkDir(filepath.Join(r.backupPlace(), collection), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		// Empty files only mark a backup's cluster, or that it was pruned.
+		info, err := entry.Info()
+		if err == nil && info.Size() > 0 {
 			files = append(files, path)
 		}
 		return err

@@ -64,7 +64,7 @@ pub struct Config {
     /// Write each line of the log as a JSON object
     #[arg(long, env = "TRELLIS_LOG_JSON")]
     pub log_json: bool,
-    /// All that the process may use, such as 8GiB [default: half of the machine's]
+    /// All that the process may use, such as 8GiB [default: half of the machine's, or of the cgroup's limit]
     #[arg(long, env = "TRELLIS_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Its failure zone; a partition's replicas go to different zones where they can

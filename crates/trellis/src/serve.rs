@@ -18,7 +18,7 @@ const MAX_QUEUED_LINES: usize = 10_000;
 pub struct Args {
     #[command(flatten)]
     settings: Config,
-    /// A TOML file whose keys are the flags above but the last three, with `_` for `-`
+    /// A TOML file whose keys are the flags above, with `_` for `-`, except --revive, --moved and --without-witness
     #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// Exit when standard input closes, so as never to outlive the program that started this one

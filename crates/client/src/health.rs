@@ -54,6 +54,19 @@ impl ServerHealth {
         self.load_score(now()).is_some()
     }
 
+    /// Whether the server has failed this client, whatever its peers say of it.
+    pub fn has_failed(&self) -> bool {
+        let detector = self.detector.lock();
+        detector.is_ejected(self.server, now()) || detector.stalls.has(self.server)
+    }
+
+    /// The client has left this address. Calls that still wait there end if it is silent, and the
+    /// server starts afresh at its next.
+    pub fn retire(&self) {
+        self.hear_report(None);
+        self.detector.lock().forget(self.server);
+    }
+
     /// Records the load and backlog that the server sent with a batch of answers.
     pub fn hear_answers(&self, load: f32, backlog: u32) {
         self.load.store(load.to_bits(), Relaxed);

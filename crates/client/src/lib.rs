@@ -28,6 +28,7 @@ mod call;
 mod health;
 mod import;
 mod layouts;
+mod members;
 mod queues;
 mod resend;
 mod routes;

@@ -2,7 +2,6 @@
 //!
 //! Routes are only hints. Any server answers any call, so stale ones cost a hand-off and no more.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -17,8 +16,9 @@ use trellis_types::{Moment, ServerId};
 
 use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
-use crate::health::{self, SharedDetector};
+use crate::health;
 use crate::layouts::{Advice, Layouts};
+use crate::members::{Members, ask_at, has_majority, up};
 use crate::server::{Server, dial};
 
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,15 +28,12 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(300);
 const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Routes {
-    /// The server that the client first connected to. It is always reached by the URL that the user
-    /// gave, which may work where the server's advertised URL does not.
-    seed: Arc<Server>,
-    /// Whether every call goes to `seed`, so that no routes are needed.
+    /// The server that the client first connected to, and the URL by which it did.
+    seed: (ServerId, String),
+    /// Whether calls go only to URLs that the user gave, so that no routes are needed.
     pinned: bool,
     pub dialer: Dialer,
-    detector: SharedDetector,
-    /// The known servers, by id. Never empty.
-    servers: ArcSwap<BTreeMap<ServerId, Arc<Server>>>,
+    members: Members,
     /// The biases, and when they last changed.
     biases: ArcSwap<(LoadBiases, Moment)>,
     round_robin: AtomicUsize,
@@ -52,18 +49,31 @@ impl Routes {
         pinned: bool,
         layouts: Arc<Layouts>,
     ) -> Result<Arc<Self>> {
-        let (dialer, pinned) = (Dialer::new(&access)?, pinned || access.behind_proxy);
+        let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
         let urls: Vec<_> = access.url.split(',').map(str::trim).collect();
         for (index, &url) in urls.iter().enumerate() {
-            let server = Server::new(&dialer, &health::new_detector(), 0, url, 1)?;
-            match server.routes(DISCOVER_TIMEOUT, Default::default()).await {
+            match ask_at(&dialer, url, DISCOVER_TIMEOUT).await {
                 Ok(reply) => {
                     if access.cluster.is_none() {
                         compare(&dialer, url, &reply.cluster, &urls[index + 1..]).await?;
                     }
                     dialer.keep_to(&reply.cluster)?;
-                    return Self::start(dialer, url, pinned, layouts, &reply);
+                    let members = Members::new(dialer.clone(), &urls, url, &reply)?;
+                    if access.behind_proxy && !pinned {
+                        members.add_proxies();
+                    }
+                    let routes = Self {
+                        seed: (ServerId(reply.answered_by), url.to_owned()),
+                        pinned: pinned || access.behind_proxy,
+                        dialer,
+                        members,
+                        biases: ArcSwap::default(),
+                        round_robin: 0.into(),
+                        layouts,
+                        refresh_now: Arc::default(),
+                    };
+                    return Ok(routes.start(&reply).await);
                 }
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
                 // Something took the connection, and gave no answer in gRPC.
@@ -77,33 +87,17 @@ impl Routes {
         Err(Error::unavailable(format!("no Trellis server answers at {}", failures.join(" or "))))
     }
 
-    fn start(
-        dialer: Dialer,
-        url: &str,
-        pinned: bool,
-        layouts: Arc<Layouts>,
-        reply: &proto::Routes,
-    ) -> Result<Arc<Self>> {
-        let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
-        let (detector, threads) = (health::new_detector(), own.map_or(1, |own| own.threads));
-        let seed = Server::new(&dialer, &detector, reply.answered_by, url, threads)?;
-        let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
-        let routes = Arc::new(Self {
-            seed,
-            pinned,
-            dialer,
-            detector,
-            servers,
-            biases: ArcSwap::default(),
-            round_robin: 0.into(),
-            layouts,
-            refresh_now: Arc::default(),
-        });
-        if !pinned {
-            routes.learn_servers(reply);
+    async fn start(self, reply: &proto::Routes) -> Arc<Self> {
+        let routes = Arc::new(self);
+        if !routes.pinned {
+            routes.learn_servers(reply, &[routes.seed.0]);
+            if !has_majority(reply) {
+                routes.fetch(Default::default(), ROUTES_TIMEOUT).await.ok();
+            }
             tokio::spawn(keep_current(Arc::downgrade(&routes), routes.refresh_now.clone()));
+            tokio::spawn(keep_looking(Arc::downgrade(&routes)));
         }
-        Ok(routes)
+        routes
     }
 
     /// The server to coordinate a search for `vector`, apart from those already tried, and the route to
@@ -115,7 +109,7 @@ impl Routes {
         tried: &[ServerId],
     ) -> Option<(Arc<Server>, Vec<u8>)> {
         if !self.pinned {
-            let (servers, now) = (self.servers.load(), health::now());
+            let (servers, now) = (self.members.servers.load(), health::now());
             let biases = &self.biases.load().0;
             let load_score = |id| {
                 let server = servers.get(&id).filter(|_| !tried.contains(&id))?;
@@ -133,11 +127,14 @@ impl Routes {
     }
 
     /// Picks an untried server, round robin. An unhealthy server is picked only if no healthy one
-    /// is left.
+    /// is left, and one that is only said to be down before one that has failed this client.
     pub fn any_server(&self, tried: &[ServerId]) -> Option<Arc<Server>> {
-        let servers = self.servers.load();
+        let servers = self.members.servers.load();
         let untried = servers.values().filter(|server| !tried.contains(&server.id));
         let mut choices: Vec<_> = untried.clone().filter(|s| s.health.is_usable()).collect();
+        if choices.is_empty() {
+            choices.extend(untried.clone().filter(|server| !server.health.has_failed()));
+        }
         if choices.is_empty() {
             choices.extend(untried);
         }
@@ -145,16 +142,18 @@ impl Routes {
         Some(choices[next].clone())
     }
 
+    /// The servers whose ids are known, which those behind further proxies are not.
     pub fn servers(&self) -> Vec<Arc<Server>> {
-        self.servers.load().values().cloned().collect()
+        let servers = self.members.servers.load();
+        servers.values().filter(|it| !self.pinned || it.id == self.seed.0).cloned().collect()
     }
 
     pub fn server_count(&self) -> usize {
-        self.servers.load().len()
+        self.members.servers.load().len()
     }
 
     pub async fn connect_all(&self) {
-        let servers = self.servers.load_full();
+        let servers = self.members.servers.load_full();
         let healthy = servers.values().filter(|server| server.health.is_usable());
         futures::future::join_all(healthy.map(Server::connect)).await;
     }
@@ -180,12 +179,11 @@ impl Routes {
     /// routes are still the best guess. A new map is downloaded by a task of its own, so that the
     /// client goes on learning which servers are up.
     async fn refresh(self: &Arc<Self>) {
-        let collections = self.layouts.followed();
-        if collections.is_empty() {
-            self.fetch(Default::default(), ROUTES_TIMEOUT).await.ok();
-        }
-        for collection in collections {
-            if self.update(&collection, true, ROUTES_TIMEOUT).await == Ok(false)
+        let mut has_servers = false;
+        for collection in self.layouts.followed() {
+            let updated = self.update(&collection, true, ROUTES_TIMEOUT).await;
+            has_servers |= updated.is_ok();
+            if updated == Ok(false)
                 && let Ok(turn) = self.layouts.downloading.clone().try_lock_owned()
             {
                 let routes = self.clone();
@@ -197,6 +195,9 @@ impl Routes {
                     }
                 });
             }
+        }
+        if !has_servers {
+            self.fetch(Default::default(), ROUTES_TIMEOUT).await.ok();
         }
     }
 
@@ -217,61 +218,47 @@ impl Routes {
     /// Asks for routes, and updates the servers from them.
     ///
     /// A server that is cut off reports all the others as down. So if a reply shows no majority up,
-    /// more servers are asked, and the reply that shows the most servers up is used.
+    /// servers that it calls down are asked, and the reply that shows the most servers up is used.
     async fn fetch(
         &self,
         request: proto::RoutesRequest,
         timeout: Duration,
     ) -> Result<proto::Routes> {
-        let up = |reply: &proto::Routes| reply.servers.iter().filter(|s| s.load.is_some()).count();
         let mut best = Err(Error::unavailable("no server is known"));
-        let mut tried = Vec::new();
-        while let Some(server) = self.any_server(&tried).filter(|_| tried.len() < MAX_TRIES) {
+        // `covered` has those that were tried, and those on the same side of a cut as any of them.
+        let (mut tried, mut covered) = (Vec::new(), Vec::new());
+        while let Some(server) = self.any_server(&covered).filter(|_| tried.len() < MAX_TRIES) {
             tried.push(server.id);
             let answer = self.ask(&server, request.clone(), timeout).await;
+            covered.extend(answer.iter().flat_map(up).chain([server.id]));
             if let Ok(reply) = &answer
-                && Arc::ptr_eq(&server, &self.seed)
+                && server.url == self.seed.1
             {
                 // The seed may have been upgraded since it gave no id.
                 self.dialer.keep_to(&reply.cluster)?;
             }
             match answer {
-                Ok(reply) if 2 * up(&reply) > reply.servers.len() => {
+                Ok(reply) if has_majority(&reply) => {
                     best = Ok(reply);
                     break;
                 }
-                Ok(reply) if best.as_ref().is_ok_and(|best| up(best) >= up(&reply)) => {}
+                Ok(reply)
+                    if best.as_ref().is_ok_and(|best| up(best).count() >= up(&reply).count()) => {}
                 Ok(reply) => best = Ok(reply),
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
                 Err(failure) => best = best.map_err(|_| failure.into()),
             }
         }
-        best.inspect(|reply| self.learn_servers(reply))
+        best.inspect(|reply| self.learn_servers(reply, &tried))
     }
 
-    fn learn_servers(&self, reply: &proto::Routes) {
+    fn learn_servers(&self, reply: &proto::Routes, asked: &[ServerId]) {
         let (biases, now) = (self.biases.load(), health::now());
         if now >= biases.1 + ROUTES_PERIOD / 2 {
             let loads = reply.servers.iter().filter_map(|s| Some((ServerId(s.id), s.load?)));
             self.biases.store(Arc::new((biases.0.after(loads.collect()), now)));
         }
-        let known = self.servers.load();
-        let mut servers = BTreeMap::new();
-        for route in &reply.servers {
-            let server = match known.get(&ServerId(route.id)) {
-                Some(server) if server.url == route.url || server.id == self.seed.id => {
-                    Ok(server.clone())
-                }
-                _ => Server::new(&self.dialer, &self.detector, route.id, &route.url, route.threads),
-            };
-            if let Ok(server) = server {
-                server.health.hear_report(route.load);
-                servers.insert(server.id, server);
-            }
-        }
-        if !servers.is_empty() {
-            self.servers.store(Arc::new(servers));
-        }
+        self.members.learn(reply, asked);
     }
 }
 
@@ -279,8 +266,7 @@ impl Routes {
 /// of the two is meant.
 async fn compare(dialer: &Dialer, first: &str, cluster: &str, others: &[&str]) -> Result<()> {
     let differs = async |url: &str| {
-        let server = Server::new(dialer, &health::new_detector(), 0, url, 1).ok()?;
-        let other = server.routes(COMPARE_TIMEOUT, Default::default()).await.ok()?.cluster;
+        let other = ask_at(dialer, url, COMPARE_TIMEOUT).await.ok()?.cluster;
         (!other.is_empty() && !cluster.is_empty() && other != cluster).then(|| {
             Error::invalid(format!(
                 "{first} belongs to cluster {cluster}, and {url} to cluster {other}; correct the \
@@ -300,5 +286,14 @@ async fn keep_current(routes: Weak<Routes>, refresh_now: Arc<Notify>) {
         tokio::time::timeout(ROUTES_PERIOD, refresh_now.notified()).await.ok();
         let Some(routes) = routes.upgrade() else { return };
         routes.refresh().await;
+    }
+}
+
+/// Runs apart from [`keep_current`], so that a silent URL delays no routes.
+async fn keep_looking(routes: Weak<Routes>) {
+    loop {
+        tokio::time::sleep(ROUTES_PERIOD).await;
+        let Some(routes) = routes.upgrade() else { return };
+        routes.members.look_for_failed().await;
     }
 }

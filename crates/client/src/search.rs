@@ -69,10 +69,13 @@ impl Client {
         request.validate()?;
         validate_reference(collection)?;
         limits::within("the length of `vector`", request.vector.len().max(1), 1..=limits::MAX_DIM)?;
-        self.hedger.lock().record_request();
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
         let answer_by = start + limits::search_time(deadline);
+        if Instant::now() >= answer_by {
+            return Err(too_late());
+        }
+        self.hedger.lock().record_request();
         // The client gives up slightly early too, because timers round up to a millisecond and
         // waking the caller takes time.
         let give_up_at = answer_by + (start + deadline - answer_by) / 4;
@@ -102,6 +105,12 @@ impl Client {
         // `FuturesUnordered` then polls them all in every turn, just when it has fallen behind.
         coop::unconstrained(search.run(start, hedge_after, give_up_at)).await
     }
+}
+
+fn too_late() -> Error {
+    Error::timed_out(
+        "no server answered within the deadline; raise `deadline_ms`, or send fewer searches",
+    )
 }
 
 struct ClientSearch<'a> {
@@ -166,11 +175,7 @@ impl ClientSearch<'_> {
                 }
             }
         }
-        self.fallback.unwrap_or_else(|| {
-            let message = "no server answered within the deadline; \
-                           raise `deadline_ms`, or send fewer searches";
-            Err(Error::timed_out(message))
-        })
+        self.fallback.unwrap_or_else(|| Err(too_late()))
     }
 
     fn poll_event(&mut self, timer: Pin<&mut impl Future>, context: &mut Context) -> Poll<Event> {

@@ -81,15 +81,12 @@ impl Server {
     pub async fn until_gone(&self) {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if self.health.is_reported_down() && !self.answers_within(ROUTES_TIMEOUT / 2).await {
+            if self.health.is_reported_down()
+                && !answers_within(self.stub(), ROUTES_TIMEOUT / 2).await
+            {
                 return;
             }
         }
-    }
-
-    async fn answers_within(&self, patience: Duration) -> bool {
-        let mut stub = self.stub();
-        matches!(timeout(patience, stub.get_routes(RoutesRequest::default())).await, Ok(Ok(_)))
     }
 
     /// Avoids this server, at least until it answers a probe.
@@ -143,9 +140,16 @@ pub fn dial(dialer: &Dialer, url: &str) -> Result<Stub> {
     Ok(Stub::new(dialer.channel(url, PING_TIMEOUT)?).max_decoding_message_size(usize::MAX))
 }
 
+async fn answers_within(mut stub: Stub, patience: Duration) -> bool {
+    matches!(timeout(patience, stub.get_routes(RoutesRequest::default())).await, Ok(Ok(_)))
+}
+
+/// Does not hold the server while it waits, or two probes would keep a former address alive for ever.
 async fn probe(server: Weak<Server>) {
-    while let Some(server) = server.upgrade() {
-        if server.answers_within(ROUTES_TIMEOUT).await {
+    while let Some(stub) = server.upgrade().map(|server| server.stub()) {
+        if answers_within(stub, ROUTES_TIMEOUT).await
+            && let Some(server) = server.upgrade()
+        {
             return server.health.detector.lock().hear(server.id, 0, now());
         }
         sleep(PROBE_INTERVAL).await;

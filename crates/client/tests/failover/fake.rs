@@ -33,7 +33,9 @@ pub enum Behaviour {
 
 pub struct Fake {
     id: u32,
-    urls: Vec<String>,
+    url: String,
+    /// The URL that each server of the cluster advertises.
+    urls: Arc<Mutex<Vec<String>>>,
     behaviour: Mutex<Behaviour>,
     /// How many searches, writes and requests for a map it has received.
     requests: AtomicUsize,
@@ -43,7 +45,9 @@ pub struct Fake {
     clients_maps: Mutex<Vec<u64>>,
 }
 
+#[derive(Default)]
 pub struct FakeCluster {
+    urls: Arc<Mutex<Vec<String>>>,
     servers: Vec<Arc<Fake>>,
     /// One runtime for each server, so that dropping it closes the server's sockets as a crash
     /// would.
@@ -52,38 +56,58 @@ pub struct FakeCluster {
 
 impl FakeCluster {
     pub fn start(count: u32) -> Self {
-        let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let listeners: Vec<_> = (0..count).map(bind).collect();
-        let url = |l: &std::net::TcpListener| format!("http://{}", l.local_addr().unwrap());
-        let urls: Vec<String> = listeners.iter().map(url).collect();
-        let mut cluster = Self { servers: Vec::new(), runtimes: Vec::new() };
-        for (id, listener) in (0..).zip(listeners) {
-            let behaviour = Mutex::new(Behaviour::Healthy);
-            let fake = Arc::new(Fake {
-                id,
-                urls: urls.clone(),
-                behaviour,
-                requests: 0.into(),
-                lost: Mutex::default(),
-                clients_maps: Mutex::default(),
-            });
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            let runtime = builder.worker_threads(1).enable_all().build().unwrap();
-            let service = TrellisServer::new(Service(fake.clone()));
-            runtime.spawn(async move {
-                listener.set_nonblocking(true).unwrap();
-                let listener = TcpListener::from_std(listener).unwrap();
-                let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-                tonic::transport::Server::builder().serve_with_incoming(service, incoming).await
-            });
-            cluster.servers.push(fake);
-            cluster.runtimes.push(Some(runtime));
+        let mut cluster = Self::default();
+        for id in 0..count as usize {
+            cluster.add_address(id);
+            cluster.urls.lock().push(cluster.url(id).to_owned());
         }
         cluster
     }
 
+    /// Starts one more fake that answers as server `id`, as a proxy to it would. Returns its position.
+    pub fn add_address(&mut self, id: usize) -> usize {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let fake = Arc::new(Fake {
+            id: id as u32,
+            url: format!("http://{}", listener.local_addr().unwrap()),
+            urls: self.urls.clone(),
+            behaviour: Mutex::new(Behaviour::Healthy),
+            requests: 0.into(),
+            lost: Mutex::default(),
+            clients_maps: Mutex::default(),
+        });
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let service = TrellisServer::new(Service(fake.clone()));
+        runtime.spawn(async move {
+            listener.set_nonblocking(true).unwrap();
+            let listener = TcpListener::from_std(listener).unwrap();
+            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+            tonic::transport::Server::builder().serve_with_incoming(service, incoming).await
+        });
+        self.servers.push(fake);
+        self.runtimes.push(Some(runtime));
+        self.servers.len() - 1
+    }
+
+    /// Has a server advertise a new address, at which it is healthy.
+    pub fn relocate(&mut self, id: usize) {
+        let moved = self.add_address(id);
+        self.urls.lock()[id] = self.url(moved).to_owned();
+    }
+
+    /// Parts a zone from the other servers, so that each side reports the other as down.
+    pub fn cut_off(&self, zone: &[u32]) {
+        for fake in &self.servers {
+            let ids = self.servers.iter().map(|other| other.id);
+            *fake.lost.lock() =
+                ids.filter(|id| zone.contains(id) != zone.contains(&fake.id)).collect();
+        }
+        zone.iter().for_each(|&id| self.set(id as usize, Behaviour::CutOff));
+    }
+
     pub fn url(&self, server: usize) -> &str {
-        &self.servers[0].urls[server]
+        &self.servers[server].url
     }
 
     pub fn set(&self, server: usize, behaviour: Behaviour) {
@@ -171,7 +195,7 @@ impl Trellis for Service {
             load: (!self.0.lost.lock().contains(&id)).then_some(0.0),
             threads: 1,
         };
-        let servers = (0..).zip(&self.0.urls).map(route).collect();
+        let servers = (0..).zip(self.0.urls.lock().iter()).map(route).collect();
         let mut routes = proto::Routes { answered_by: self.0.id, servers, ..Default::default() };
         let proto::RoutesRequest { collection, map_version, omit_map, .. } = request.into_inner();
         if let (Behaviour::SlowMap(version), false) = (self.0.take(0), collection.is_empty()) {

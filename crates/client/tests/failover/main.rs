@@ -1,6 +1,7 @@
 //! What the client does when servers die, freeze, shed load or break connections.
 
 mod fake;
+mod recovery;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -78,6 +79,19 @@ async fn a_search_that_nobody_answers_ends_in_an_error() {
     cluster.set_all(Behaviour::Frozen);
     let outcomes = search_many(&client, 1, 50).await;
     assert_eq!(outcomes[0].as_ref().unwrap_err().code, ErrorCode::DeadlineExceeded);
+}
+
+#[tokio::test]
+async fn a_batch_sends_none_of_the_searches_whose_turn_comes_after_their_deadline() {
+    let (cluster, client) = start(1).await;
+    cluster.set(0, Behaviour::Frozen);
+    let request = |deadline_ms| SearchRequest { deadline_ms, ..SearchRequest::new(vec![1.0]) };
+    // The first fill the batch's window until the time of the others has passed.
+    let requests = [vec![request(200); 256], vec![request(50); 20_000]].concat();
+    for outcome in client.search_batch("c", requests).await {
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::DeadlineExceeded);
+    }
+    assert!(cluster.requests()[0] <= 256, "{:?} were sent", cluster.requests());
 }
 
 #[tokio::test]

@@ -302,6 +302,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-316-bad-id-ended-a-write-half-way.md](bug-316-bad-id-ended-a-write-half-way.md): a bad id ended a Python upsert half way.
 - [bug-317-local-servers-outlived-their-program.md](bug-317-local-servers-outlived-their-program.md): `LocalClient`'s servers outlived their program.
 - [bug-318-stale-server-broke-a-declared-field.md](bug-318-stale-server-broke-a-declared-field.md): a paused server saved a write that broke a declared field.
+- [bug-319-cancelled-calls-failed-their-neighbours.md](bug-319-cancelled-calls-failed-their-neighbours.md): cancelled gRPC calls failed the others on their connection.
 - [bug-320-searches-failed-during-a-switch.md](bug-320-searches-failed-during-a-switch.md): searches through an alias failed while it was switched.
 - [bug-321-gateway-error-called-a-refusal.md](bug-321-gateway-error-called-a-refusal.md): Python called a gateway's timeout a refusal.
 - [bug-323-client-stayed-with-a-dead-proxy.md](bug-323-client-stayed-with-a-dead-proxy.md): the Rust client stayed with a dead proxy.

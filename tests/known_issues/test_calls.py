@@ -154,7 +154,6 @@ def test_a_server_that_was_paused_saves_no_write_that_breaks_a_declared_field(la
         promised(receive()[0] != 200)
 
 
-@known_issue(319)
 def test_expired_grpc_calls_fail_no_other_on_their_connection(lab):
     def field(number, data):
         return bytes([number << 3 | 2, len(data)]) + data

@@ -170,6 +170,9 @@ impl Api {
             .http2()
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CALLS)
+            // A client may cancel all of its calls before any is read. Past this limit the connection
+            // is closed, and its other calls fail.
+            .max_pending_accept_reset_streams(MAX_CALLS as usize)
             .initial_connection_window_size(WINDOW_BYTES)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_INTERVAL);

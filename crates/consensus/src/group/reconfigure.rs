@@ -62,7 +62,7 @@ impl Group {
         }
         let change = (newcomer
             .map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
-        .or_else(|| self.promotion(leadership, &wanted))
+        .or_else(|| self.promotion(leadership, &wanted, incarnation_of))
         .or_else(|| self.replacement(leadership, &wanted))
         .or_else(|| self.removal(leadership, is_kept));
         if let Some(change) = change {
@@ -115,14 +115,28 @@ impl Group {
 
     /// Makes a learner that has caught up a voter, if the group has too few voters, or else a read
     /// replica, if the host wants it as one.
-    fn promotion(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+    fn promotion(
+        &self,
+        leadership: &Leadership,
+        wanted: &BTreeSet<ServerId>,
+        incarnation_of: LiveIncarnation,
+    ) -> Option<Change> {
+        // Old and new voters together are a set that nobody chose, in which two may share a zone. So a
+        // move that can finish does so in one step, unless the group has no redundancy meanwhile.
+        let awaits_replacement = self.membership.voters().count() > 1
+            && self.membership.voters().any(|id| !wanted.contains(&id.server))
+            && wanted
+                .iter()
+                .all(|&server| server == self.me.server || incarnation_of(server).is_some());
         let ready = || self.membership.learners().filter(|&id| self.has_caught_up(leadership, id));
         let is_short = self.membership.voters().count() < wanted.len();
         let is_to_read = |&id: &MemberId| {
             self.desired_read_replicas.contains(&id.server) && !self.membership.is_read_replica(id)
         };
-        (ready().find(|id| is_short && wanted.contains(&id.server)).map(Change::Promote))
-            .or_else(|| ready().find(is_to_read).map(Change::License))
+        (ready()
+            .find(|id| is_short && !awaits_replacement && wanted.contains(&id.server))
+            .map(Change::Promote))
+        .or_else(|| ready().find(is_to_read).map(Change::License))
     }
 
     /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group

@@ -208,8 +208,7 @@ fn a_group_is_closed_even_if_its_leaders_disk_stalls_as_it_proposes_that() {
 
 /// If servers 0 and 1 share a zone, that set is the only one that could lose it.
 #[test]
-#[should_panic(expected = "nobody chose")]
-fn known_issue_114_a_move_that_loses_a_disk_passes_through_voters_that_nobody_chose() {
+fn a_move_that_loses_a_disk_passes_through_no_voters_that_nobody_chose() {
     let mut cluster = Cluster::with_group(4, &[0, 1, 3]);
     cluster.wait_until("the receiver answers", |c| {
         c.set_roles(GROUP, &[0, 1, 3], &[2]);

@@ -135,15 +135,7 @@ impl Joiner {
                 self.answers.push(answer.send_to(from));
             }
             Ok(Envelope::Probed { from, name }) => self.hear_probed(name, from, now),
-            Ok(Envelope::RollCall { from, name }) => {
-                self.answers.push(Envelope::Present { name, metadata: None }.send_to(from))
-            }
-            Ok(
-                Envelope::Relay(..)
-                | Envelope::Relayed
-                | Envelope::OwnName(_)
-                | Envelope::Present { .. },
-            ) => {}
+            Ok(Envelope::Relay(..) | Envelope::Relayed | Envelope::OwnName(_)) => {}
             Err(error) => {
                 // The message may come from this server's own cluster, in another build's format.
                 // So the server must not found a new one.

@@ -56,10 +56,6 @@ pub enum Envelope {
     IdWanted(IdClaim, Incarnation),
     /// The answer to `IdWanted`, from a process that keeps the id.
     IdTaken(IdClaim),
-    /// Asks who is at this name of a `join` list. It is sent in any format, but only for a revival.
-    RollCall { from: Endpoint, name: Endpoint },
-    /// The answer to `RollCall`, with the cluster and the version of its metadata, unless from a joiner.
-    Present { name: Endpoint, metadata: Option<(ClusterId, u64)> },
 }
 
 /// The process at `endpoint` takes itself for this server.

@@ -128,7 +128,7 @@ impl Addresses {
         }
         for address in &cx.config.join {
             if *address != cx.config.server.endpoint && !known.contains(address) {
-                cx.messenger.greet_at(silent, address.clone());
+                cx.messenger.send_at(silent, address.clone(), &[]);
             }
         }
     }

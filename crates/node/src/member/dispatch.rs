@@ -86,23 +86,18 @@ impl Member {
             }
             Ok(Envelope::Relayed) if is_direct => self.handle_envelope(bytes, false),
             Ok(Envelope::Probed { name, .. }) => {
+                self.roll_call.hear_joiner(&self.cx, &name);
                 if self.cx.lone_wait.hear_joiner(&name) {
                     self.witnesses.require(&mut self.cx);
                 }
             }
             Ok(Envelope::OwnName(cookie)) => {
+                self.roll_call.hear_cookie(&self.cx, self.cx.me, cookie);
                 self.cx.lone_wait.hear_own_cookie(self.cx.metadata.cluster, cookie);
                 self.witnesses.require(&mut self.cx);
             }
             Ok(Envelope::IdWanted(claim, incarnation)) => {
                 self.addresses.handle_claim(&mut self.cx, claim, incarnation)
-            }
-            Ok(Envelope::RollCall { from, name }) => {
-                let metadata = Some((self.cx.metadata.cluster, self.cx.metadata.version));
-                self.cx.outputs.push(Envelope::Present { name, metadata }.send_to(from))
-            }
-            Ok(Envelope::Present { name, metadata }) => {
-                self.roll_call.handle_answer(&self.cx, name, metadata)
             }
             Ok(
                 Envelope::Welcome(_)
@@ -183,6 +178,7 @@ impl Member {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }
             Message::Summary { round, summary } => {
+                self.roll_call.hear_cookie(cx, from, round);
                 self.status_polls.handle_summary(from, round, summary)
             }
         }

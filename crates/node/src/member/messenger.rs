@@ -165,11 +165,17 @@ impl Messenger {
         }
     }
 
-    /// Greets a server at an address where it may be. Any other member there answers too.
-    pub fn greet_at(&mut self, to: ServerId, address: Endpoint) {
+    /// Sends to a server at an address where it may be. Any other member there answers with a greeting.
+    pub fn send_at(&mut self, to: ServerId, address: Endpoint, messages: &[Message]) {
         let to @ Destination { channel, is_urgent, .. } = Destination::ordinary(to);
-        let message = self.new_envelope(to).into();
-        self.closed.push(Output::Send { to: address, channel, message, is_urgent });
+        let mut envelope = self.new_envelope(to);
+        messages.iter().for_each(|message| format::append(message, &mut envelope));
+        self.closed.push(Output::Send {
+            to: address,
+            channel,
+            message: envelope.into(),
+            is_urgent,
+        });
     }
 
     /// Notes an envelope, and says whether it is certain not to have been seen before.

@@ -3,15 +3,19 @@
 //! A server that was down knows only the cluster of its own time, so its disk must not choose whom it asks.
 //! Nothing is revived until the server has the newest metadata that any peer has, and every address of its
 //! `join` list has answered. Raft then waits for every server of that metadata.
+//!
+//! A cluster with no majority cannot finish an upgrade, so the call uses messages that every build answers. A
+//! server with no data answers a probe. A member answers a status poll that is addressed to its id, and repeats
+//! the poll's number, which stands for the name that was called.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_cluster::{ClusterId, Endpoint};
+use trellis_cluster::Endpoint;
 use trellis_types::{Moment, ServerId};
 
 use super::MemberContext;
-use crate::wire::{Envelope, Header};
+use crate::wire::{Envelope, Header, Message, cookie_of};
 
 /// How long a server listens after it starts, for servers that are up and that it does not know of.
 const LISTEN_FOR: Duration = Duration::from_secs(2);
@@ -20,7 +24,7 @@ const LISTEN_FOR: Duration = Duration::from_secs(2);
 pub struct RollCall {
     /// The version of the metadata that each peer last had.
     versions: BTreeMap<ServerId, u64>,
-    /// The same for the addresses that have answered. It is 0 if the answer came from outside the cluster.
+    /// The same for the addresses that have answered. It is 0 for a server with no data.
     answers: BTreeMap<Endpoint, u64>,
 }
 
@@ -29,15 +33,18 @@ impl RollCall {
         self.versions.insert(header.from, header.metadata_version);
     }
 
-    pub fn handle_answer(
-        &mut self,
-        cx: &MemberContext,
-        name: Endpoint,
-        metadata: Option<(ClusterId, u64)>,
-    ) {
-        if cx.config.join.contains(&name) {
-            let own = metadata.filter(|&(cluster, _)| cluster == cx.metadata.cluster);
-            self.answers.insert(name, own.map_or(0, |(_, version)| version));
+    pub fn hear_joiner(&mut self, cx: &MemberContext, name: &Endpoint) {
+        if cx.config.join.contains(name) {
+            self.answers.insert(name.clone(), 0);
+        }
+    }
+
+    /// Notes that the [cookie](cookie_of) of a name has come back from a server, which may be this one.
+    pub fn hear_cookie(&mut self, cx: &MemberContext, from: ServerId, cookie: u64) {
+        let called =
+            cx.config.join.iter().find(|name| cookie_of(cx.metadata.cluster, name) == cookie);
+        if let Some(name) = called {
+            self.answers.insert(name.clone(), self.versions.get(&from).copied().unwrap_or(0));
         }
     }
 
@@ -46,7 +53,12 @@ impl RollCall {
         if cx.groups.may_revive() || cx.groups.is_revival_held() {
             for name in Vec::from_iter(self.awaited(cx).cloned()) {
                 let from = cx.config.server.endpoint.clone();
-                cx.outputs.push(Envelope::RollCall { from, name: name.clone() }.send_to(name));
+                let round = cookie_of(cx.metadata.cluster, &name);
+                for &server in cx.metadata.servers.keys().filter(|&&server| server != cx.me) {
+                    cx.messenger.send_at(server, name.clone(), &[Message::StatusPoll { round }]);
+                }
+                cx.outputs.push(Envelope::OwnName(round).send_to(name.clone()));
+                cx.outputs.push(Envelope::Probe { from, name: name.clone() }.send_to(name));
             }
         }
     }

@@ -113,6 +113,9 @@ fn a_revival_takes_another_name_of_a_known_server_for_an_answer() {
     ["b", "c"].iter().for_each(|at| revive(&mut cluster, at, &["a"], Arc::default()));
     revive(&mut cluster, "a", &["alias"], survivor);
     ALL[..3].iter().for_each(|at| cluster.until_ready(at));
+    // A cluster with no majority cannot finish an upgrade, so older builds must be able to answer.
+    const ENVELOPES_OF_FORMAT_7: u8 = 14;
+    assert!(cluster.sent.iter().all(|message| message[1] < ENVELOPES_OF_FORMAT_7));
     assert_eq!(cluster.stored("b", collection), [1]);
 }
 

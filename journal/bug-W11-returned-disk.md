@@ -11,7 +11,6 @@ every member instead. Once it had applied the removal, that left out the holder 
 
 **Test.** `a_lost_disk_that_comes_back_as_its_member_is_removed_gives_no_stale_answer` fails without the fix.
 
-**What is left.** By reading, the same could happen if the voter restarted once more between that grant and the end of its second, and
-the holder was cut off just then. No test has produced it.
+**A second restart** of the voter was left open, and is closed under [115](bug-115-waivers-clones-and-returned-disks.md).
 
 **Cost.** Writes wait for such a grant to lapse. No format changes. Nothing was measured.

@@ -18,7 +18,8 @@
 //! 2. An unbroken series of grants has a **floor**, which the holder must have applied: all that
 //!    the grantor had applied when the series began.
 //! 3. A voter vouches for no more than the slowest holder of its grants has applied.
-//! 4. A restarted replica has forgotten its holders, so until they expire it assumes all members.
+//! 4. A restarted replica has forgotten its holders, so until they expire it assumes all members, past
+//!    and present.
 //! 5. It has also forgotten how much it had applied, so it assumes its whole log.
 //! 6. The membership changes one voter at a time or through a joint configuration, so that any two
 //!    majorities before and after a change share a voter, and only when the last change has settled.
@@ -246,12 +247,9 @@ impl Leases {
             // Until the inherited log is applied again, the membership may be older than the one
             // under which this replica gave grants, so the holders are unknown.
             Some(_) if self.applied < self.inherited => None,
-            // Any current member may be a holder. A removed member was first demoted or had lost its
-            // disk. But a lost disk may have come back in time for a grant of this boot.
-            Some(_) => {
-                let removed = self.given.keys().copied().filter(|&id| membership.get(id).is_none());
-                Some(membership.ids().chain(removed).map(with_progress).collect())
-            }
+            // A member that was removed with its lost disk may have come back in time for a grant.
+            Some(_) if membership.has_removed_any() => None,
+            Some(_) => Some(membership.ids().map(with_progress).collect()),
         };
         LeaseReport { applied: self.applied, holders }
     }

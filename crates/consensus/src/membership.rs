@@ -266,6 +266,10 @@ impl Membership {
         id.serial <= self.last_serial && !self.infos.contains_key(&id)
     }
 
+    pub fn has_removed_any(&self) -> bool {
+        (self.last_serial % SERIALS_PER_FOUNDING) as usize > self.infos.len()
+    }
+
     /// The highest value that a majority of the voters reach. In a joint configuration, a majority
     /// of the old voters and a majority of the new must both reach it.
     pub fn majority_value<T: Ord + Copy>(&self, value: impl Fn(MemberId) -> T) -> T {

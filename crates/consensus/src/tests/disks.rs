@@ -1,10 +1,13 @@
 //! Servers that come back with an empty or an old disk.
 
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::timing::GRANT;
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::cluster::{Cluster, GROUP, ms};
 use super::host::{Disk, State};
 use crate::Urgency;
+use crate::lease::Leases;
+use crate::membership::{Membership, MembershipChange};
 
 /// Servers 0 and 1 settle a write that server 2 misses. Returns server 1's disk from before it.
 fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
@@ -375,4 +378,17 @@ fn a_lost_disk_that_comes_back_as_its_member_is_removed_gives_no_stale_answer() 
     cluster.servers[0].link_delay = ms(0);
     cluster.write();
     assert!(!cluster.answers(2));
+}
+
+/// The same, but the voter restarts again, and so forgets that grant too.
+#[test]
+fn a_restarted_voter_vouches_for_nothing_while_a_removed_member_may_hold_its_grant() {
+    let founded = Membership::founding(&[0, 1, 2].map(|id| (ServerId(id), Default::default())));
+    let [leader, me, lost] = [0, 1, 2].map(|id| founded.on(ServerId(id)).unwrap().id);
+    let membership = founded.after(MembershipChange::Remove(lost));
+    let mut leases = Leases::after_restart(me, 5, 5, Moment::ZERO);
+    leases.handle_report(leader, Leases::new(leader, 5).report(&membership));
+    assert_eq!(leases.vouched(&membership)(me), 0);
+    leases.expire(Moment::ZERO + GRANT);
+    assert_eq!(leases.vouched(&membership)(me), 5);
 }

@@ -267,6 +267,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-111-survivor-without-files.md](bug-111-survivor-without-files.md): a revival chose a survivor with no files.
 - [bug-112-power-cut-emptied-cluster-json.md](bug-112-power-cut-emptied-cluster-json.md): a power cut emptied `cluster.json`.
 - [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
+- [bug-114-voters-that-nobody-chose.md](bug-114-voters-that-nobody-chose.md): a move passed through voters that nobody chose.
+- [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone`.
 - [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
 - [bug-202-horizon-closes-early.md](bug-202-horizon-closes-early.md): A scan of matches stopped early.
 - [bug-203-undeclared-filters.md](bug-203-undeclared-filters.md): Undeclared filters lost recall.
@@ -362,6 +364,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-608-lone-server-and-names.md](bug-608-lone-server-and-names.md): A lone server never grew if its list had host names.
 - [bug-609-rebuilds-that-never-end.md](bug-609-rebuilds-that-never-end.md): A rebuild stayed on a hung disk, or never began.
 - [bug-613-stopped-in-turn.md](bug-613-stopped-in-turn.md): servers that stopped in turn waited for the last.
+- [bug-614-roll-call-to-older-builds.md](bug-614-roll-call-to-older-builds.md): a revival waited for servers of an older build.
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.

@@ -11,8 +11,11 @@ said that the collection did not exist, and saved writes there.
 If any has changed, the server only waits to be taken in, as an empty one does. An expiry would have left recent snapshots dangerous. A mount's id would have
 broken `init` in one container and `serve` in the next.
 
-**What is left.** A file system that is rolled back in place, in the same boot, on a device that stays attached.
+A device that stayed attached could still be overwritten with the snapshot. That takes an unmount, so the mark also holds the inode of the file system's directory in `/sys/fs`,
+which containers share.
 
-**Cost.** `trellis init` must be run again if the machine boots before the first start.
+**What is left.** A file system that has no such directory for its device, or that goes back while mounted, as ZFS can, within one boot. The server then sees just what it saw at its first start.
+
+**Cost.** `trellis init` must be run again if the machine boots, or the volume is mounted again, before the first start.
 
 **Tests.** `a_snapshot_or_a_copy_of_a_marked_disk_founds_nothing_and_is_taken_back`, and on real volumes `test_the_founders_first_snapshot_founds_no_second_cluster`.

@@ -164,6 +164,15 @@ class Lab:
         with self.hung(server):
             run("cp", "--sparse=always", image, image.with_suffix(".old"))
 
+    def roll_back_in_place(self, server):
+        volume = self.volume(server)
+        device = run("findmnt", "--noheadings", "--output=SOURCE", volume).strip()
+        # An open loop device stays attached.
+        with open(device, "rb"):
+            eventually(lambda: subprocess.run(["umount", volume]).returncode == 0)
+            run("dd", f"if={volume.with_suffix('.old')}", f"of={device}", "bs=1M", "conv=fsync")
+            run("mount", device, volume)
+
     def roll_back(self, server):
         self.unmount(server)
         self.volume(server).with_suffix(".old").replace(self.volume(server).with_suffix(".img"))

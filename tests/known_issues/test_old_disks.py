@@ -6,17 +6,19 @@ import signal
 import subprocess
 import time
 
-from lab import known_issue, points, promised, run, within
+import pytest
+from lab import Lab, known_issue, points, promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
 
 
-def test_the_founders_first_snapshot_founds_no_second_cluster(lab):
-    lab.add_volume(0)
+@pytest.mark.parametrize("roll_back", [Lab.roll_back, Lab.roll_back_in_place])
+def test_the_founders_first_snapshot_founds_no_second_cluster(lab, roll_back):
+    lab.add_volume(0, mib=384)
     lab.up(3, after_init=lambda: lab.snapshot(0))
     lab.create()
     lab.kill(0, 1, 2)
-    lab.roll_back(0)
+    roll_back(lab, 0)
     lab.start(0, join=[])
     promised(not within(20, lambda: lab.post("get", {"ids": [1]})[0] == 404))
 

@@ -169,7 +169,7 @@ pub fn recover(
     check_memory(config, &enrolment, &groups)?;
     migration::migrate(disk, marked, &enrolment.metadata)?;
     let hints = SavedHints::load(disk, enrolment.metadata.cluster);
-    let waivers = waivers::in_force(config, &**disk)?;
+    let waivers = waivers::in_force(config, disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
     let kept = kept::load(disk)?;
     Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, kept, seed }))

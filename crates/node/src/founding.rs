@@ -5,7 +5,7 @@
 //! there, the first cluster that the server belongs to uses it up, and it is lost with the disk.
 //!
 //! A snapshot or a copy would bring the mark back. So it holds only in the directory in which it was
-//! made, and only until the machine boots or the volume is attached again.
+//! made, and only until the machine boots or the volume is mounted again.
 
 use std::sync::Arc;
 
@@ -32,7 +32,8 @@ pub fn init(disk: &Arc<dyn Disk>) -> Result<(), InitError> {
     Ok(write_small_file(disk, MARK, &circumstances(disk)?)?)
 }
 
-fn circumstances(disk: &Arc<dyn Disk>) -> Result<Vec<u8>, Error> {
+/// What no snapshot or copy brings back.
+pub fn circumstances(disk: &Arc<dyn Disk>) -> Result<Vec<u8>, Error> {
     Ok([enrolment::directory_identity(disk)?, disk.attachment()?].map(u64::to_le_bytes).concat())
 }
 
@@ -45,7 +46,7 @@ pub fn is_permitted(disk: &Arc<dyn Disk>) -> Result<bool, Error> {
     if !holds {
         tracing::warn!(
             "this server founds no cluster: since `trellis init`, the machine has booted, the volume \
-             has been attached again or the directory has been copied, so it may be a snapshot. If its \
+             has been mounted again or the directory has been copied, so it may be a snapshot. If its \
              cluster has never run, stop it and run `trellis init` again"
         );
     }

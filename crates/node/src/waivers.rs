@@ -4,15 +4,19 @@
 //! disk through at every later restart, or give up data at every later loss. So once it no longer
 //! holds, an empty file says so, and the flag is ignored for as long as it is given. A start without
 //! the flag removes the file.
+//!
+//! A snapshot from before the lapse would bring the flag back into force. So the file is written at the first
+//! start with the flag, and names the [`circumstances`] in which alone the flag has yet to lapse.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use trellis_store::{Disk, Error, write_small_file};
+use trellis_store::{Disk, Error, read_small_file, write_small_file};
 use trellis_types::ServerId;
 
 use crate::Config;
+use crate::founding::circumstances;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiver {
@@ -66,21 +70,29 @@ pub fn lapse_on_new_disk(config: &Config, disk: &Arc<dyn Disk>) -> Result<(), Er
 }
 
 /// The waivers that the settings give and that have not lapsed.
-pub fn in_force(config: &Config, disk: &dyn Disk) -> Result<BTreeSet<Waiver>, Error> {
+pub fn in_force(config: &Config, disk: &Arc<dyn Disk>) -> Result<BTreeSet<Waiver>, Error> {
     let witnesses = config.without_witnesses.iter().copied().map(Waiver::Witness);
     let mut given =
         BTreeSet::from_iter(witnesses.chain(config.revive.then_some(Waiver::LostWrites)));
+    let (mut new, present) = (given.clone(), circumstances(disk)?);
     for file in disk.list()? {
         let Some(waiver) = Waiver::of_file(&file) else { continue };
-        if given.remove(&waiver) {
+        if !new.remove(&waiver) {
+            disk.remove(&file).unwrap_or_else(|error| tracing::warn!("{error}"));
+        } else if !read_small_file(disk, &file).is_ok_and(|named| named.as_ref() == Some(&present))
+        {
+            given.remove(&waiver);
             tracing::warn!(
                 "{waiver} is left over from an earlier start, and no longer {}; remove the flag, or \
                  if it is needed again, the file `{file}` in the data directory",
                 waiver.effect()
             );
-        } else if let Err(error) = disk.remove(&file) {
-            tracing::warn!("{error}");
         }
+    }
+    // A full disk must not keep an operator from ending an outage.
+    for waiver in new {
+        write_small_file(disk, &waiver.file(), &present)
+            .unwrap_or_else(|error| tracing::warn!("{error}"));
     }
     Ok(given)
 }

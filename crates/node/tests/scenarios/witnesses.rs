@@ -260,6 +260,35 @@ fn a_forgotten_without_witness_lets_no_old_disk_through() {
 }
 
 #[test]
+fn a_forgotten_without_witness_does_not_hold_on_a_volume_from_before_its_lapse() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    let flagged = || Config { without_witnesses: vec![ServerId(0)], ..config("b") };
+    let [of_a, of_c] = ["a", "c"].map(|at| cluster.kill(at));
+    restart(&mut cluster, "b", flagged());
+    cluster.run_for(1);
+    let old = Arc::new(cluster.hosts["b"].disk.image());
+    cluster.start("a", Config { without_witnesses: vec![ServerId(2)], ..config("a") }, of_a);
+    restart(
+        &mut cluster,
+        "b",
+        Config { without_witnesses: vec![ServerId(0), ServerId(2)], ..config("b") },
+    );
+    cluster.until_ready("b");
+    assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
+
+    let of_a = cluster.kill("a");
+    cluster.start("b", flagged(), old);
+    cluster.start("c", config("c"), of_c);
+    cluster.run_for(10);
+    let warnings = cluster.warnings("b");
+    assert!(warnings.iter().any(|text| text.contains("server 1 takes no part")), "{warnings:?}");
+    cluster.start("a", config("a"), of_a);
+    cluster.until_ready("b");
+    assert_eq!(cluster.stored("b", collection), [1]);
+}
+
+#[test]
 fn without_witness_holds_while_its_server_is_gone_and_again_after_a_start_without_it() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
     cluster.create();

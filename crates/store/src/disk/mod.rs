@@ -63,7 +63,7 @@ pub trait Disk: Send + Sync {
         self.identity(name)
     }
 
-    /// A number that changes when the machine boots or the volume is attached again, as it must be to
+    /// A number that changes when the machine boots or the volume is mounted again, as it must be to
     /// go back to a snapshot.
     fn attachment(&self) -> Result<u64> {
         Ok(0)

@@ -8,8 +8,9 @@ use std::{fs, io};
 use rustix::fs::{major, minor, statvfs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A hash of the kernel's boot id, and of the number that it gave the block device on attaching it.
-/// Containers share both. Either is left out where there is none, as for a network file system.
+/// A hash of the kernel's boot id, and of the numbers that it gave the block device on attaching it and the
+/// file system on mounting it. Containers share them all. Each is left out where there is none, as for a
+/// network file system.
 pub(super) fn attachment(directory: &fs::File) -> io::Result<u64> {
     let device = directory.metadata()?.dev();
     let block = format!("/sys/dev/block/{}:{}", major(device), minor(device));
@@ -19,7 +20,15 @@ pub(super) fn attachment(directory: &fs::File) -> io::Result<u64> {
         // A partition's number is its disk's.
         format!("{block}/../diskseq"),
     ];
-    Ok(xxh3_64(&sources.map(|path| fs::read(path).unwrap_or_default()).concat()))
+    let numbers = sources.map(|path| fs::read(path).unwrap_or_default()).concat();
+    Ok(xxh3_64_with_seed(&numbers, mounting(&block).unwrap_or(0)))
+}
+
+/// The inode of `/sys/fs/KIND/DEVICE`, which ext4 and XFS make anew whenever they read their superblock.
+fn mounting(block: &str) -> Option<u64> {
+    let device = fs::read_link(block).ok()?;
+    let mut kinds = fs::read_dir("/sys/fs").ok()?.flatten();
+    kinds.find_map(|kind| Some(kind.path().join(device.file_name()?).metadata().ok()?.ino()))
 }
 
 /// A hash of a directory's path, and of the root of what is mounted there. It stays when the directory is

@@ -11,4 +11,4 @@ the name that was called. And the caller knows its own name by that cookie. The 
 
 **Cost.** A poll must name its addressee, so an awaited address is sent one for each known server. An address that leads to another cluster no longer answers, and must be taken out of `--join`.
 
-**Test.** `a_revival_takes_another_name_of_a_known_server_for_an_answer` checks that only envelopes of format 7 are sent. It was not rerun against the older build.
+**Test.** `a_revival_takes_another_name_of_a_known_server_for_an_answer` checks that only envelopes of format 7 are sent. One run on real processes, beside two servers of 54b9b63d under other names, revived too.

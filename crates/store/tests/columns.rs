@@ -65,6 +65,31 @@ fn filter() -> impl Strategy<Value = Filter> {
     tree.prop_filter_map("it has a value that cannot be matched", parse)
 }
 
+/// Counts a filter's matches, pausing at every chance.
+fn counts_between_pauses(index: &VectorIndex, filter: &Filter) -> Vec<u64> {
+    let (shared, cache) = (SharedIndex::new(index.clone()), BlockCache::new(1 << 20));
+    let (naming, mut counts) = (Naming::At([].into()), Vec::new());
+    let slabs = index.graph.all_slabs().filter_map(|at| SlabMatches::of(&shared, at.id(), filter));
+    for mut slab in slabs {
+        while !slab.is_tallied() {
+            counts.push(slab.tally(filter, &naming, &cache, || true).unwrap().unnamed);
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_count_can_pause_after_each_payload_of_a_slab() {
+    let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    let stored = Payload { id_text: "", json: r#"{"n":1}"# }.encode();
+    for _ in 0..100 {
+        let place = index.records.push(Record::new(1.into(), 1, &VECTOR, &stored));
+        index.graph.insert(CellId(0), &[0.0; 2], place);
+    }
+    let filter = Filter::parse(r#"{"must":{"key":"n","match":{"value":1}}}"#, &|_| unreachable!());
+    assert_eq!(counts_between_pauses(&index, &filter.unwrap()), [1; 100]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
@@ -121,10 +146,7 @@ proptest! {
                 prop_assert_eq!(is_listed, is_selected && broad.is_empty());
                 doubts += usize::from(verdict == Verdict::Maybe);
             }
-            let (shared, cache) = (SharedIndex::new(index.clone()), BlockCache::new(1 << 20));
-            let slabs = SlabMatches::of(&shared, filter);
-            let tally = |slab: &SlabMatches| slab.tally(filter, &Naming::At([].into()), &cache).unwrap();
-            let count: u64 = slabs.iter().map(|slab| tally(slab).unnamed).sum();
+            let count: u64 = counts_between_pauses(&index, filter).iter().sum();
             prop_assert_eq!(count as usize, model.values().filter(|stored| filter.matches(1.into(), stored)).count());
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
         }

@@ -20,7 +20,7 @@ use super::call::Call;
 use crate::backup::catch_up;
 use crate::handle::Handle;
 
-/// Reads keep a thread, which other calls need too, for about this long at a time.
+/// A scan keeps a thread, which other calls need too, for about this long at a time.
 const SLICE: Duration = Duration::from_millis(20);
 const POLL: Duration = Duration::from_millis(2);
 
@@ -83,8 +83,21 @@ impl ReplicaScan {
         let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
         call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
         for replica in &self.replicas {
-            let (replica, filter) = (replica.clone(), self.filter.clone());
-            self.slabs.extend(call.offload(move || SlabMatches::of(&replica, &filter)).await?);
+            let mut ids =
+                VecDeque::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
+            while !ids.is_empty() {
+                let (replica, filter) = (replica.clone(), self.filter.clone());
+                let slice = move || {
+                    let (is_over, mut slabs) = (begin_slice(), Vec::new());
+                    while let Some(id) = ids.pop_front_if(|_| !is_over()) {
+                        slabs.extend(SlabMatches::of(&replica, id, &filter));
+                    }
+                    (ids, slabs)
+                };
+                let slabs;
+                (ids, slabs) = call.offload(slice).await?;
+                self.slabs.extend(slabs);
+            }
         }
         Ok(ScanReply::default())
     }
@@ -132,9 +145,10 @@ impl ReplicaScan {
             let (mut slabs, naming) = (std::mem::take(&mut self.slabs), naming.clone());
             let (filter, cache) = (self.filter.clone(), handle.memory.cache.clone());
             let slice = move || {
-                let (began, mut tallies) = (Instant::now(), Vec::new());
-                while let Some(slab) = slabs.pop_front_if(|_| began.elapsed() < SLICE) {
-                    tallies.push(slab.tally(&filter, &naming, &cache));
+                let (is_over, mut tallies) = (begin_slice(), Vec::new());
+                while let Some(slab) = slabs.front_mut().filter(|_| !is_over()) {
+                    tallies.push(slab.tally(&filter, &naming, &cache, &is_over));
+                    slabs.pop_front_if(|slab| slab.is_tallied());
                 }
                 (slabs, tallies)
             };
@@ -151,6 +165,12 @@ impl ReplicaScan {
         }
         Ok(ScanReply { count, keys: pack_keys(keys), addresses: Vec::new() })
     }
+}
+
+/// Returns a test of whether a [`SLICE`] has passed.
+fn begin_slice() -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() >= SLICE
 }
 
 async fn wait_until(is_so: impl Fn() -> bool) -> Result<()> {

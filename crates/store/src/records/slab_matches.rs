@@ -1,6 +1,8 @@
 //! The vertices of a slab that may match a filter at one moment, and the reading of their records.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::mem::{replace, take};
 
 use trellis_filter::Filter;
 use trellis_graph::SlabId;
@@ -20,6 +22,14 @@ pub struct SlabMatches {
     possible: SlotMask,
     places: Vec<u32>,
     sure: SlotMask,
+    /// What is left to read once a tally has begun, by descending place.
+    unread: Vec<Unread>,
+}
+
+struct Unread {
+    place: u32,
+    is_sure: bool,
+    is_named: bool,
 }
 
 /// The matches that were read for their ids, and how many others there are.
@@ -36,46 +46,54 @@ pub enum Naming {
 }
 
 impl SlabMatches {
-    /// Locks the replica for one slab at a time, so that writes go on.
-    pub fn of(replica: &SharedIndex, filter: &Filter) -> Vec<Self> {
-        let slabs = Vec::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
-        let of_slab = |id| {
-            let index = replica.read();
-            let slab = index.graph.slab(id)?;
-            let (mut possible, mut places) = (SlotMask::EMPTY, Vec::new());
-            index.columns.select(filter, id, slab.slots()).for_each(|slot| {
-                if slab.state(slot).is_live() {
-                    possible.insert(slot);
-                    places.push(slab.place(slot));
-                }
-            });
-            (!places.is_empty()).then(|| {
-                let sure = index.columns.select_surely(filter, id, slab.slots());
-                Self { slab: id, records: index.records.clone(), possible, places, sure }
-            })
-        };
-        slabs.into_iter().filter_map(of_slab).collect()
+    /// `None` if nothing in the slab can match.
+    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter) -> Option<Self> {
+        let index = replica.read();
+        let slab = index.graph.slab(id)?;
+        let (mut possible, mut places) = (SlotMask::EMPTY, Vec::new());
+        index.columns.select(filter, id, slab.slots()).for_each(|slot| {
+            if slab.state(slot).is_live() {
+                possible.insert(slot);
+                places.push(slab.place(slot));
+            }
+        });
+        (!places.is_empty()).then(|| {
+            let sure = index.columns.select_surely(filter, id, slab.slots());
+            let records = index.records.clone();
+            Self { slab: id, records, possible, places, sure, unread: Vec::new() }
+        })
     }
 
-    /// Reads the records of the vertices that are in doubt or to be named. It blocks.
-    pub fn tally(&self, filter: &Filter, naming: &Naming, cache: &BlockCache) -> Result<Tally> {
-        let (mut tally, mut places, mut unread) =
-            (Tally::default(), self.places.iter(), Vec::new());
-        self.possible.for_each(|slot| {
-            let place = *places.next().expect("each slot has one");
+    pub fn is_tallied(&self) -> bool {
+        self.places.is_empty() && self.unread.is_empty()
+    }
+
+    /// Reads the records of the vertices that are in doubt or to be named. It blocks. After each record
+    /// it asks whether it `must_pause`, and then leaves the rest to the next call.
+    pub fn tally(
+        &mut self,
+        filter: &Filter,
+        naming: &Naming,
+        cache: &BlockCache,
+        must_pause: impl Fn() -> bool,
+    ) -> Result<Tally> {
+        let (mut tally, mut places) = (Tally::default(), take(&mut self.places).into_iter());
+        replace(&mut self.possible, SlotMask::EMPTY).for_each(|slot| {
+            let place = places.next().expect("each slot has one");
             let is_named = match naming {
                 Naming::All => true,
                 Naming::At(addresses) => addresses.contains(&self.slab.address(slot)),
             };
             match self.sure.contains(slot) {
                 true if !is_named => tally.unnamed += 1,
-                is_sure => unread.push((place, is_sure, is_named)),
+                is_sure => self.unread.push(Unread { place, is_sure, is_named }),
             }
         });
-        unread.sort_unstable();
-        let mut cursor = (unread.len() >= MANY_READS).then(|| RecordCursor::new(&self.records));
+        self.unread.sort_unstable_by_key(|unread| Reverse(unread.place));
+        let mut cursor =
+            (self.unread.len() >= MANY_READS).then(|| RecordCursor::new(&self.records));
         let mut buffer = Vec::new();
-        for (place, is_sure, is_named) in unread {
+        while let Some(Unread { place, is_sure, is_named }) = self.unread.pop() {
             let judge = |id, payload: &[u8]| (is_sure || filter.matches(id, payload)).then_some(id);
             let found = match (&mut cursor, self.records.locate(place)) {
                 (_, None) => return Err(Error::damaged("the index", "a vertex has no record")),
@@ -101,6 +119,9 @@ impl SlabMatches {
             match found {
                 Some(id) if is_named => tally.named.push(id),
                 found => tally.unnamed += u64::from(found.is_some()),
+            }
+            if must_pause() {
+                break;
             }
         }
         Ok(tally)

@@ -63,6 +63,8 @@ pub(crate) struct WriteContext {
     pub column_room: ColumnRoom,
     /// Whether upserts and reassignments must wait for this server's checkpoints.
     pub is_behind_with_saving: bool,
+    /// The replicas whose checkpoints fail, and that can hold no more unsaved entries.
+    pub unsavable: Vec<PartitionId>,
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
@@ -100,6 +102,7 @@ impl WriteContext {
             work_bytes: usize::MAX,
             column_room: ColumnRoom::default(),
             is_behind_with_saving: false,
+            unsavable: Vec::new(),
             reassign_batches: Vec::new(),
             new_searches: Vec::new(),
             reads: Vec::new(),

@@ -14,13 +14,14 @@ use crate::wire::{Condition, ReplicaSummary, ServerSummary};
 
 impl Member {
     pub(super) fn condition(&self) -> Condition {
+        let unsavable = self.replicas.unsavable(&self.cx);
         Condition {
             disk_full: self.resource_monitor.is_short_of_room() || self.log.is_full(),
             memory_full: self.resource_monitor.is_short_of_memory(),
             leaving: self.departure.has_begun(),
             empty: self.replicas.all().is_empty(),
             unloaded: self.replicas.those(|replica| !replica.is_current()),
-            damaged: self.replicas.those(|replica| replica.damage.is_known()),
+            damaged: self.replicas.those(|replica| replica.damage.is_known() || unsavable.contains(&replica.id)),
             cold: self.cx.liveness.cold.clone(),
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
@@ -78,6 +79,13 @@ impl Member {
                 },
             })
         };
+        let cannot_save = |partition| {
+            format!(
+                "server {} cannot take a checkpoint of partition {partition}, so that replica takes \
+                 no more upserts; its log says why",
+                cx.me
+            )
+        };
         ServerSummary {
             metadata_version: cx.metadata.version,
             ready: self.published.is_ready(),
@@ -87,6 +95,7 @@ impl Member {
                 cx.unreadables.warnings(cx.now),
                 self.gossip.warnings(cx),
                 self.keeper.warnings(cx),
+                self.replicas.unsavable(cx).into_iter().map(cannot_save).collect(),
             ]
             .concat(),
             clock: Some(clock),

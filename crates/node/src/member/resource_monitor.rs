@@ -85,18 +85,23 @@ impl ResourceMonitor {
     /// One full disk stops no upserts, so they would take its last byte, and leave it no room for the
     /// checkpoints that make room. So at half its reserve it stops following the groups that can do
     /// without it. It first takes a little more, so that it still serves after a restart or an election.
+    /// A replica that cannot take checkpoints stops likewise, and holds upserts back if it leads.
     pub fn keep_last_room(&self, cx: &mut MemberContext, replicas: &Replicas) {
         let is_last =
             self.is_short_of_room && cx.free_disk_bytes < cx.config.reserved_disk_bytes / 2;
         let allowance_bytes =
             cx.free_disk_bytes / ALLOWANCE_DIVISOR / replicas.all().len().max(1) as u64;
+        let unsavable = replicas.unsavable(cx);
         for &id in replicas.all().keys() {
             let voters = cx.metadata.voters(id);
             let is_able =
                 |&&other: &&_| other != cx.me && cx.votes(other, id) && cx.has_room(other);
             let is_spare = is_last && 2 * voters.iter().filter(is_able).count() > voters.len();
-            cx.groups.limit_entries(id, is_spare.then_some(allowance_bytes));
+            let must_stop = unsavable.contains(&id) && !replicas.awaits_repair(cx, id);
+            let last_bytes = must_stop.then_some(cx.config.log_bytes / ALLOWANCE_DIVISOR);
+            cx.groups.limit_entries(id, is_spare.then_some(allowance_bytes).or(last_bytes));
         }
+        cx.partitions.set_unsavable(unsavable);
     }
 
     /// A full disk is given no leases where others can answer, so they cannot show that it is up to date.

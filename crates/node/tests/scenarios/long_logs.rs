@@ -16,12 +16,12 @@ use crate::unreadable::replace_in_log;
 /// Twice the log's target and the spare files, and half as much again for padding and delay.
 const MOST_LOG_BYTES: u64 = 1 << 20;
 
-fn short_log(address: &str) -> Config {
+pub fn short_log(address: &str) -> Config {
     let (log_bytes, tail_bytes, log_file_bytes) = (128 << 10, 1 << 10, 8 * PAGE_BYTES);
     Config { log_bytes, tail_bytes, log_file_bytes, growth: None, ..config(address) }
 }
 
-fn start(addresses: &[&str], config: impl Fn(&str) -> Config) -> Cluster {
+pub fn start(addresses: &[&str], config: impl Fn(&str) -> Config) -> Cluster {
     let mut cluster = Cluster::default();
     for address in addresses {
         cluster.start(address, config(address), Arc::default());
@@ -299,8 +299,7 @@ fn a_damaged_replica_is_repaired_though_a_checkpoint_is_always_due() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 509")]
-fn known_issue_509_a_replica_with_many_damaged_segments_does_not_keep_the_log_long() {
+fn a_replica_with_many_damaged_segments_does_not_keep_the_log_long() {
     let mut cluster = start(&["a"], short_log);
     let (collection, _) = create(&mut cluster, "c");
     let disk = cluster.hosts["a"].disk.clone();
@@ -317,5 +316,35 @@ fn known_issue_509_a_replica_with_many_damaged_segments_does_not_keep_the_log_lo
         }
     }
     overwrite(&mut cluster, "a", collection, 150);
-    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "known issue 509");
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
+}
+
+#[test]
+fn replicas_whose_checkpoints_fail_stop_their_logs_and_go_on_once_they_succeed() {
+    for failing in [&["a"][..], &["b"], &["c"], &["a", "b", "c"]] {
+        let mut cluster = start(&["a", "b", "c"], short_log);
+        let (collection, _) = create(&mut cluster, "c");
+        let disks = Vec::from_iter(failing.iter().map(|&at| cluster.hosts[at].disk.clone()));
+        let only_the_log = Faults { fail_blobs: true, ..Faults::default() };
+        disks.iter().for_each(|disk| disk.set_faults(only_the_log));
+        for first in (1000..5000).step_by(50) {
+            let more = Operation::Write((first..first + 50).map(upsert).collect());
+            cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(5)));
+        }
+        overwrite(&mut cluster, "a", collection, 100);
+        for disk in &disks {
+            // As a witness it goes on writing empty batches, whose padding outweighs so short a log.
+            let files = disk.files().into_iter().filter(|(name, _)| name.starts_with("log-0"));
+            let bytes = files.flat_map(|(_, bytes)| bytes).filter(|&byte| byte != 0).count() as u64;
+            assert!(bytes < MOST_LOG_BYTES / 2, "{bytes} on {failing:?}");
+        }
+        assert!(cluster.warnings("a").concat().contains("cannot take a checkpoint"));
+        let is_saved = cluster.write("a", collection, upsert(1)) == WriteOutcome::Saved;
+        assert_eq!(is_saved, failing.len() == 1, "{failing:?}");
+
+        disks.iter().for_each(|disk| disk.set_faults(Faults::default()));
+        cluster.run_for(15);
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        assert_eq!(cluster.warnings("a"), [""; 0]);
+    }
 }

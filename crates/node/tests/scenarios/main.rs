@@ -16,6 +16,7 @@ mod lone_disks;
 mod long_logs;
 mod memory;
 mod migration;
+mod outdated_volumes;
 mod payload_changes;
 mod replacements;
 mod revival;

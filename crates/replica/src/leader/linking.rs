@@ -183,7 +183,8 @@ impl Linking {
         let is_at = |backlog, limit: usize| {
             self.fresh.len() >= if self.reported >= backlog { limit / 2 } else { limit }
         };
-        let backlog = if cx.is_behind_with_saving || is_at(BacklogLevel::Congested, CONGESTED_FRESH)
+        let must_save = cx.is_behind_with_saving || cx.unsavable.contains(&state.partition);
+        let backlog = if must_save || is_at(BacklogLevel::Congested, CONGESTED_FRESH)
         {
             BacklogLevel::Congested
         } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.layout_version().is_stable() {

@@ -105,6 +105,15 @@ impl Partitions {
         self.savable_bytes = bytes;
     }
 
+    /// Names the replicas that cannot take checkpoints, whose leaders hold upserts back.
+    pub fn set_unsavable(&mut self, partitions: Vec<PartitionId>) {
+        self.cx.unsavable = partitions;
+    }
+
+    pub fn unsaved_entry_bytes_of(&self, partition: PartitionId) -> u64 {
+        self.replicas.get(&partition).map_or(0, |r| r.saver.unsaved_entry_bytes(&r.state))
+    }
+
     /// The size of all replicas' entries that checkpoints have yet to write again.
     pub fn unsaved_entry_bytes(&self) -> u64 {
         self.replicas.values().map(|r| r.saver.unsaved_entry_bytes(&r.state)).sum()
@@ -457,8 +466,10 @@ impl Partitions {
             self.saving_until = self.cx.now + SAVING_GAP;
         }
         let most_bytes = (self.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
+        let savable = self.replicas.keys().filter(|id| !self.cx.unsavable.contains(id));
+        let unsaved = savable.map(|&id| self.unsaved_entry_bytes_of(id));
         self.cx.is_behind_with_saving = self.cx.now < self.saving_until
-            && self.unsaved_entry_bytes() > most_bytes.min(self.savable_bytes);
+            && unsaved.sum::<u64>() > most_bytes.min(self.savable_bytes);
     }
 
     /// Passes an event to a partition's leader. Returns `false` if that is not on this server.

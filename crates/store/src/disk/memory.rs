@@ -32,6 +32,8 @@ pub struct Faults {
     pub max_file_bytes: Option<usize>,
     /// The free room that the disk reports, whatever it holds.
     pub free_bytes: Option<u64>,
+    /// No blob can be given its name, while the log can still be written.
+    pub fail_blobs: bool,
     pub fail_reads: bool,
     pub fail_writes: bool,
     /// Syncs fail, and what they should have saved is lost.
@@ -296,6 +298,9 @@ impl Disk for MemoryDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
+        if self.faults().fail_blobs && crate::Blobs::is_file_name(to) {
+            return Err(Error::io("disk", "rename failed"));
+        }
         self.change_names(|directory| {
             let file = directory.names.remove(from).ok_or(Error::Missing(from.to_owned()))?;
             directory.names.insert(to.to_owned(), file);

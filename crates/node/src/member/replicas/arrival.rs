@@ -8,7 +8,6 @@ use bytes::Bytes;
 use trellis_cluster::{PartitionOrigin, REPLICAS};
 use trellis_consensus::{Refounded, Snapshot};
 use trellis_replica::Stored;
-use trellis_store::BlobId;
 use trellis_types::{PartitionId, ServerId};
 
 use super::checkpoints::blobs_of;
@@ -58,7 +57,7 @@ impl Replicas {
         if self.remove_abandoned(cx, id, &arrival) {
             return;
         }
-        let placement = cx.metadata.placement(id);
+        let placement = cx.metadata.placement(id).to_vec();
         let is_move = cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS;
         let purpose = match arrival {
             Arrival::First(_) => TransferPurpose::Start,
@@ -73,11 +72,12 @@ impl Replicas {
         };
         let can_begin = (placement.contains(&cx.me) || is_needed)
             && layout_of(cx, id).is_some()
-            && (!cx.liveness.is_own_disk_full() || self.would_make_room(cx, id, &arrival))
-            && self.doing(FileTask::Arrive) < MAX_ARRIVALS;
+            && self.doing(FileTask::Arrive) < MAX_ARRIVALS
+            && self.find_room(cx, id, &arrival);
         if !(can_begin && self.begin(id, FileTask::Arrive)) {
             return;
         }
+        self.arriving_bytes.insert(id, self.lacking_bytes(id, &arrival));
         let others = placement.iter().copied().filter(|&server| cx.liveness.is_up(server));
         let sources = std::iter::once(from).chain(others).collect();
         let mut wanted = blobs_of(&arrival.checkpoint().1);
@@ -89,19 +89,6 @@ impl Replicas {
         }
         let then = move |fetched| JobResult::Replica(id, Done::Fetched(arrival, fetched));
         transfer::fetch(cx, id, wanted, sources, purpose, then);
-    }
-
-    /// Whether a state fits in what is left of a full disk, and is smaller than the one that it replaces.
-    fn would_make_room(&self, cx: &MemberContext, id: PartitionId, arrival: &Arrival) -> bool {
-        let own = self.all.get(&id).filter(|own| !own.damage.is_known());
-        let own = own.map(|own| own.checkpoints.blobs()).unwrap_or_default();
-        let new = blobs_of(&arrival.checkpoint().1);
-        let bytes_only_in = |these: &[BlobId], those: &[BlobId]| {
-            let only = these.iter().filter(|blob| !those.contains(blob));
-            only.map(|blob| blob.len).fold(0, u64::saturating_add)
-        };
-        self.doing(FileTask::Arrive) == 0
-            && bytes_only_in(&new, &own) < bytes_only_in(&own, &new).min(cx.free_disk_bytes / 4 * 3)
     }
 
     /// Starts an initial member of an imported partition without the first checkpoint's blobs, if
@@ -180,6 +167,7 @@ impl Replicas {
         let replica = self.all.entry(id).or_insert_with(|| LocalReplica::new(id));
         replica.checkpoints.add(kept_until, manifest, is_peer_checkpoint);
         replica.damage = Damage::default();
+        self.emptied.remove(&id);
         self.start(cx, id, index, stored);
     }
 

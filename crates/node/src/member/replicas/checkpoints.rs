@@ -20,6 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// is then about half a log back, so only an idle replica is ever forced to checkpoint by a full
 /// log.
 const UNSAVED_DIVISOR: u64 = 4;
+/// Those whose checkpoints fail may leave the log's size divided by this.
+const UNSAVABLE_DIVISOR: u64 = 2;
 
 /// One replica's checkpoints.
 #[derive(Default)]
@@ -156,6 +158,15 @@ impl Replicas {
                 && !replica.damage.is_known()
                 && replica.checkpoints.retry_at == Moment::ZERO
         })
+    }
+
+    /// The replicas whose checkpoints fail, once they have together left too much unsaved. Each further
+    /// entry would stay in the log and in memory. A full disk has its own limits, which let deletes through.
+    pub fn unsavable(&self, cx: &MemberContext) -> Vec<PartitionId> {
+        let failing = self.those(|replica| replica.checkpoints.retry_at != Moment::ZERO);
+        let bytes: u64 = failing.iter().map(|&id| cx.partitions.unsaved_entry_bytes_of(id)).sum();
+        let is_too_much = bytes > cx.config.log_bytes / UNSAVABLE_DIVISOR;
+        if is_too_much && !cx.liveness.is_own_disk_full() { failing } else { Vec::new() }
     }
 
     /// Has every replica's blobs checked against the files that are really there, whatever left them behind.

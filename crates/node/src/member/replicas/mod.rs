@@ -8,8 +8,9 @@ mod arrival;
 mod checkpoints;
 mod repair;
 mod replica;
+mod room;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,10 @@ pub struct Replicas {
     founded: BTreeMap<PartitionId, u32>,
     /// The blobs that failed arrivals have copied. The next attempt may need some of them.
     abandoned: BTreeMap<PartitionId, Vec<BlobId>>,
+    /// The room that each arrival under way needed when it began.
+    arriving_bytes: BTreeMap<PartitionId, u64>,
+    /// The partitions whose files have been removed, to make room for an arrival that has yet to end.
+    emptied: BTreeSet<PartitionId>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
 }
@@ -141,6 +146,7 @@ impl Replicas {
         // Every step but these is the last of its file task.
         if !matches!(done, Done::Fetched(_, Ok(())) | Done::Examined(_) | Done::Refetched(_)) {
             self.file_tasks.remove(&id);
+            self.arriving_bytes.remove(&id);
         }
         match done {
             Done::Fetched(arrival, Ok(())) => {
@@ -197,6 +203,7 @@ impl Replicas {
         let is_kept = |id: &PartitionId| !cx.metadata.is_dropped(*id);
         self.all.keys().filter(|id| !is_kept(id)).for_each(|&id| cx.groups.delete(id));
         self.founded.retain(|id, _| is_kept(id));
+        self.emptied.retain(is_kept);
         self.retry_at.retain(|id, _| is_kept(id));
     }
 

@@ -44,6 +44,11 @@ pub struct Damage {
 }
 
 impl Damage {
+    /// These files must never be refetched, since the backlog may lack the entries that follow them.
+    pub(super) fn of_removed_files() -> Self {
+        Self { is_known: true, refetch_at: Moment::NEVER, ..Self::default() }
+    }
+
     pub fn is_known(&self) -> bool {
         self.is_known
     }
@@ -79,6 +84,11 @@ impl Replicas {
             replica.damage.is_known = true;
             cx.is_stale = true;
         }
+    }
+
+    /// Whether a replica can count on a peer's checkpoint, which it must keep up with its group to use.
+    pub fn awaits_repair(&self, cx: &MemberContext, id: PartitionId) -> bool {
+        self.all[&id].damage.is_known && sound_peers(cx, id).next().is_some()
     }
 
     pub fn repair(&mut self, cx: &mut MemberContext) {
@@ -149,7 +159,7 @@ impl LocalReplica {
     fn ask_for_peer_checkpoint(&mut self, cx: &mut MemberContext) {
         let partition = self.id;
         let Some(status) = cx.groups.status(partition) else { return };
-        let source = sound_peer(cx, partition);
+        let source = sound_peers(cx, partition).next();
         self.damage.ask_at = cx.now + ASK_AGAIN_AFTER;
         if source.is_none() || self.backlog_bytes() > cx.config.log_bytes {
             self.forget_peer_checkpoint();
@@ -172,18 +182,18 @@ impl LocalReplica {
             damage.is_known = false;
             self.forget_peer_checkpoint();
             cx.is_stale = true;
-        } else if self.is_current() && sound_peer(cx, self.id).is_none() {
+        } else if self.is_current() && sound_peers(cx, self.id).next().is_none() {
             let peers = cx.servers_serving(self.id).filter(|&server| server != cx.me).collect();
             cx.partitions.salvage(self.id, peers);
         }
     }
 }
 
-fn sound_peer(cx: &MemberContext, partition: PartitionId) -> Option<ServerId> {
-    let is_sound = |&server: &ServerId| {
+pub(super) fn sound_peers(cx: &MemberContext, partition: PartitionId) -> impl Iterator<Item = ServerId> {
+    let is_sound = move |&server: &ServerId| {
         cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
     };
-    cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound)
+    cx.servers_serving(partition).filter(|&server| server != cx.me).filter(is_sound)
 }
 
 /// Whether a peer has a state in memory, or may be loading one.

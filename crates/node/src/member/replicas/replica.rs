@@ -16,7 +16,7 @@ use crate::member::{MemberContext, unreadable};
 
 #[derive(Default)]
 pub struct LocalReplica {
-    pub(super) id: PartitionId,
+    pub id: PartitionId,
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     presence: Presence,
@@ -135,6 +135,14 @@ impl LocalReplica {
             }
         }
         Some(())
+    }
+
+    /// Gives up the state, whose files are about to be removed.
+    pub(super) fn unload(&mut self, cx: &mut MemberContext) {
+        self.presence = Presence::OnDisk;
+        self.damage = Damage::of_removed_files();
+        cx.partitions.remove(self.id);
+        cx.is_stale = true;
     }
 
     pub(super) fn halt(&mut self, cx: &mut MemberContext, at: impl Display, error: &Unreadable) {

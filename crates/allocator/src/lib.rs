@@ -127,9 +127,14 @@ pub fn tune() {
     }
 }
 
-/// Has glibc keep little free memory, in no more than this many `arenas`. Threads that share an arena
+/// Has the allocators keep little free memory, and glibc no more than this many `arenas`. Threads that share an arena
 /// wait for each other. Call this after [`tune`], and before starting threads.
 pub fn be_frugal(arenas: u16) {
+    // SAFETY: it takes no pointer, and no other thread reads the option yet.
+    #[cfg(not(check_unsafe))]
+    unsafe {
+        libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0);
+    }
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     #[cfg(target_env = "gnu")]
     unsafe {

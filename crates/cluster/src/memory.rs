@@ -54,7 +54,7 @@ pub fn full_at_bytes(memory_bytes: u64) -> u64 {
 /// [`full_at_bytes`], so that the upserts which were let in before that still have columns.
 pub fn columns_stop_at_bytes(memory_bytes: u64) -> u64 {
     let full_bytes = full_at_bytes(memory_bytes);
-    full_bytes + (memory_bytes - full_bytes) / 8
+    full_bytes + ((memory_bytes - full_bytes) / 8).min(full_bytes / 64)
 }
 
 /// The part of `fixed_bytes`, which is what collections take apart from their vectors, that counts towards

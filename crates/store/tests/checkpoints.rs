@@ -368,3 +368,28 @@ fn a_partition_built_in_bulk_loads_and_takes_under_600_bytes_a_vector() {
     );
     assert!(replica.disk.used_bytes() < 600 * u64::from(ROWS));
 }
+
+#[test]
+fn a_merge_that_turns_out_not_to_fit_is_put_off_and_the_rest_is_saved() {
+    let mut replica = Replica::new(600);
+    replica.insert(500);
+    replica.checkpoint();
+    replica.delete(|id| id % 3 == 0, true);
+    replica.insert(10);
+    replica.disk.set_faults(Faults { max_file_bytes: Some(500 << 10), ..Faults::default() });
+    let write = || replica.shared.capture(CheckpointOptions::default()).write(&replica.blobs);
+    assert!(write().unwrap().is_cramped());
+    let loaded = VectorIndex::load(&replica.blobs, replica.schema, &replica.checkpoint()).unwrap();
+    replica.assert_holds(&loaded, &replica.model);
+}
+
+#[test]
+fn an_erasure_that_has_no_room_to_fold_the_layers_asks_to_be_repeated() {
+    let mut replica = Replica::new(3);
+    replica.insert(3000);
+    let lowest = replica.checkpoint().layers[0];
+    replica.delete(|id| id > 10, true);
+    replica.disk.set_faults(Faults { free_bytes: Some(lowest.len), ..Faults::default() });
+    let erasing = CheckpointOptions { patience: 0.0, ..CheckpointOptions::default() };
+    assert!(replica.shared.capture(erasing).write(&replica.blobs).unwrap().is_cramped());
+}

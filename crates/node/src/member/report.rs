@@ -21,7 +21,9 @@ impl Member {
             leaving: self.departure.has_begun(),
             empty: self.replicas.all().is_empty(),
             unloaded: self.replicas.those(|replica| !replica.is_current()),
-            damaged: self.replicas.those(|replica| replica.damage.is_known() || unsavable.contains(&replica.id)),
+            damaged: self
+                .replicas
+                .those(|replica| replica.damage.is_known() || unsavable.contains(&replica.id)),
             cold: self.cx.liveness.cold.clone(),
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),

@@ -72,8 +72,10 @@ impl Gateway {
     /// them. So the caller must first combine an id's changes of payload into one.
     pub fn write(&mut self, cx: &mut WriteContext, request: AcceptedRequest, writes: Vec<Write>) {
         let (request_id, mut tasks) = (request.id, Tasks::new());
-        for write in &writes {
-            let task = match write {
+        let (ids, is_empty) = (writes.iter().map(Write::id).collect(), writes.is_empty());
+        // Each vector is freed once it has its stored form, so that the batch is never held twice.
+        for write in writes {
+            let task = match &write {
                 Write::Upsert { id, vector, payload } => match request.layout.space.store(vector) {
                     Ok(bytes) => ItemTask::Upsert {
                         vector: bytes.into(),
@@ -92,14 +94,13 @@ impl Gateway {
             };
             tasks.insert(write.id(), task);
         }
-        let ids = writes.iter().map(Write::id).collect();
         let batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
         let overloaded = self.holds(Flow::Writes, MAX_WAITING_BYTES);
         self.start(cx, batch, tasks);
         // An empty request has been answered already.
-        if overloaded && !writes.is_empty() {
+        if overloaded && !is_empty {
             self.expire(cx, request_id);
         }
     }

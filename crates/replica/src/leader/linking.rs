@@ -184,8 +184,7 @@ impl Linking {
             self.fresh.len() >= if self.reported >= backlog { limit / 2 } else { limit }
         };
         let must_save = cx.is_behind_with_saving || cx.unsavable.contains(&state.partition);
-        let backlog = if must_save || is_at(BacklogLevel::Congested, CONGESTED_FRESH)
-        {
+        let backlog = if must_save || is_at(BacklogLevel::Congested, CONGESTED_FRESH) {
             BacklogLevel::Congested
         } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.layout_version().is_stable() {
             BacklogLevel::Busy

@@ -100,6 +100,11 @@ impl Partitions {
         self.spare_bytes = bytes;
     }
 
+    /// How much memory a piece of background work may take: its usual share, or half of what is spare.
+    pub fn affordable_work_bytes(&self) -> u64 {
+        (self.spare_bytes / 2).max(self.cx.work_bytes as u64)
+    }
+
     /// Says how many bytes of unsaved entries the disk has room to checkpoint.
     pub fn set_savable_bytes(&mut self, bytes: u64) {
         self.savable_bytes = bytes;

@@ -96,7 +96,7 @@ pub struct IndexCheckpoint {
 }
 
 impl IndexCheckpoint {
-    /// Whether it left segments unmerged for lack of room. A checkpoint that failed for that would keep
+    /// Whether it left segments unmerged, or codes unerased, for lack of room. A checkpoint that failed for that would keep
     /// the log from being cut, which is what makes room.
     pub fn is_cramped(&self) -> bool {
         self.merge.is_cramped
@@ -153,7 +153,7 @@ impl IndexCapture {
         let Listing { vertices, is_whole, has_equal_points, graph_bytes } =
             listing.unwrap_or_else(|unlisted| unlisted.list(&saved, &records, options.patience));
         let records = records.writing_digests(has_equal_points);
-        let merge = match &image {
+        let mut merge = match &image {
             Some(graph) => merge_afresh(blobs, &records, graph, options.patience)?,
             None if is_whole => {
                 let live = || vertices.iter().copied();
@@ -174,7 +174,7 @@ impl IndexCapture {
                         true => MAX_UPPER_SHARE_OF_SHARED,
                         false => MAX_UPPER_SHARE * (1.0 - merge.garbage_level(live)).max(0.5),
                     };
-                write_changes(blobs, &outline, &saved, &merge.moves, upper_share, graph_bytes)?
+                write_changes(blobs, &outline, &saved, &mut merge, upper_share, graph_bytes)?
             }
         };
         let manifest = Manifest::new(layers, merge.entries());
@@ -205,23 +205,26 @@ fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[MovedRecord]) -> Resul
     })
 }
 
-/// Writes the journals and `moves` as a new layer, merging earlier layers into it if that is due
+/// Writes the journals and the moves of `merge` as a new layer, merging earlier layers into it if that is due
 /// and the disk has the room. Returns the new stack.
 fn write_changes(
     blobs: &Blobs,
     outline: &Outline,
     saved: &SavedLayers,
-    mut moves: &[MovedRecord],
+    merge: &mut Merge,
     upper_share: f64,
     graph_bytes: u64,
 ) -> Result<Vec<BlobId>> {
+    let mut moves = &merge.moves[..];
     let (lowest, upper) = saved.layers.split_first().expect("the first checkpoint is an image");
     let newest_first: Vec<u64> = upper.iter().rev().map(|layer| layer.len).collect();
     let new_bytes = (saved.journal_bytes() + moves.len() * SlabChanges::PLACE_BYTES) as u64;
     let room_bytes = blobs.room_bytes();
     let upper_bytes = new_bytes + newest_first.iter().sum::<u64>();
-    let folds = upper_bytes as f64 > upper_share * lowest.len as f64
-        && lowest.len.max(graph_bytes) < room_bytes;
+    let is_fold_due = upper_bytes as f64 > upper_share * lowest.len as f64;
+    let folds = is_fold_due && lowest.len.max(graph_bytes) < room_bytes;
+    // Only a fold erases the codes of deleted vectors.
+    merge.is_cramped |= is_fold_due && !folds && upper_share == 0.0;
     let mut merged_bytes = new_bytes;
     let fitting = newest_first.iter().take_while(|&&bytes| {
         merged_bytes += bytes;

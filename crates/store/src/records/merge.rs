@@ -12,7 +12,7 @@ use super::digests::digest;
 use super::segment::Segment;
 use super::{Records, SegmentEntry, SegmentWriter, TAIL, split};
 use crate::tiers::how_many_to_merge;
-use crate::{BlobId, Blobs, Result};
+use crate::{BlobId, Blobs, Error, Result};
 
 /// A segment is rewritten by the time that this share of its rows is garbage.
 pub(crate) const MAX_GARBAGE_SHARE: f64 = 0.2;
@@ -44,10 +44,15 @@ pub(crate) struct MergePlan(Merge);
 impl MergePlan {
     pub fn write(self, blobs: &Blobs, records: &Records) -> Result<Merge> {
         let Self(mut merge) = self;
-        if !merge.moves.is_empty() {
-            merge.written = Some(copy(blobs, records, &mut merge.moves)?);
+        if merge.moves.is_empty() {
+            return Ok(merge);
         }
-        Ok(merge)
+        match copy(blobs, records, &mut merge.moves) {
+            Ok(written) => Ok(Merge { written: Some(written), ..merge }),
+            // The plan went by each segment's mean row, and others take room meanwhile.
+            Err(Error::Full) if merge.put_off_largest(records) => Self(merge).write(blobs, records),
+            Err(error) => Err(error),
+        }
     }
 }
 
@@ -126,6 +131,23 @@ impl Merge {
         let moves = moved.map(|(address, from)| MovedRecord { address, from, to: from }).collect();
         let tail_end_row = records.tail.end_row();
         MergePlan(Self { kept, written: None, tail_end_row, is_cramped: false, moves })
+    }
+
+    /// Keeps the largest segment from which records were to be copied. Returns whether there is one.
+    fn put_off_largest(&mut self, records: &Records) -> bool {
+        let is_from = |moved: &MovedRecord, of: &Segment| split(moved.from).0 == of.entry.number;
+        let sources = records.segments.iter().filter(|segment| {
+            self.kept.len() < MAX_SEGMENTS_WHEN_CRAMPED
+                && !records.abandoned.contains(&segment.entry.blob)
+                && self.moves.iter().any(|moved| is_from(moved, segment))
+        });
+        let Some(largest) = sources.max_by_key(|segment| segment.entry.blob.len) else {
+            return false;
+        };
+        self.moves.retain(|moved| !is_from(moved, largest));
+        self.kept.push(largest.clone());
+        self.is_cramped = true;
+        true
     }
 
     pub fn entries(&self) -> Vec<SegmentEntry> {

@@ -14,7 +14,7 @@ use crate::wire::GrowthMessage;
 /// A generation reads every record, so one begins only after at least one write for every this many
 /// vectors.
 const ROWS_PER_WRITE: u64 = 32;
-/// The sample may take the server's memory divided by this.
+/// The sample may take the server's memory divided by this, if the replicas leave that much.
 const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
 /// One partition's sample must fit in a message.
 const MAX_MESSAGE_BYTES: u64 = 32 << 20;
@@ -62,7 +62,8 @@ impl Survey {
         }
         servers_for_new_partitions(cx, collection)?;
         let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
-        let sample_bytes = cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
+        let sample_bytes = (cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE)
+            .min(cx.partitions.affordable_work_bytes());
         let one_in = rows.div_ceil(shape.sample_rows(dim, sample_bytes as usize));
         let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
         Some(Box::new(Self {

@@ -189,7 +189,10 @@ impl LocalReplica {
     }
 }
 
-pub(super) fn sound_peers(cx: &MemberContext, partition: PartitionId) -> impl Iterator<Item = ServerId> {
+pub(super) fn sound_peers(
+    cx: &MemberContext,
+    partition: PartitionId,
+) -> impl Iterator<Item = ServerId> {
     let is_sound = move |&server: &ServerId| {
         cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
     };

@@ -87,7 +87,9 @@ impl Replicas {
             replica.unload(cx);
         }
         let blobs = cx.blobs(id);
-        cx.spawn(Lane::Transfer, move || JobResult::Replica(id, Done::Collected(blobs.retain(keep))));
+        cx.spawn(Lane::Transfer, move || {
+            JobResult::Replica(id, Done::Collected(blobs.retain(keep)))
+        });
     }
 }
 

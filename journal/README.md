@@ -356,6 +356,10 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-506-qdrant-batches-pass-memory.md](bug-506-qdrant-batches-pass-memory.md): Qdrant's batches and their replies passed `--memory`.
 - [bug-507-deletes-on-a-full-disk.md](bug-507-deletes-on-a-full-disk.md): deleting everything left full disks full.
 - [bug-508-deleted-payloads-stay-in-memory.md](bug-508-deleted-payloads-stay-in-memory.md): saved and deleted payloads stayed in RAM, and upserts stayed refused.
+- [bug-509-failing-checkpoints.md](bug-509-failing-checkpoints.md): a replica that could not checkpoint grew without bound.
+- [bug-510-nearly-full.md](bug-510-nearly-full.md): nearly full memory and disks, in part.
+- [bug-511-no-room-to-catch-up.md](bug-511-no-room-to-catch-up.md): a volume that was over half full could not catch up.
+- [bug-512-counts-stall-other-calls.md](bug-512-counts-stall-other-calls.md): four counts stalled a server's other calls.
 - [bug-601-stale-names.md](bug-601-stale-names.md): A stale name pinned a connection to the wrong server.
 - [bug-602-replicas-hidden-by-a-drain.md](bug-602-replicas-hidden-by-a-drain.md): A rolling restart during a drain left no replica searchable.
 - [bug-603-all-unready-together.md](bug-603-all-unready-together.md): Every server failed `/readyz` at once.

@@ -14,3 +14,4 @@ serves the partition from sound files elsewhere. The replica keeps its log and i
 **Cost.** Until the copy ends, that server has no outdated replica from which the partition could be revived.
 
 **Tests.** `node/tests/scenarios/outdated_volumes.rs`. Three of its four ways to catch up failed before the fix.
+On real processes with a disk of 360 MiB, a returning server had not caught up after 50 s without the fix, and took 7 s with it (one run each).

@@ -7,6 +7,7 @@ import enum
 import functools
 import itertools
 import pickle
+import shutil
 import subprocess
 import sys
 import threading
@@ -20,7 +21,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from PIL import Image
 
 import trellis
-from harness import PATIENCE_S, ROOT, random_vectors
+from harness import PATIENCE_S, ROOT, TRELLIS, random_vectors
 from trellis.servers import Servers
 
 
@@ -408,6 +409,17 @@ def test_a_secured_cluster_needs_both_its_authority_and_a_key(secured):
     with pytest.raises(trellis.TrellisError) as raised:
         trellis.Client(secured.urls, ca=secured.ca, api_key="wrong")
     assert raised.value.code == "unauthenticated"
+
+
+def test_a_running_client_follows_a_change_of_authority(secured):
+    with secured.client() as client:
+        points = client.create("c", dim=1)
+        secured.command("down")
+        shutil.rmtree(secured.directory / "certs")
+        certs = [TRELLIS, "certs", "--dir", secured.directory / "certs", "127.0.0.1"]
+        subprocess.run(certs, check=True)
+        secured.command("start")
+        points.upsert([1], [[1]])
 
 
 def test_the_example_draws_similar_images(cluster, tmp_path, monkeypatch):

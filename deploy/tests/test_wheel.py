@@ -55,7 +55,7 @@ def test_a_local_cluster_keeps_its_data_and_has_one_owner(python):
 
 def test_a_local_cluster_leaves_nothing_when_its_program_dies(python, tmp_path):
     code = "import os, trellis; print(trellis.LocalClient(servers=3).url, flush=True); os._exit(0)"
-    address = python(code).strip().removeprefix("http://")
+    address = python(code).strip().removeprefix("https://")
     eventually(lambda: not is_listening(address) and not any(tmp_path.iterdir()))
 
 

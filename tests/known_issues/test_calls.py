@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import struct
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -129,7 +130,7 @@ def test_local_servers_end_with_a_program_that_has_forked_workers(lab):
     program = """if True:
         import os, pathlib, signal, trellis
         client = trellis.LocalClient("data", memory="256MiB")
-        pathlib.Path("address").write_text(client.url.removeprefix("http://"))
+        pathlib.Path("address").write_text(client.url.removeprefix("https://"))
         os.kill(os.getpid(), signal.SIGKILL) if os.fork() else signal.pause()
     """
     (lab.directory / "trellis").symlink_to(TRELLIS)
@@ -200,14 +201,24 @@ def test_searches_through_an_alias_succeed_while_it_is_switched(lab):
     promised(sum(shares[:3]) <= sum(shares[3:]), shares)
 
 
-@known_issue(707)
-def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch):
+@pytest.mark.parametrize("was_open", [False, True])
+def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch, was_open):
+    data = lab.directory / "my data"
+    if was_open:
+        command = [TRELLIS, "cluster", "run", "--servers=1", "--memory=256MiB", "--dir", data]
+        subprocess.run(command, input=b"", check=True)
     (lab.directory / "trellis").symlink_to(TRELLIS)
     monkeypatch.setenv("PATH", str(lab.directory))
-    with trellis.LocalClient(memory="256MiB") as client:
+    monkeypatch.setenv("TRELLIS_CA", "missing.pem")
+    with trellis.LocalClient(data, memory="256MiB") as client:
         client.create("c", 2)
         lab.ports[0] = int(client.url.rpartition(":")[2])
-        promised(lab.call("DELETE", "/v1/collections/c")[0] != 200)
+        promised(lab.call("DELETE", "/v1/collections/c")[0] == 401)
+        with pytest.raises(trellis.TrellisError, match="API key"):
+            trellis.Client(client.url, ca=client.ca)
+    with trellis.LocalClient(data) as again:
+        assert again.collection("c").info().count == 0 and again.api_key == client.api_key
+    assert (data / "cluster.json").stat().st_mode & 0o077 == 0
 
 
 @known_issue(322)

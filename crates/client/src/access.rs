@@ -9,10 +9,10 @@ use std::time::Duration;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 use trellis_api::{CLUSTER_HEADER, Error, Result};
-use trellis_security::PemFile;
+use trellis_security::{ServerCertVerifier, trust_file};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often to send an HTTP/2 ping. A host that loses power closes no connection, so only
@@ -71,7 +71,7 @@ pub type GrpcChannel = InterceptedService<tonic::transport::Channel, Headers>;
 /// Makes the connections of one client.
 #[derive(Clone)]
 pub struct Dialer {
-    ca: Option<Certificate>,
+    ca: Option<Arc<dyn ServerCertVerifier>>,
     headers: Headers,
     /// Behind a proxy, the only URLs that may be dialled, with commas between.
     only: Option<String>,
@@ -79,9 +79,10 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(access: &Access) -> Result<Self> {
-        let read = |path: &PathBuf| match PemFile::read(path) {
-            Ok(file) => Ok(Certificate::from_pem(file.tidy())),
-            Err(error) => Err(Error::invalid(format!("cannot read {}: {error:#}", path.display()))),
+        let read = |path: &PathBuf| {
+            trust_file(path).map_err(|error| {
+                Error::invalid(format!("cannot read {}: {error:#}", path.display()))
+            })
         };
         let header = |key| match AsciiMetadataValue::try_from(format!("Bearer {key}")) {
             Ok(mut header) => {
@@ -132,10 +133,10 @@ impl Dialer {
             (Some("https"), Some(ca)) => {
                 // A URL writes an IPv6 address in brackets, but a certificate does not.
                 let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
-                let tls = ClientTlsConfig::new().ca_certificate(ca.clone()).domain_name(host);
-                let unusable = |_| Error::invalid(format!("`{url}` or the --ca file is malformed"));
-                let endpoint = endpoint.tls_config(tls.timeout(CONNECT_TIMEOUT));
-                (endpoint.map_err(unusable)?, self.headers.clone())
+                let tls = ClientTlsConfig::new().domain_name(host);
+                let endpoint =
+                    endpoint.tls_config_with_verifier(tls.timeout(CONNECT_TIMEOUT), ca.clone());
+                (endpoint.map_err(|_| bad_url())?, self.headers.clone())
             }
             (Some("https"), None) => {
                 return Err(Error::invalid(format!("`{url}` needs the cluster's ca.pem as --ca")));

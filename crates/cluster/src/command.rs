@@ -205,7 +205,8 @@ impl Metadata {
                 if self.needs(server) || !self.draining.remove(&server) {
                     return Err(Rejection::OutOfOrder);
                 }
-                self.servers.remove(&server);
+                let removed = self.servers.remove(&server);
+                self.removed.extend(removed.filter(|server| server.certificate.is_some()));
             }
             Expect(sizes) => {
                 sizes.iter().try_for_each(|&(id, _)| self.partition_mut(id).map(drop))?;

@@ -81,6 +81,9 @@ pub struct Metadata {
     pub history: HistoryMark,
     #[serde(with = "Since::<7>")]
     pub aliases: Aliases,
+    /// The removed servers that had certificates.
+    #[serde(with = "Since::<8>")]
+    pub removed: Vec<ServerMetadata>,
 }
 
 /// What an operator chooses for the whole cluster.
@@ -99,6 +102,9 @@ pub struct ServerMetadata {
     /// The number of its search threads.
     pub threads: u32,
     pub build: Build,
+    /// Its TLS certificate, in DER.
+    #[serde(with = "Since::<8>")]
+    pub certificate: Option<Arc<[u8]>>,
 }
 
 /// What a collection's owner chooses.
@@ -240,6 +246,7 @@ impl Metadata {
             next_id: METADATA_GROUP.0 + 1,
             history: HistoryMark::default(),
             aliases: Aliases::default(),
+            removed: Vec::new(),
         };
         (metadata, id)
     }

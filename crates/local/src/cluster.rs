@@ -130,9 +130,7 @@ impl LocalCluster {
         let ClusterOptions { binary, detached, .. } = options;
         let dir = dir.canonicalize()?;
         if options.tls {
-            let (credentials, flags) = Credentials::make(&dir)?;
-            file.credentials = Some(credentials);
-            file.flags.extend(flags);
+            file.secure(&dir)?;
         }
         let mut cluster = Self { dir, binary, detached, file, children: BTreeMap::new(), ports };
         if let Err(error) = cluster.grow(chosen) {
@@ -162,6 +160,10 @@ impl LocalCluster {
         let is_stopped = cluster.indexes().all(|index| cluster.state(index) == ProcessState::Gone);
         ensure!(is_stopped, "{} is being served already, at {}", dir.display(), cluster.urls()[0]);
         cluster.detached = options.detached;
+        if options.tls {
+            cluster.file.secure(&cluster.dir)?;
+            cluster.file.save(&cluster.dir)?;
+        }
         cluster.start().map(|()| cluster)
     }
 

@@ -98,6 +98,18 @@ impl ClusterFile {
         }
     }
 
+    /// Has the servers require TLS and a key. If they do already, it renews their certificate.
+    pub fn secure(&mut self, dir: &Path) -> Result<()> {
+        let (credentials, flags) = Credentials::make(dir, self.credentials.as_ref())?;
+        if self.credentials.replace(credentials).is_none() {
+            self.flags.extend(flags);
+            for server in &mut self.servers {
+                server.url = format!("https://{}", server.address());
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the file atomically, because other programs read it while servers start. It is synced,
     /// because the cluster cannot start again without it.
     pub fn save(&self, dir: &Path) -> Result<()> {

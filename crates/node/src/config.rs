@@ -15,6 +15,8 @@ pub struct Config {
     pub server: ServerMetadata,
     /// The identity of the volume and the path of the data directory. It outlasts what they hold.
     pub volume: u64,
+    /// What the metadata is to record. It is not in `server`, which older builds must be able to read.
+    pub certificate: Option<Arc<[u8]>>,
     /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
     /// Whether this is its cluster's only server. It then restarts without waiting for any other, and
@@ -83,8 +85,10 @@ impl Config {
                 memory_bytes: 1 << 30,
                 threads: 1,
                 build: Build::current(env!("CARGO_PKG_VERSION")),
+                certificate: None,
             },
             volume: 0,
+            certificate: None,
             join: Vec::new(),
             alone: false,
             cluster: None,

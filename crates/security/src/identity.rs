@@ -9,13 +9,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig, ServerConnection};
 use tonic::transport::{ClientTlsConfig, Endpoint};
 
-use crate::peers::PeerVerifier;
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, PemFile, REVOKED_FILE, crypto};
+use crate::authorities::roots_of;
+use crate::peers::Peers;
+use crate::verifier::{Policy, Verifier};
+use crate::{
+    CA_FILE, CERTIFICATE_FILE, Certificate, KEY_FILE, PEER_NAME, PemFile, PublicKey, REVOKED_FILE,
+    crypto,
+};
 
 pub struct Identity {
     /// The configuration for incoming connections. A caller with no certificate is accepted, and
@@ -25,7 +30,9 @@ pub struct Identity {
     pub dialing: Arc<ClientConfig>,
     /// The same as `dialing`, in the form that gRPC channels need.
     dialing_grpc: ClientTlsConfig,
-    peers: Arc<PeerVerifier>,
+    peers: Arc<Verifier<Peers>>,
+    /// This server's own, in DER.
+    pub certificate: Arc<[u8]>,
     /// The Unix time at which the certificate expires, or one of its issuers' if that is sooner.
     pub expires_at_s: u64,
 }
@@ -40,11 +47,7 @@ impl Identity {
         let authorities = read(CA_FILE, PemFile::read_certificates)?.certificates();
         let chain_file = read(CERTIFICATE_FILE, PemFile::read)?;
         let key_file = read(KEY_FILE, PemFile::read)?;
-        let mut roots = RootCertStore::empty();
-        for authority in &authorities {
-            roots.add(authority.clone()).context("a certificate in ca.pem is damaged")?;
-        }
-        let roots = Arc::new(roots);
+        let roots = roots_of(&authorities).context("a certificate in ca.pem is damaged")?;
         let chain = chain_file.certificates();
         let key = key_file.private_key().context("key.pem holds no key")?;
 
@@ -52,7 +55,7 @@ impl Identity {
         let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), crypto.clone());
         let usual = callees.build().context("ca.pem holds no certificate")?;
         let revoked = revoked_keys(dir).with_context(|| format!("cannot use {REVOKED_FILE}"))?;
-        let peers = Arc::new(PeerVerifier { usual, revoked });
+        let peers = Arc::new(Verifier(Peers { usual, revoked: revoked.into() }));
         let callers = WebPkiClientVerifier::builder_with_provider(roots, crypto.clone());
         let callers = callers.allow_unauthenticated().build()?;
         let (own, issuers) = chain.split_first().context("cert.pem holds no certificate")?;
@@ -63,7 +66,8 @@ impl Identity {
         verify_server_name(&own.try_into()?, &host.try_into()?).with_context(|| {
             format!("clients would not accept cert.pem; give --advertise a name in it, not {host}")
         })?;
-        let expires_at_s = expiry(&chain, &authorities, &peers.usual);
+        let expires_at_s = expiry(&chain, &authorities, &peers.0.usual);
+        let certificate = own[..].into();
 
         let mut accepting = ServerConfig::builder_with_provider(crypto.clone())
             .with_safe_default_protocol_versions()?
@@ -87,6 +91,7 @@ impl Identity {
             dialing: dialing.into(),
             dialing_grpc,
             peers,
+            certificate,
             expires_at_s,
         })
     }
@@ -111,21 +116,25 @@ impl Identity {
     /// certificate's issuer, and that the caller holds its private key.
     pub fn is_peer(&self, caller: &ServerConnection) -> bool {
         let Some([certificate, ..]) = caller.peer_certificates() else { return false };
-        self.peers.check(certificate).is_ok()
+        self.peers.0.check(certificate).is_ok()
+    }
+
+    /// Takes no certificate with this key for a server's in any later handshake.
+    pub fn revoke(&self, key: &PublicKey) {
+        self.peers.0.revoked.write().push(key.clone());
     }
 }
 
-fn revoked_keys(dir: &Path) -> Result<Vec<SubjectPublicKeyInfoDer<'static>>> {
+fn revoked_keys(dir: &Path) -> Result<Vec<PublicKey>> {
     let path = dir.join(REVOKED_FILE);
     // A link to a file that is not there is an error, and not an empty list.
     if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         return Ok(Vec::new());
     }
     let certificates = PemFile::read_certificates(&path)?.certificates();
-    let keys = certificates
-        .iter()
-        .map(|certificate| Ok(ParsedCertificate::try_from(certificate)?.subject_public_key_info()));
-    let keys: Vec<_> = keys.collect::<Result<_>>().context("a certificate in it is damaged")?;
+    let keys =
+        certificates.iter().map(|certificate| Some(Certificate::parse(certificate)?.key().clone()));
+    let keys: Vec<_> = keys.collect::<Option<_>>().context("a certificate in it is damaged")?;
     let is_blank = || fs::read(&path).is_ok_and(|text| !text.iter().any(u8::is_ascii_graphic));
     anyhow::ensure!(!keys.is_empty() || is_blank(), "it holds no certificate");
     Ok(keys)

@@ -4,11 +4,14 @@
 //! host, which clients verify, and [`PEER_NAME`], which other servers verify. Clients authenticate
 //! with [`Keys`].
 
+mod authorities;
 mod authority;
+mod certificate;
 mod identity;
 mod keys;
 mod peers;
 mod pem_file;
+mod verifier;
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
@@ -18,7 +21,11 @@ use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
 
+pub use rustls::client::danger::ServerCertVerifier;
+
+pub use crate::authorities::trust_file;
 pub use crate::authority::Authority;
+pub use crate::certificate::{Certificate, PublicKey};
 pub use crate::identity::Identity;
 pub use crate::keys::{Keys, Right};
 pub use crate::pem_file::PemFile;

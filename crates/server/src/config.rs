@@ -132,6 +132,11 @@ pub struct Config {
     pub without_witness: Vec<u32>,
 }
 
+/// An endpoint's host, as a certificate names it.
+pub(crate) fn host_of(endpoint: &str) -> &str {
+    endpoint.rsplit_once(':').map_or(endpoint, |(host, _)| host).trim_matches(['[', ']'])
+}
+
 impl Config {
     pub(crate) fn data_dir(&self) -> Result<&Path> {
         self.data.as_deref().context("give the data directory with --data")
@@ -161,8 +166,7 @@ impl Config {
              (see `trellis certs` and `trellis key`), or --insecure on a network that you trust"
         );
         let endpoint = self.endpoint(bound)?;
-        let (host, _) = endpoint.rsplit_once(':').expect("an endpoint has a port");
-        let host = host.trim_matches(['[', ']']);
+        let host = host_of(&endpoint);
         let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
         let identity =
             self.tls.as_ref().map(|dir| Identity::load(dir, host).context(unusable(dir)));
@@ -213,6 +217,7 @@ impl Config {
                 memory_bytes,
                 threads: threads as u32,
                 build: Build::current(build),
+                certificate: None,
             },
             join,
             alone: self.alone,

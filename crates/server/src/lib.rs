@@ -34,6 +34,7 @@ mod permits;
 mod priority;
 mod refusals;
 mod reservation;
+mod revocation;
 mod searcher;
 #[allow(unsafe_code)]
 mod signals;
@@ -89,6 +90,7 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
 
     if let Some(expires_at_s) = handle.transport.expires_at_s() {
         tokio::spawn(expiry::keep_warning(expires_at_s));
+        tokio::spawn(revocation::keep_revoking(handle.clone()));
     }
 
     let budget = Budget::new(handle.memory.clone());
@@ -125,6 +127,7 @@ fn start(
     let node_config = trellis_node::Config {
         gate: gate.clone(),
         volume: trellis_store::volume_identity(data_dir)?,
+        certificate: transport.certificate(),
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();

@@ -113,9 +113,14 @@ async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit)
     }
     match first_byte {
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {
-            return Err(io::Error::other("it speaks as a server, without a server's certificate"));
+            return Err(io::Error::other(
+                "it speaks as a server, without a server's certificate or with a revoked one",
+            ));
         }
-        PEER_PREFIX => handle.inbox.push(InboxEvent::Accepted(Socket::accepted(stream)?, permit)),
+        PEER_PREFIX => {
+            let revocation = handle.transport.revocation(&stream);
+            handle.inbox.push(InboxEvent::Accepted(Socket::accepted(stream, revocation)?, permit))
+        }
         BATON_PREFIX => handle.searchers().accept_batons(stream, permit),
         _ => handle.searchers().accept_api(ApiClient { stream, trust, permit }),
     }

@@ -2,6 +2,7 @@
 //!
 //! Every connection to or from this server gets its TLS here, so that none can be left unprotected.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -9,6 +10,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustls::ClientConnection;
 use rustls::server::Acceptor;
 use socket2::SockRef;
@@ -17,8 +19,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
-use trellis_security::Identity;
+use trellis_security::{Certificate, Identity, PublicKey};
 
 use crate::connections::{ConnectionPermit, Stage};
 
@@ -64,21 +67,51 @@ pub struct Accepted {
 }
 
 #[derive(Clone)]
-pub struct Transport(Option<Arc<Identity>>);
+pub struct Transport {
+    identity: Option<Arc<Identity>>,
+    /// For the key of each server that has called, or has been revoked.
+    revocations: Arc<Mutex<BTreeMap<PublicKey, CancellationToken>>>,
+}
 
 impl Transport {
     pub fn new(identity: Option<Identity>) -> Self {
-        Self(identity.map(Arc::new))
+        Self { identity: identity.map(Arc::new), revocations: Arc::default() }
+    }
+
+    pub fn certificate(&self) -> Option<Arc<[u8]>> {
+        self.identity.as_ref().map(|identity| identity.certificate.clone())
+    }
+
+    /// Stops trusting a server's key, also on the connections that it has open.
+    pub fn revoke(&self, key: &PublicKey) {
+        let revocation = self.revocation_of(key);
+        if let Some(identity) = self.identity.as_ref().filter(|_| !revocation.is_cancelled()) {
+            identity.revoke(key);
+            revocation.cancel();
+        }
+    }
+
+    /// For a connection with another server: what is cancelled when it must end.
+    pub fn revocation(&self, stream: &Stream) -> CancellationToken {
+        let Either::Right(tls) = stream else { return CancellationToken::new() };
+        let shown = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let caller = shown.and_then(|der| Certificate::parse(der));
+        // A child has its own lock, so the threads that poll it do not contend.
+        caller.map(|caller| self.revocation_of(caller.key()).child_token()).unwrap_or_default()
+    }
+
+    fn revocation_of(&self, key: &PublicKey) -> CancellationToken {
+        self.revocations.lock().entry(key.clone()).or_default().clone()
     }
 
     /// The Unix time at which this server's certificate expires, if it has one.
     pub fn expires_at_s(&self) -> Option<u64> {
-        self.0.as_ref().map(|identity| identity.expires_at_s)
+        self.identity.as_ref().map(|identity| identity.expires_at_s)
     }
 
     /// The URL of the server at `endpoint`.
     pub fn url(&self, endpoint: &str) -> String {
-        format!("{}://{endpoint}", if self.0.is_some() { "https" } else { "http" })
+        format!("{}://{endpoint}", if self.identity.is_some() { "https" } else { "http" })
     }
 
     /// Completes the TLS handshake, if any, and waits for the caller's first byte. Returns `None`
@@ -91,7 +124,7 @@ impl Transport {
         socket.set_nodelay(true)?;
         let mut first = [0; HELLO_RANDOM.end];
         let Ok(peeked @ 1..) = socket.peek(&mut first).await else { return Ok(None) };
-        let (stream, trust, first_byte) = match (&self.0, [first[0]]) {
+        let (stream, trust, first_byte) = match (&self.identity, [first[0]]) {
             (None, [TLS_HANDSHAKE]) => {
                 return Err(io::Error::other("it speaks TLS, and this server has no --tls"));
             }
@@ -131,7 +164,7 @@ impl Transport {
 
     /// Wraps a new connection to a peer in TLS, if this server has TLS.
     pub async fn protect(&self, socket: TcpStream) -> io::Result<Stream> {
-        let Some(identity) = &self.0 else { return Ok(Either::Left(socket)) };
+        let Some(identity) = &self.identity else { return Ok(Either::Left(socket)) };
         let connector = TlsConnector::from(identity.dialing.clone());
         let tls = connector.connect(Identity::peer_name(), socket).await?;
         Ok(Either::Right(Box::new(tls.into())))
@@ -142,7 +175,7 @@ impl Transport {
         &self,
         socket: &mut std::net::TcpStream,
     ) -> io::Result<Option<ClientConnection>> {
-        let Some(identity) = &self.0 else { return Ok(None) };
+        let Some(identity) = &self.identity else { return Ok(None) };
         let mut tls = ClientConnection::new(identity.dialing.clone(), Identity::peer_name())
             .map_err(io::Error::other)?;
         tls.complete_io(socket)?;
@@ -152,7 +185,7 @@ impl Transport {
     /// A gRPC endpoint for a peer, with TLS if this server has TLS.
     pub fn grpc(&self, url: &str) -> Result<Endpoint, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(url.to_owned())?;
-        let Some(identity) = &self.0 else { return Ok(endpoint) };
+        let Some(identity) = &self.identity else { return Ok(endpoint) };
         identity.protect_grpc(endpoint, HANDSHAKE_TIMEOUT)
     }
 }

@@ -31,9 +31,9 @@ pub enum ClusterCommand {
     },
     /// Stop every server, keeping the data
     Down(DirArgs),
-    /// Make or start a cluster, print its URL and id, and stop it at a line or the end of standard input
+    /// Make or start a cluster, print its URL, id and any API key and ca.pem, and stop it at a line or the end of standard input
     Run {
-        /// Keeps the data for the next run, which ignores the other flags [default: a temporary one]
+        /// Keeps the data for the next run, which ignores all flags but --tls [default: a temporary one]
         #[arg(long)]
         dir: Option<PathBuf>,
         #[command(flatten)]
@@ -72,7 +72,9 @@ fn keep(dir: &Path, options: ClusterOptions) -> Result<()> {
     let mut cluster = LocalCluster::start_or_up(dir, options)?;
     let first = cluster.servers().iter().find(|server| !server.drained);
     let url = &first.context("every server has been drained")?.url;
-    print(&format!("{url} {}", cluster.id().context("its servers gave no id")?))?;
+    let secrets = cluster.credentials().map(|it| format!(" {} {}", it.api_key, it.ca.display()));
+    let id = cluster.id().context("its servers gave no id")?;
+    print(&format!("{url} {id}{}", secrets.unwrap_or_default()))?;
     std::io::stdin().read_line(&mut String::new())?;
     cluster.down()
 }

@@ -36,6 +36,8 @@ def program() -> str:
 class LocalClient(Client):
     """Starts a cluster on this machine, and connects to it. Its first server is at `url`.
 
+    Other programs need its `api_key` and `ca`, so other users of the machine are kept out.
+
     The servers stop when the client is closed, or when this process ends in any way. With a `path`
     the data stays there, and is served again the next time, by as many servers with as much
     `memory` each as at first. Without one it is deleted.
@@ -49,7 +51,7 @@ class LocalClient(Client):
         memory: str | None = None,
         timeout: float = 30.0,
     ) -> None:
-        command = [program(), "cluster", "run", f"--servers={servers}"]
+        command = [program(), "cluster", "run", "--tls", f"--servers={servers}"]
         command += [f"--dir={os.path.expanduser(path)}"] if path is not None else []
         command += [f"--memory={memory}"] if memory else []
         with tempfile.TemporaryFile("w+") as errors:
@@ -72,8 +74,10 @@ class LocalClient(Client):
                 if not (ready := self._keeper.stdout.readline()):
                     errors.seek(0)
                     raise TrellisError("unavailable", errors.read().removeprefix("error: ").strip())
-                self.url, cluster = ready.split()
-                super().__init__(self.url, timeout=timeout, cluster=cluster)
+                self.url, cluster, self.api_key, self.ca = ready.rstrip("\n").split(" ", 3)
+                super().__init__(
+                    self.url, api_key=self.api_key, ca=self.ca, timeout=timeout, cluster=cluster
+                )
             except BaseException:
                 self._stop_servers()
                 raise

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import math
 import random
-import ssl
 from collections.abc import Callable, Iterable
 from time import monotonic
 from typing import Any
@@ -13,6 +12,7 @@ from typing import Any
 import aiohttp
 import orjson
 
+from .authorities import Authorities
 from .errors import TrellisError
 from .pinning import COLLECTION_ID, ID_TYPE
 
@@ -84,7 +84,9 @@ class Servers:
         # Those that answer, and say that they are not ready. They are asked before the suspects.
         self._unready: set[str] = set()
         self._key = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-        connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
+        has_tls = any(seed.startswith("https://") for seed in seeds)
+        self._authorities = Authorities(ca if has_tls else None)
+        connector = aiohttp.TCPConnector(limit=0)
         self._session = aiohttp.ClientSession(connector=connector, middlewares=[send_once])
         self._watcher = asyncio.create_task(self._watch())
 
@@ -200,6 +202,7 @@ class Servers:
     async def _watch(self) -> None:
         for turn in itertools.count(1):
             await asyncio.sleep(PROBE_INTERVAL_S)
+            self._authorities.refresh()
             await self._probe(random.sample(self._members, min(SPOT_CHECKS, len(self._members))))
             if turn % PROBES_PER_DISCOVERY == 0:
                 with contextlib.suppress(TrellisError):
@@ -226,6 +229,7 @@ class Servers:
                 headers=self._cluster | (self._key if url.startswith("https://") else {}),
                 timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S),
                 allow_redirects=False,
+                ssl=self._authorities.context,
             ) as response:
                 reply = orjson.loads(await response.read())
             if response.status == 200:

@@ -160,6 +160,7 @@ fn server(number: usize, zone: char) -> ServerMetadata {
         zone: Some(zone.into()),
         memory_bytes: 1 << 30,
         threads: 1,
+        certificate: None,
     }
 }
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{
     CommandOutcome, METADATA_GROUP, Metadata, MetadataCommand, PartitionOrigin, ProposalTicket,
-    Settings, planner,
+    ServerMetadata, Settings, planner,
 };
 use trellis_store::Manifest;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -178,10 +179,11 @@ impl MetadataChanges {
                 !cx.groups.is_admitted() || cx.now < cx.liveness.started() + AWAIT_DISPLACED;
             id != cx.me && cx.groups.peer(id).is_none() && is_awaited
         });
-        if !has_displaced
-            && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server)
-        {
-            self.propose_unasked(cx, MetadataCommand::Describe(cx.me, cx.config.server.clone()));
+        let certificate =
+            cx.config.certificate.clone().filter(|_| cx.format >= FormatVersion::PRECONDITIONS);
+        let own = ServerMetadata { certificate, ..cx.config.server.clone() };
+        if !has_displaced && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != own) {
+            self.propose_unasked(cx, MetadataCommand::Describe(cx.me, own));
         }
     }
 

@@ -147,6 +147,8 @@ impl Api {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
+        let revocation = (trust == Trust::Peer).then(|| self.handle.transport.revocation(&stream));
+        let revocation = revocation.unwrap_or_default();
         let is_tls = matches!(stream, Either::Right(_));
         let (socket, turnstile) =
             (Watched::new(stream, &permit), turnstiles.of(connection.clone()));
@@ -180,6 +182,7 @@ impl Api {
             let mut served = pin!(builder.serve_connection(socket, service));
             tokio::select! {
                 biased;
+                () = revocation.cancelled() => return Ok(()),
                 outcome = poll_fn(|context| session.after_turn(served.as_mut().poll(context))) => {
                     return outcome;
                 }

@@ -6,21 +6,23 @@ use mio::net::TcpStream;
 use rustls::Connection;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
 
 use crate::transport::Stream;
 
 pub struct Socket {
     pub tcp: TcpStream,
     tls: Option<Box<Connection>>,
+    revocation: Option<CancellationToken>,
 }
 
 impl Socket {
     /// `tls`, if given, must have finished its handshake.
     pub fn new(tcp: std::net::TcpStream, tls: Option<Connection>) -> Self {
-        Self { tcp: TcpStream::from_std(tcp), tls: tls.map(Box::new) }
+        Self { tcp: TcpStream::from_std(tcp), tls: tls.map(Box::new), revocation: None }
     }
 
-    pub fn accepted(stream: Stream) -> io::Result<Self> {
+    pub fn accepted(stream: Stream, revocation: CancellationToken) -> io::Result<Self> {
         let (tcp, tls) = match stream {
             Either::Left(tcp) => (tcp, None),
             Either::Right(stream) => {
@@ -29,7 +31,7 @@ impl Socket {
                 (tcp, Some(tls.into()))
             }
         };
-        Ok(Self::new(tcp.into_std()?, tls))
+        Ok(Self { revocation: Some(revocation), ..Self::new(tcp.into_std()?, tls) })
     }
 
     /// Whether a read that does not fill its buffer has taken all that there is.
@@ -41,6 +43,9 @@ impl Socket {
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else { return self.tcp.read(buffer) };
+        if self.revocation.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            return Err(io::Error::other("its certificate has been revoked"));
+        }
         loop {
             tls.process_new_packets().map_err(io::Error::other)?;
             match tls.reader().read(buffer) {

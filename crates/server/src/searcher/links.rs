@@ -176,9 +176,11 @@ impl Links {
             // Without `TCP_USER_TIMEOUT`, a connection that was cut off would keep backing off long
             // after the network had healed.
             SockRef::from(&*socket_of(&mut stream)).set_tcp_user_timeout(Some(STALL))?;
+            let revocation = self.handle.transport.revocation(&stream);
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
                 biased;
+                () = revocation.cancelled() => Ok(()),
                 ended = link.transmit(writer) => ended,
                 ended = receive(reader, &self.searcher) => ended,
                 () = self.closing.cancelled() => Ok(()),

@@ -209,6 +209,47 @@ fn neither_a_wildcard_nor_a_revoked_certificate_is_a_servers() {
 }
 
 #[test]
+fn a_drained_servers_certificate_is_revoked_unless_others_have_it() {
+    let mut cluster = Cluster::up_secured(5);
+    let (shared, own) = (cluster.path("certs/127.0.0.1"), cluster.path("own"));
+    // Only the last server starts while the directory has another certificate.
+    fs::rename(&shared, cluster.path("aside")).unwrap();
+    succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("certs")));
+    cluster.kill(4).unwrap();
+    cluster.start().unwrap();
+    fs::rename(&shared, &own).unwrap();
+    fs::rename(cluster.path("aside"), &shared).unwrap();
+    let status = |cluster: &Cluster, dir| status(tls(cluster, Some(dir)), "GET /v1/cluster", "");
+    assert_eq!(status(&cluster, &own), 200);
+
+    let mut open = tls(&cluster, Some(&own));
+    open.write_all(b"GET /v1/cluster HTTP/1.1\r\nHost: t\r\n\r\n").unwrap();
+    for server in &cluster.servers()[3..] {
+        let mut drain = trellis(["drain", "--url", cluster.url(0), &server.id.to_string()]);
+        drain.env("TRELLIS_CA", cluster.path("certs/ca.pem"));
+        succeed(drain.env("TRELLIS_API_KEY", own_key(&cluster)));
+    }
+    assert!(exchange(open, b"").starts_with("HTTP/1.1 200"));
+    assert_eq!([status(&cluster, &own), status(&cluster, &shared)], [401, 200]);
+    cluster.kill(0).unwrap();
+    cluster.launch(0).unwrap();
+    eventually("it listens", || TcpStream::connect(cluster.servers()[0].address()).is_ok());
+    eventually("it is revoked after a restart", || status(&cluster, &own) == 401);
+}
+
+#[tokio::test]
+async fn a_running_client_follows_a_change_of_authority() {
+    let mut cluster = Cluster::up_secured(1);
+    let client = Client::connect(access(&cluster, Some(own_key(&cluster)))).await.unwrap();
+    cluster.down().unwrap();
+    fs::remove_dir_all(cluster.path("certs")).unwrap();
+    succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("certs")));
+    cluster.start().unwrap();
+    let reconnected = async { while client.collections().await.is_err() {} };
+    tokio::time::timeout(PATIENCE, reconnected).await.unwrap();
+}
+
+#[test]
 fn a_certificate_that_will_soon_expire_is_told_of_in_the_log_the_status_and_the_metrics() {
     let mut cluster = Cluster::up_secured(2);
     let get = |cluster: &Cluster, call| http(tls(cluster, None), call, own_key(cluster));

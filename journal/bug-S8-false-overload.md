@@ -64,10 +64,11 @@ Statuses needed nothing, since all that wait are answered by one poll.
 **Tests.** `write_path/keys.rs` in `replica`, `the_thread_does_other_work_before_it_has_started_all_of_a_large_batch`, the two that begin with `dozens_of_keys`, and
 those in `permits.rs` and `limits.rs`.
 
-**What is left** is a known issue. Replies may overdraw a budget, since their memory is taken already. Dozens of keys that leave theirs unread take the reserve that way,
-until their connections are closed, as `known_issue_s8_dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another` shows. So can keys that take it one after
-another (`known_issue_s8_dozens_of_keys_that_fill_a_pool_one_after_another_leave_room_for_another`).
+**Dozens of keys** could still take the reserve, by leaving their replies unread or by taking it one after another.
 Giving each key half of an equal share, whatever the others hold, was tried. It let them all together pass the budget by a further half, and was taken out.
+Now each key has a floor, and unspent floors count as used, so that the bound on all of them is as before. The tests that had shown the failure are
+`dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another` and `dozens_of_keys_that_fill_a_pool_one_after_another_leave_room_for_another`.
+Each idle key takes a 128th of a budget from the others, up to three eighths in all. A request above its key's floor can still be refused in such a flood.
 
 Clients that share a key share its fate, and so do two keys with the same tag, which is one pair in 65,536.
 

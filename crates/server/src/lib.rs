@@ -82,7 +82,7 @@ pub fn serve(config: Config, build: &str) -> anyhow::Result<()> {
 async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let mut stop_signals = signals::listen()?;
     let listener = listener::bind(config.listen()).await?;
-    let (handle, mut stopped) = start(&config, build, &listener)?;
+    let (handle, budget, mut stopped) = start(&config, build, &listener)?;
     let memory_mib = handle.server.memory_bytes >> 20;
     let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
     let endpoint = &handle.server.endpoint;
@@ -93,7 +93,6 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
         tokio::spawn(revocation::keep_revoking(handle.clone()));
     }
 
-    let budget = Budget::new(handle.memory.clone());
     let connections = Connections::new(permits, config.tls.is_some(), budget);
     tokio::spawn(connections.clone().keep_time());
     for listener in Listener::all(listener, config.tls.is_some()) {
@@ -118,7 +117,7 @@ fn start(
     config: &Config,
     build: &str,
     listener: &TcpListener,
-) -> anyhow::Result<(Arc<Handle>, Stopped)> {
+) -> anyhow::Result<(Arc<Handle>, Budget, Stopped)> {
     cores::set_own(&config.cores)?;
     let data_dir = config.data_dir()?;
     let (transport, keys) = config.protection(listener.local_addr()?)?;
@@ -148,13 +147,15 @@ fn start(
     let own_names =
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];
     let hosts = AllowedHosts::new(&own_names, &config.allow_host);
+    let budget =
+        Budget::new(handle.memory.clone(), keys.as_ref().map_or(0, |keys| keys.tags().count()));
     let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
     let depth = config.read_depth();
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
-    Ok((handle, stopped))
+    Ok((handle, budget, stopped))
 }
 
 /// How many files and sockets the process may have open.

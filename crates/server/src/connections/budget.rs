@@ -4,7 +4,7 @@
 //! holds a [`Charge`] for what it has allocated or is about to. Small charges come first from an
 //! allowance of their own connection, so an ordinary request needs nothing from a pool, and no
 //! other client can lock it out. If one key fills a pool, the other keys still share a reserve. If
-//! many fill it, those that hold least do.
+//! many fill it, those that hold least do. Whatever they do, each key has a *floor*, which is kept free for it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,6 +35,9 @@ const ABANDONED_DIVISOR: u64 = 32;
 const ABANDONED_SHARES: u64 = 6;
 /// Whatever one key holds of a pool, all the others together may hold its limit divided by this.
 const RESERVE_DIVISOR: usize = 8;
+/// The keys' floors are equal parts of this many eighths of a pool, as if there were at least so many keys.
+const FLOOR_EIGHTHS: usize = 3;
+const FEWEST_FLOORS: usize = 48;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
 const URGENT_BYTES: usize = 2 << 20;
@@ -50,6 +53,8 @@ pub enum Side {
 
 pub struct Budget {
     memory: Arc<Memory>,
+    /// How many API keys the server has.
+    keys: usize,
     pools: [MemoryPool; 2],
     /// The allowances that closed connections still hold, for work that has outlived them, by key.
     pub(super) abandoned_bytes: Mutex<FxHashMap<Option<usize>, usize>>,
@@ -75,8 +80,9 @@ enum Ceiling {
 }
 
 impl Budget {
-    pub fn new(memory: Arc<Memory>) -> Self {
-        let budget = Self { memory, pools: Default::default(), abandoned_bytes: Mutex::default() };
+    pub fn new(memory: Arc<Memory>, keys: usize) -> Self {
+        let budget =
+            Self { memory, keys, pools: Default::default(), abandoned_bytes: Mutex::default() };
         budget.revise();
         budget
     }
@@ -99,11 +105,18 @@ impl Budget {
         let mut used = pool.used_bytes.lock();
         let all = used.values().sum::<usize>() + bytes;
         let others = used.iter().filter(|&(&other, _)| other != key);
-        let hoard = others.map(|(_, &held)| held).max().unwrap_or(0);
+        let hoard = others.clone().map(|(_, &held)| held).max().unwrap_or(0);
         let (own, reserve) = (used.get(&key).unwrap_or(&0) + bytes, limit / RESERVE_DIVISOR);
         // Keys that flood together each stop at half of what is left, and so leave some for another.
         let holds_little = all + 2 * own <= limit + reserve;
-        if all > limit / 4 * ceiling as usize && all - hoard > reserve && !holds_little {
+        let floor = limit / 8 * FLOOR_EIGHTHS / self.keys.max(FEWEST_FLOORS);
+        let holdings = others.map(|(&other, &held)| (other, held)).chain([(key, own)]);
+        let spent: usize = holdings.filter_map(|(key, held)| key.and(Some(held.min(floor)))).sum();
+        let unspent = (self.keys * floor).saturating_sub(spent);
+        let leaves_floors =
+            all + unspent <= limit / 4 * (ceiling as usize).max(Ceiling::Small as usize);
+        let fits = leaves_floors && (all <= limit / 4 * ceiling as usize || holds_little);
+        if !(fits || all - hoard <= reserve || key.is_some() && own <= floor) {
             pool.is_short.store(true, Relaxed);
             return false;
         }

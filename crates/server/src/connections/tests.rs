@@ -19,7 +19,7 @@ const MIB: usize = 1 << 20;
 
 /// Each pool has about 160 MiB.
 fn connections(permits: usize) -> Arc<Connections> {
-    Connections::new(permits, false, Budget::new(Arc::new(Memory::new(1 << 30))))
+    Connections::new(permits, false, Budget::new(Arc::new(Memory::new(1 << 30)), 0))
 }
 
 fn connect(connections: &Arc<Connections>, host: u8) -> ConnectionPermit {
@@ -137,7 +137,11 @@ fn a_stalled_upload_is_closed_early_only_if_its_memory_is_wanted() {
 }
 
 fn secured(permits: usize) -> Arc<Connections> {
-    Connections::new(permits, true, Budget::new(Arc::new(Memory::new(1 << 30))))
+    with_keys(permits, 3)
+}
+
+fn with_keys(permits: usize, keys: usize) -> Arc<Connections> {
+    Connections::new(permits, true, Budget::new(Arc::new(Memory::new(1 << 30)), keys))
 }
 
 fn stranger(connections: &Arc<Connections>, address: u32, stage: Stage) -> ConnectionPermit {
@@ -396,7 +400,7 @@ fn a_flood_with_one_key_from_many_addresses_spares_a_quarter_of_the_places_for_a
 
 #[test]
 fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() {
-    let connections = secured(10);
+    let connections = with_keys(10, 100);
     let charge_with = |key| {
         let permit = stranger(&connections, 1, Stage::Secured);
         connections.recognize(&permit.connection, Some(key));
@@ -411,7 +415,7 @@ fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() 
 
 #[test]
 fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
-    let connections = secured(400);
+    let connections = with_keys(400, 100);
     let with_key = |key| {
         let permit = stranger(&connections, 1, Stage::Secured);
         connections.recognize(&permit.connection, Some(key));
@@ -431,13 +435,15 @@ fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
         assert!(charge(&with_key(0), Side::Reads, 10 * MIB).is_some());
     }
     let others: Vec<_> = (2..100).flat_map(fill).collect();
-    assert!(others.len() <= hoard.len() / 8, "{} MiB more were granted", others.len());
+    // A sixth of the memory, with the overdraft and the reserve.
+    let granted = hoard.len() + others.len();
+    assert!(granted <= 1024 * 11 / (6 * 8), "{granted} MiB were granted");
 }
 
 /// Whether a key can have 1 MiB of a pool, once 48 others have tried to `take` all they can, in
 /// turns of `run` charges each.
 fn has_room_beside_dozens(run: usize, take: impl Fn(&mut Charge, usize) -> bool) -> bool {
-    let connections = secured(400);
+    let connections = with_keys(400, 49);
     let with_key = |key| {
         let permit = stranger(&connections, 1, Stage::Secured);
         connections.recognize(&permit.connection, Some(key));
@@ -459,7 +465,11 @@ fn dozens_of_keys_whose_requests_fill_a_pool_leave_room_for_another() {
 }
 
 #[test]
-fn dozens_of_keys_leave_another_no_room_by_unread_replies_or_by_filling_a_pool_in_turn() {
-    assert!(!has_room_beside_dozens(1, |charge, bytes| charge.resize_or_close(bytes).is_ok()));
-    assert!(!has_room_beside_dozens(1000, |charge, bytes| charge.resize(bytes).is_ok()));
+fn dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another() {
+    assert!(has_room_beside_dozens(1, |charge, bytes| charge.resize_or_close(bytes).is_ok()));
+}
+
+#[test]
+fn dozens_of_keys_that_fill_a_pool_one_after_another_leave_room_for_another() {
+    assert!(has_room_beside_dozens(1000, |charge, bytes| charge.resize(bytes).is_ok()));
 }

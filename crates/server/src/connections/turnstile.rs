@@ -111,7 +111,7 @@ mod tests {
         key: usize,
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
-        let budget = Arc::new(Budget::new(Arc::new(Memory::new(1 << 30))));
+        let budget = Arc::new(Budget::new(Arc::new(Memory::new(1 << 30)), 0));
         let connection = Connection::new(0, ([10, 0, 0, 1], 1).into(), budget);
         connection.key.set(key).unwrap();
         let turnstile = turnstiles.clone().of(Arc::new(connection));

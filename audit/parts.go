@@ -129,7 +129,7 @@ var promiseList = []promise{
 	{15, "An upgrade is a rolling restart", "upgrade", safety, "a server that meets what it cannot read"},
 	{16, "A backup is whole, or is refused", "names strangers backups damaged-backups", nil, "backups in S3; foreign Parquet files; an export onto a link"},
 	{17, "A payload is part of its point", "payloads filters by-filter damaged-columns", nil, "nested filters, has_id and group_by"},
-	{18, "A deleted point is erased", "erasure", nil, "codes; faults meanwhile"},
+	{18, "A deleted point is erased", "erasure", nil, "codes; centroids"},
 	{21, "A current count is current", "disks", nil, "writes that are under 5 s old"},
 	{22, "A request without the right is denied", "secured", nil, "web pages' origins; certificates with other names"},
 	{23, "Planned changes go unnoticed", "changes", nil, ""},

@@ -378,4 +378,5 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-707-trusted-too-long.md](bug-707-trusted-too-long.md): a drained server stayed trusted, and `LocalClient` was open to every local user.
 - [bug-709-authorities-read-once.md](bug-709-authorities-read-once.md): a change of authority cut off running clients.
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
+- [bug-712-no-erasure-before-admission.md](bug-712-no-erasure-before-admission.md): a server that waits for a witness erases nothing (open).
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

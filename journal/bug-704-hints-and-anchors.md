@@ -29,4 +29,4 @@ That is paid from the budget for sweeps.
 **Left:** a router cannot change without moving vectors, so centroids stay exact means, and older routers keep theirs. A frame's origin stays too. That is known issue 711.
 
 **Tests.** `the_first_vector_of_a_cell_is_erased` was the expected failure. `no_anchor_outlives_its_point_while_its_slab_is_written_and_every_code_stays_true` and
-`no_centroid_is_one_of_the_points` were written after the fix.
+`no_centroid_is_one_of_the_points` were written after the fix. The audit's fault `erasure` now finds a rotated vector by its length: it reports a breach with the build before the fix, and none after.

@@ -14,12 +14,14 @@ import (
 	"trellis/audit/load"
 )
 
-// erasure deletes, overwrites and changes points, and then looks for their old bytes in every server's
-// files. The servers need --erase-within-s=30.
+// erasure deletes, overwrites and changes points, and drops a collection. After random faults it looks
+// for their old bytes in every server's files, and for rotated vectors. The servers need --erase-within-s=30.
 func erasure(s *strike) {
 	const dim, ids, eraseWithin = 8, 3000, 30 * time.Second
 	f := s.newFiller(s.Nodes[0], dim)
 	defer f.drop()
+	deleted, dropped := s.newMarked(100), s.newMarked(300)
+	defer deleted.drop()
 	isSaved := func(call, field string, items ...any) bool {
 		var reply struct{ Results []load.WriteResult }
 		err := api.Call(http.MethodPost, f.url()+"/"+call, time.Minute, map[string]any{field: items}, &reply)
@@ -40,6 +42,7 @@ func erasure(s *strike) {
 		s.unstaged(history.ErasurePromise, "its points were not saved")
 		return
 	}
+	s.victims(s.Nodes...)
 	for round := 0; round < 2; round++ { // the points are first in the log, and then in checkpoints
 		var doomed [][]byte
 		if s.filesWith(vectors[round]) == nil || s.filesWith(secrets[round]) == nil {
@@ -56,24 +59,47 @@ func erasure(s *strike) {
 				doomed = append(doomed, secrets[id+20])
 			}
 		}
+		if round == 1 {
+			if s.filesWhere(deleted.isRotatedIn) == nil || s.filesWhere(dropped.isRotatedIn) == nil {
+				s.unstaged(history.ErasurePromise, "a first vector is in no file in rotated form")
+			}
+			s.try(api.Call(http.MethodPost, deleted.url()+"/delete", time.Minute, map[string]any{"ids": []int{0}}, nil))
+			s.try(api.Call(http.MethodDelete, dropped.url(), time.Minute, nil, nil))
+		}
+		s.rage(10)
+		s.repair()
+		s.awaitService()
 		time.Sleep(eraseWithin)
 		log.Printf("looking for %d old vectors and payloads", len(doomed))
 		if paths := s.filesWith(doomed...); paths != nil {
 			s.log.Mishap(history.ErasurePromise, fmt.Sprintf("in round %d, old vectors or payloads were still in %v after %v", round, paths, eraseWithin))
 		}
 	}
+	for what, gone := range map[string]*marked{"deleted": deleted, "dropped": dropped} {
+		if paths := s.filesWhere(gone.isIn); paths != nil {
+			s.log.Mishap(history.ErasurePromise, fmt.Sprintf("a %s vector, or its rotation, was still in %v after %v", what, paths, eraseWithin))
+		}
+	}
 }
 
 // filesWith returns the files of all servers that hold any of the patterns.
-func (s *strike) filesWith(patterns ...[]byte) (paths []string) {
+func (s *strike) filesWith(patterns ...[]byte) []string {
+	return s.filesWhere(func(contents []byte) bool {
+		for _, pattern := range patterns {
+			if bytes.Contains(contents, pattern) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (s *strike) filesWhere(matches func(contents []byte) bool) (paths []string) {
 	for _, node := range s.Nodes {
 		for _, path := range node.Disk.Files("*") {
 			contents, _ := os.ReadFile(path) // none, if the server has just removed it
-			for _, pattern := range patterns {
-				if bytes.Contains(contents, pattern) {
-					paths = append(paths, path)
-					break
-				}
+			if matches(contents) {
+				paths = append(paths, path)
 			}
 		}
 	}

@@ -5,7 +5,7 @@ import re
 import signal
 from urllib.parse import urlencode
 
-from harness import ROOT, eventually, fetch, random_vectors
+from harness import ROOT, TRELLIS, eventually, fetch, is_listening, random_vectors
 
 FOLDER = ROOT / "deploy/monitoring"
 
@@ -56,7 +56,23 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
         return {one["metric"]["alertname"] for one in query("ALERTS")}
 
     outage = {"TrellisServerDown", "TrellisDegraded", "TrellisPartitionUnavailable"}
-    eventually(lambda: not alerts() & outage)
+    # These depend on how busy the host is.
+    of_speed = {"TrellisSearchesSlow", "TrellisBusy"}
+    eventually(lambda: alerts() <= of_speed)
     for server in [1, 2]:
         cluster.signal(server, signal.SIGKILL)
     eventually(lambda: outage <= alerts())
+
+    # An empty server that waits to join is scraped, and must not make a total outage look over.
+    cluster.signal(0, signal.SIGKILL)
+    eventually(lambda: not is_listening(targets[0]))
+    eventually(lambda: "TrellisUnreachable" in alerts())
+    flags = ["--listen", targets[0], "--join", targets[1], "--memory=256MiB", "--threads=1"]
+    empty = start(TRELLIS, "serve", "--data", tmp_path / "empty", *flags)
+    eventually(lambda: query("min_over_time(up[4s]) == 1"))
+    assert "TrellisUnreachable" in alerts()
+    empty.kill()
+    empty.wait()
+
+    cluster.command("start")
+    eventually(lambda: not alerts() & {*outage, "TrellisUnreachable"})

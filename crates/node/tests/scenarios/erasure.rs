@@ -227,3 +227,14 @@ fn no_anchor_outlives_its_point_while_its_slab_is_written_and_every_code_stays_t
         assert!(graph.all_slabs().any(has_its_code));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 712")]
+fn known_issue_712_a_server_that_waits_for_a_witness_erases() {
+    let (mut cluster, collection) = loaded(erasing);
+    delete(&mut cluster, collection, 1);
+    let [disk, ..] = SERVERS.map(|address| cluster.kill(address));
+    cluster.start("a", erasing("a"), disk);
+    cluster.run_for(WITHIN_S);
+    assert!(!is_stored(&cluster, &bytes(1)), "known issue 712");
+}

@@ -24,6 +24,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 pub struct Addresses {
     /// The former address and the incarnation of a server that has moved with no operator's word.
     arrival: Option<(Endpoint, Incarnation)>,
+    /// Whether the server started from a log. One that has just joined has no disk to claim an id with.
+    has_restarted: bool,
     /// The address of the server that this one is to give its id up to.
     pub gives_way_to: Option<Endpoint>,
     complain_of_rival_at: Moment,
@@ -35,6 +37,7 @@ impl Addresses {
         let from = former_address(config, enrolment).filter(|_| !config.moved);
         Self {
             arrival: from.map(|from| (from, groups.incarnation())),
+            has_restarted: groups.has_restarted(),
             gives_way_to: None,
             complain_of_rival_at: now,
             complain_of_silence_at: now + COMPLAIN_EVERY,
@@ -59,7 +62,7 @@ impl Addresses {
     /// Keeps asking for this server's id until its move is recorded. An empty server may have taken
     /// the id, and been out of reach when this one started.
     pub fn repeat_claim(&self, cx: &mut MemberContext) {
-        if let Some((from, disk)) = self.arrival.as_ref().filter(|_| cx.groups.has_restarted()) {
+        if let Some((from, disk)) = self.arrival.as_ref().filter(|_| self.has_restarted) {
             let enrolment = Enrolment { server: cx.me, metadata: cx.metadata.clone() };
             ask_for_id(&cx.config, &enrolment, *disk, from, &mut cx.outputs);
         }

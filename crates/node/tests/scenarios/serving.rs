@@ -121,6 +121,27 @@ fn an_emptied_server_gives_back_the_id_of_one_that_returns_late_among_rotated_ad
 }
 
 #[test]
+fn two_servers_that_swap_addresses_get_an_id_each_whenever_the_emptied_one_joins() {
+    let all = ["a", "b", "c", "d"];
+    // The moved server listens for 2 s before it speaks to its peers.
+    for delay_ms in (1800..2300).step_by(50) {
+        let mut cluster = Cluster::of(&all);
+        let collection = cluster.create();
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        let [moved, _] = ["b", "c"].map(|address| cluster.kill(address));
+        let listed = |at| Config { join: all.map(Into::into).into(), ..config(at) };
+        cluster.start("c", listed("c"), moved);
+        let joins_at = cluster.now + std::time::Duration::from_millis(delay_ms);
+        cluster.until("the other is due", |cluster| cluster.now >= joins_at);
+        cluster.start("b", listed("b"), Arc::default());
+        cluster.run_for(30);
+        assert_eq!(all.map(|address| is_ready(&cluster, address)), [true; 4], "{delay_ms} ms");
+        assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+        assert_eq!(cluster.stored("b", collection), [1, 2]);
+    }
+}
+
+#[test]
 fn a_rebuild_does_not_stay_on_a_hung_disk() {
     let (mut cluster, _) = with_endless_copies(&["d", "e"], 3);
     cluster.link_bytes_per_s = None;

@@ -79,6 +79,11 @@ impl Messenger {
         self.metadata = metadata;
     }
 
+    /// The boot of a peer that was heard last.
+    pub fn boot_id_of(&self, server: ServerId) -> Option<u64> {
+        self.peers.get(&server)?.boot_ids.front().map(|&(boot_id, _)| boot_id)
+    }
+
     pub fn endpoint_of(&self, server: ServerId) -> Option<&Endpoint> {
         let heard = self.peers.get(&server).and_then(|peer| peer.endpoint.as_ref());
         heard.or_else(|| self.metadata.servers.get(&server).map(|server| &server.endpoint))

@@ -100,6 +100,22 @@ fn a_server_that_is_down_holds_the_format_back_until_it_returns_or_is_drained() 
 }
 
 #[test]
+fn the_wait_for_a_new_format_starts_again_when_a_server_returns_however_soon() {
+    for (address, down_s) in [("d", FINALIZE_AFTER_S), ("a", FINALIZE_AFTER_S), ("d", 0), ("a", 0)]
+    {
+        let mut cluster = Cluster::of_old_builds();
+        cluster.roll(&ALL, NEW);
+        cluster.run_for(FINALIZE_AFTER_S / 2);
+        let disk = cluster.kill(address);
+        cluster.run_for(down_s);
+        cluster.start(address, config_with(address, NEW), disk);
+        cluster.run_for(FINALIZE_AFTER_S - 1);
+        assert_eq!(cluster.metadata("b").format().0, 10, "{address} was down for {down_s} s");
+        assert_eq!(cluster.format_after_long_enough(), 11);
+    }
+}
+
+#[test]
 fn an_operator_can_hold_the_format_back() {
     let mut cluster = Cluster::of_old_builds();
     cluster.change(MetadataCommand::HoldFormat(true));

@@ -9,7 +9,7 @@ use crate::GroupId;
 use crate::group::MAX_HELD_MESSAGES;
 use crate::log::LogBatcher;
 use crate::output::{GroupEvent, Output};
-use crate::wire::GroupEnvelope;
+use crate::wire::{GroupEnvelope, GroupMessage};
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
@@ -64,6 +64,12 @@ impl Effects {
     /// The furthest position that a message is waiting to have notarised.
     pub fn wanted_position(&self) -> Option<u64> {
         self.unnotarised.back().map(|&(position, _)| position)
+    }
+
+    /// Whether a vote in `group` is waiting to be notarised.
+    pub fn holds_vote(&self, group: GroupId) -> bool {
+        let mut held = self.unnotarised.iter().map(|(_, envelope)| envelope);
+        held.any(|held| held.group == group && matches!(held.message, GroupMessage::Vote(_)))
     }
 
     /// The next message that need be held back no longer.

@@ -93,12 +93,13 @@ impl Group {
             *ticks > 0
         });
         self.heartbeat_soon();
+        let is_prolonged = self.prolongs_election(effects);
         self.repeat_vote(effects);
         if self.node.raft.state == StateRole::Leader {
             self.timers.leader_silent_ticks = 0;
             self.note_leader_heartbeat();
             self.tick_leader(effects);
-        } else if !self.prolongs_election(effects) {
+        } else if !is_prolonged {
             let timers = &mut self.timers;
             timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
             if timers.leader_silent_ticks >= SILENCE_TICKS {

@@ -85,6 +85,7 @@ impl Group {
     }
 
     /// Whether this tick is kept off the election time-out, because the election waits only for notaries.
+    /// Ask before the tick repeats the vote, since a repeat is always held for a moment.
     pub(super) fn prolongs_election(&mut self, effects: &Effects) -> bool {
         let (term, Ballots { given, received, .. }) = (self.node.raft.term, &self.ballots);
         let backs_me = |id| {
@@ -96,7 +97,8 @@ impl Group {
             _ => {
                 self.timers.leader_term < term
                     && given.is_some_and(|vote| vote.0 == term)
-                    && effects.wanted_position().is_some()
+                    && self.is_heard(MemberId::from_raft(self.node.raft.vote))
+                    && effects.holds_vote(self.id)
             }
         };
         let prolonged = &mut self.ballots.prolonged;

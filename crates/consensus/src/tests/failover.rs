@@ -11,17 +11,18 @@ use crate::Urgency;
 
 const GRACE: Duration = ms(2000);
 
+const FAULTS: [fn(&mut Cluster, usize); 6] = [
+    Cluster::kill,
+    Cluster::isolate,
+    |cluster, server| cluster.freeze(server, ms(60_000)),
+    |cluster, server| cluster.servers[server].sync_time = ms(60_000),
+    |cluster, deaf| cluster.cuts.extend((0..3).map(|from| (from, deaf))),
+    |cluster, mute| cluster.cuts.extend((0..3).map(|to| (mute, to))),
+];
+
 #[test]
 fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
-    let faults: [fn(&mut Cluster, usize); 6] = [
-        Cluster::kill,
-        Cluster::isolate,
-        |cluster, server| cluster.freeze(server, ms(60_000)),
-        |cluster, server| cluster.servers[server].sync_time = ms(60_000),
-        |cluster, deaf| cluster.cuts.extend((0..3).map(|from| (from, deaf))),
-        |cluster, mute| cluster.cuts.extend((0..3).map(|to| (mute, to))),
-    ];
-    for (kind, fault) in faults.into_iter().enumerate() {
+    for (kind, fault) in FAULTS.into_iter().enumerate() {
         for (victim, phase_ms) in (0..3).flat_map(|victim| [0, 30, 60, 90].map(|ms| (victim, ms))) {
             let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
             cluster.run_for(ms(1000 + phase_ms));
@@ -29,6 +30,21 @@ fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
             let stall = cluster.write();
             println!("fault {kind} on server {victim} stalled writes for {stall:?}");
             assert!(stall < GRACE);
+        }
+    }
+}
+
+#[test]
+fn writes_resume_within_the_grace_period_if_a_successor_fails_at_any_point_of_its_election() {
+    for (kind, fault) in FAULTS.into_iter().enumerate() {
+        for step in 0..60 {
+            let mut cluster = Cluster::new(3, step).and_group(&[0, 1, 2]);
+            cluster.run_for(ms(1000 + 7 * step));
+            cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(2)));
+            cluster.run_for((SYNC + DELAY) * step as u32 / 15);
+            fault(&mut cluster, 2);
+            let stall = cluster.write();
+            assert!(stall < GRACE, "fault {kind} at step {step} stalled writes for {stall:?}");
         }
     }
 }

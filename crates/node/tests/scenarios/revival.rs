@@ -566,7 +566,7 @@ fn the_metadatas_former_voters_acknowledge_nothing_if_their_disks_come_back() {
 }
 
 /// Empties one of a partition's two voters, as a third server joins.
-fn lose_one_of_two(lost: &str, survivor: &str) {
+fn lose_one_of_two(lost: &str, survivor: &str) -> (Cluster, CollectionId) {
     let mut cluster = Cluster::of(&["a"]);
     let collection = cluster.create();
     cluster.start("b", config("b"), Arc::default());
@@ -577,6 +577,23 @@ fn lose_one_of_two(lost: &str, survivor: &str) {
     cluster.kill(lost);
     cluster.start(lost, Config { join: vec![survivor.into()], ..config(lost) }, Arc::default());
     cluster.run_for(30);
+    (cluster, collection)
+}
+
+#[test]
+#[should_panic(expected = "known issue H19")]
+fn known_issue_h19_a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk() {
+    for (lost, survivor) in [("a", "b"), ("b", "a")] {
+        let (mut cluster, collection) = lose_one_of_two(lost, survivor);
+        let warnings = cluster.warnings(survivor);
+        assert!(warnings.is_empty(), "known issue H19: {warnings:?}");
+        assert_eq!(cluster.write(lost, collection, upsert(2)), WriteOutcome::Saved);
+        assert_eq!(cluster.stored("c", collection), [1, 2]);
+    }
+}
+
+fn revive_one_of_two(lost: &str, survivor: &str) {
+    let (mut cluster, collection) = lose_one_of_two(lost, survivor);
     let outcome = cluster.write(survivor, collection, upsert(3));
     assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
 
@@ -589,8 +606,8 @@ fn lose_one_of_two(lost: &str, survivor: &str) {
 
 #[test]
 fn one_of_two_voters_refuses_writes_until_it_is_revived_and_then_has_lost_nothing() {
-    lose_one_of_two("a", "b");
-    lose_one_of_two("b", "a");
+    revive_one_of_two("a", "b");
+    revive_one_of_two("b", "a");
 }
 
 /// Server `a` is paused, and `b` goes on with whatever stands in for it. Then `a` resumes, beside a `b`

@@ -85,8 +85,7 @@ fn a_burst_on_slow_links_is_saved_and_read_back_with_little_queued_or_sent_twice
 }
 
 /// At 2 Mbit/s an entry holds up the heartbeats for as long as a lease lasts.
-#[test]
-fn writes_resume_by_themselves_within_minutes_of_a_burst_on_very_slow_links() {
+fn outage_after_a_burst_on_very_slow_links() -> Duration {
     const EACH: u64 = 200;
     let (mut cluster, collection) = spread_collection();
     cluster.link_bytes_per_s = Some(256 << 10);
@@ -104,4 +103,12 @@ fn writes_resume_by_themselves_within_minutes_of_a_burst_on_very_slow_links() {
         assert!(cluster.now - ended < Duration::from_secs(300), "it never recovers");
         cluster.run_for(5);
     }
+    cluster.now - ended
+}
+
+#[test]
+#[should_panic(expected = "known issue H5")]
+fn known_issue_h5_writes_are_saved_soon_after_a_burst_on_very_slow_links() {
+    let took = outage_after_a_burst_on_very_slow_links();
+    assert!(took < Duration::from_secs(10), "known issue H5: writes failed for {took:?}");
 }

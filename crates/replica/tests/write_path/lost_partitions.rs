@@ -151,8 +151,8 @@ fn a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
     }
 }
 
-#[test]
-fn a_partition_that_returns_after_long_erases_its_edges_to_freed_slots() {
+/// How many edges to freed slots a partition stores, at each look after it has returned.
+fn edges_to_freed_slots_after_a_long_absence() -> Vec<usize> {
     let (mut cluster, lost, other) = (Cluster::new(4), PartitionId(1), PartitionId(3));
     finalize(&mut cluster);
     insert(&mut cluster, 0..600);
@@ -178,5 +178,13 @@ fn a_partition_that_returns_after_long_erases_its_edges_to_freed_slots() {
             stored.push(edges.filter(is_freed).count());
         }
     }
-    assert!(stored[0] > 0 && stored.ends_with(&[0; 3]), "{stored:?}");
+    stored
+}
+
+#[test]
+#[should_panic(expected = "known issue W12")]
+fn known_issue_w12_a_partition_that_returns_after_long_stores_no_edge_to_a_freed_slot() {
+    let stored = edges_to_freed_slots_after_a_long_absence();
+    assert!(stored.ends_with(&[0; 3]), "they are never erased: {stored:?}");
+    assert!(stored.iter().all(|&edges| edges == 0), "known issue W12: {stored:?}");
 }

@@ -365,14 +365,26 @@ fn known_issue_220_a_query_that_is_almost_equally_far_from_all_vectors_is_answer
     assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue 220");
 }
 
-#[test]
-fn a_query_that_ties_most_sparse_rows_at_zero_needs_more_time() {
+fn sparse_rows_and_a_query_that_ties_most() -> (Rig, EngineRequest) {
     let rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
     let mut rig = lone_server(Schema { metric: Metric::Dot, ..SCHEMA }, &rows);
     rig.read_time = Duration::from_micros(20);
     let mut query = [0.0; DIM];
     query[3] = -1.0;
-    assert_needs_more_time(&mut rig, request(&query, 10));
+    (rig, request(&query, 10))
+}
+
+#[test]
+fn a_query_that_ties_most_sparse_rows_at_zero_needs_more_time() {
+    let (mut rig, request) = sparse_rows_and_a_query_that_ties_most();
+    assert_needs_more_time(&mut rig, request);
+}
+
+#[test]
+#[should_panic(expected = "known issue 220")]
+fn known_issue_220_a_query_that_ties_most_sparse_rows_at_zero_is_answered_in_full() {
+    let (mut rig, request) = sparse_rows_and_a_query_that_ties_most();
+    assert!(!rig.search(request).unwrap().partial, "known issue 220");
 }
 
 #[test]

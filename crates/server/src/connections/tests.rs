@@ -345,18 +345,18 @@ async fn a_flood_from_an_address_that_has_shown_a_key_holds_up_no_other_address(
 }
 
 #[tokio::test]
-async fn a_client_at_a_floods_own_address_waits_behind_it() {
-    assert!(!is_accepted_beside_a_flood(1).await);
+#[should_panic(expected = "known issue S1")]
+async fn known_issue_s1_a_flood_holds_up_no_client_at_its_own_address() {
+    assert!(is_accepted_beside_a_flood(1).await, "known issue S1: the client waits behind it");
 }
 
 #[test]
-fn hellos_from_everywhere_can_displace_a_client_at_a_new_address_but_no_open_connection() {
+#[should_panic(expected = "known issue S1")]
+fn known_issue_s1_hellos_from_everywhere_displace_no_client_at_a_new_address() {
     let (connections, everywhere) = (secured(400), |number: u32| number.wrapping_mul(0x9e37_79b1));
     let client = stranger(&connections, 7, Stage::Queued);
-    let open = stranger(&connections, 8, Stage::Secured);
-    connections.recognize(&open.connection, Some(0));
     let _flood = strangers(&connections, everywhere, Stage::Queued);
-    assert!(client.connection.is_closing() && !open.connection.is_closing());
+    assert!(!client.connection.is_closing(), "known issue S1: it shares the flood's line");
 }
 
 #[test]

@@ -4,8 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
-from lab import BrokenPromise, known_issue, matching, points, promised, within
+from lab import known_issue, matching, points, promised, within
 
 from harness import random_vectors
 
@@ -97,25 +96,6 @@ def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
     lab.save("upsert", [page | {"id": f"https://example.com/page/{page['id']}"} for page in pages])
     status, reply = lab.post("search", {"vector": [0, 0], "k": 300, **PATIENT})
     promised(status != 413, reply)
-
-
-@pytest.mark.xfail(reason="bug 214", raises=BrokenPromise)
-def test_a_search_among_listed_ids_is_full_while_they_are_overwritten(lab):
-    lab.up(3)
-    vectors = random_vectors(12_000)
-    lab.load(vectors)
-    moves = [{"id": n % 50, "vector": vectors[50 + n].tolist()} for n in range(10_000)]
-    failures = {0: [], 1000: []}
-    with ThreadPoolExecutor(1) as pool:
-        writing = pool.submit(lab.save, "upsert", moves, batch=50)
-        while not writing.done():
-            for first, outcomes in failures.items():
-                among = {"must": [{"has_id": [*range(first, first + 5)]}]}
-                _, reply = lab.post("search", {"vector": [0] * 8, "filter": among}, via=1)
-                outcomes.append(reply.get("partial") is not False)
-        writing.result()
-    written, others = map(np.mean, failures.values())
-    promised(written <= others + 0.01, (written, others))
 
 
 def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):

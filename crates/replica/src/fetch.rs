@@ -2,8 +2,8 @@
 //! replica that answers needs no lease.
 
 use bytes::Bytes;
-use trellis_store::WholeRecord;
-use trellis_types::{PointKey, ServerId};
+use trellis_store::{Located, VectorIndex, WholeRecord};
+use trellis_types::{Address, PointKey, ServerId};
 
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, Reader, ReplicaMessage};
@@ -16,6 +16,23 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
+    /// Finds the record to answer with. A get takes effect when its directory answers, so it may have a
+    /// record that has been replaced since. Otherwise it could chase a busy id for ever.
+    pub fn locate<'a>(&self, index: &'a VectorIndex, at: Address) -> Option<Located<'a>> {
+        let present = index.locate(at);
+        let is_replaced = match &present {
+            Some(Located::Memory(record)) => {
+                (record.id, record.revision) != (self.id, self.revision)
+            }
+            Some(Located::Disk(_)) => false,
+            None => true,
+        };
+        match self.reader {
+            Reader::Get(_) if is_replaced => index.records.recent(self.id, self.revision),
+            _ => present,
+        }
+    }
+
     /// Answers with the record that is at the wanted address, if it is the wanted one.
     pub fn answer(self, cx: &mut WriteContext, record: Option<WholeRecord>) {
         let record = record.filter(|record| record.id == self.id);

@@ -255,7 +255,7 @@ impl Replica {
 
     /// Answers a gateway that asks for the vector that it has located.
     pub fn handle_fetch(&mut self, cx: &mut WriteContext, wanted: Fetch, at: Address) {
-        match self.state.index.read().locate(at) {
+        match wanted.locate(&self.state.index.read(), at) {
             Some(record @ Located::Memory(_)) => wanted.answer(cx, record.read_whole().ok()),
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;

@@ -101,7 +101,7 @@ pub(crate) enum LeaderEvent {
     Listed(ItemTicket, IdPage),
     /// A gateway wants the record that this entry of an id names, if it is still in place.
     Vouch(ItemTicket, PointKey, DirectoryEntry),
-    Peeked(ItemTicket, ItemResponse),
+    Peeked(ItemTicket, Option<ItemResponse>),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
     /// The next step in replacing a slab's anchors.
@@ -158,7 +158,8 @@ impl Leader {
 
     /// Steps down, answering `NotTaken` to every request that is certain not to be in the log.
     pub fn abdicate(self, cx: &mut WriteContext) {
-        for ticket in self.directory_owner.tickets().chain(self.proposals.tickets()) {
+        let requests = self.directory_owner.tickets().chain(self.peeks.tickets());
+        for ticket in requests.chain(self.proposals.tickets()) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
         self.outbox_sender.abdicate(cx);
@@ -174,7 +175,7 @@ impl Leader {
                     self.directory_owner.handle_intended(id);
                 }
                 StateEvent::Finished { id } => {
-                    self.peeks.handle_finished(id);
+                    self.peeks.handle_finished(cx, id);
                     self.outbox_sender.handle_finished(cx, id);
                     self.directory_owner.handle_finished(id);
                 }
@@ -270,7 +271,10 @@ impl Leader {
                     owner.respond_if_leading(ticket, response);
                 }
             }
-            LeaderEvent::Peeked(ticket, response) => owner.respond_if_leading(ticket, response),
+            LeaderEvent::Peeked(ticket, Some(response)) => {
+                owner.respond_if_leading(ticket, response)
+            }
+            LeaderEvent::Peeked(_, None) => {}
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),

@@ -187,7 +187,7 @@ impl OutboxSender {
     pub fn handle_ack(
         &mut self,
         turn: &mut LeaderTurn,
-        directory_owner: &DirectoryOwner,
+        directory_owner: &mut DirectoryOwner,
         peeks: &mut Peeks,
         from: PartitionId,
         ack: OutboxAck,
@@ -208,7 +208,7 @@ impl OutboxSender {
         {
             let Some(id) = message.id() else { continue };
             let intent = &state.protocol.intents[&id];
-            peeks.handle_acked((id, intent), message, ack.answer(number));
+            peeks.handle_acked(directory_owner, (id, intent), message, ack.answer(number));
             if intent.is_delete && from != state.partition {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;

@@ -46,6 +46,8 @@ pub struct Cluster {
     pub write_delay: Duration,
     /// If set, those that carry back-edges take up to this long instead.
     pub back_edge_delay: Option<Duration>,
+    /// The write path's packets to this server take so much longer.
+    pub distant: Option<(ServerId, Duration)>,
     pub disk_full: BTreeSet<ServerId>,
     /// These are only said to have hung.
     pub disk_hung: BTreeSet<ServerId>,
@@ -114,6 +116,7 @@ impl Cluster {
             loss: 0.0,
             write_delay: STEP,
             back_edge_delay: None,
+            distant: None,
             disk_full: BTreeSet::new(),
             disk_hung: BTreeSet::new(),
             search_time: STEP,
@@ -361,7 +364,12 @@ impl Cluster {
 
     fn schedule(&mut self, to: ServerId, at_most: Duration, arrival: Arrival) {
         self.counter += 1;
-        let at = self.now + at_most.mul_f64(self.rng.random());
+        let mut at = self.now + at_most.mul_f64(self.rng.random());
+        if let Some((_, delay)) = self.distant.filter(|&(server, _)| server == to)
+            && let Arrival::Traffic(_, Traffic::Writes(_)) = arrival
+        {
+            at += delay;
+        }
         self.arrivals.insert((at, self.counter), (to, arrival));
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_replica::{Operation, Wanted, Write, WritePathReply};
+use trellis_replica::{Error, Operation, RequestId, Wanted, Write, WritePathReply};
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
@@ -65,5 +65,57 @@ fn a_peek_shows_only_what_searches_may_at_each_step_of_a_write() {
             assert_eq!(peek(&mut cluster, id), new);
             old = new;
         }
+    }
+}
+
+/// Has `id` written without pause, in turn to these vectors, until `read` is answered.
+fn answer_amid_writes(
+    cluster: &mut Cluster,
+    (id, vectors): (u64, &[Vec<f32>]),
+    read: RequestId,
+) -> Result<WritePathReply, Error> {
+    for vector in vectors.iter().cycle() {
+        if cluster.is_answered(read) {
+            break;
+        }
+        cluster.begin_write(ServerId(3), vec![Write::upsert(id.into(), vector.clone())]);
+        cluster.step();
+    }
+    cluster.wait(read)
+}
+
+/// The id is written many times between the directory's answer and the fetch of its record.
+#[test]
+fn a_distant_gateway_reads_a_point_that_is_written_without_pause_at_the_first_try() {
+    let (mut cluster, gateway, delay) = (cluster(), ServerId(4), Duration::from_millis(100));
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id.into()).0 == 1).unwrap();
+    let vectors = [1, 1].map(|partition| vector_in(&mut cluster, partition));
+    save(&mut cluster, vec![Write::upsert(id.into(), vectors[0].clone())]);
+    cluster.distant = Some((gateway, delay));
+    let ids = || vec![id.into()];
+    for wanted in [Wanted::Points(ids()), Wanted::PointsWithin(ids(), 3 * delay)] {
+        let began = cluster.now;
+        let read = cluster.begin(gateway, Operation::Read { wanted, most_payload_bytes: 0 });
+        let reply = answer_amid_writes(&mut cluster, (id, &vectors), read);
+        let Ok(WritePathReply::Found(found) | WritePathReply::FoundSome(found, _)) = reply else {
+            panic!("{reply:?}")
+        };
+        assert!(found.len() == 1 && cluster.now - began < 3 * delay);
+    }
+}
+
+#[test]
+fn a_peek_is_not_repeated_at_whichever_step_of_a_write_it_comes() {
+    let mut cluster = cluster();
+    let vectors = [1, 4, 4].map(|partition| vector_in(&mut cluster, partition));
+    save(&mut cluster, vec![Write::upsert(0.into(), vectors[2].clone())]);
+    for (nth, vector) in vectors.iter().cycle().take(150).enumerate() {
+        let write = cluster.begin_write(ServerId(3), vec![Write::upsert(0.into(), vector.clone())]);
+        (0..nth / 3).for_each(|_| cluster.step());
+        let began = cluster.now;
+        assert!(peek(&mut cluster, 0).is_some());
+        let took = cluster.now - began;
+        assert!(took < Duration::from_millis(20), "{took:?} at step {}", nth / 3);
+        cluster.wait(write).unwrap();
     }
 }

@@ -44,6 +44,8 @@ const ROW_MASK: u32 = (1 << ROW_BITS) - 1;
 /// The segment number that stands for the tail.
 const TAIL: u8 = 0;
 const LAST_SEGMENT: u8 = (u32::MAX >> ROW_BITS) as u8;
+/// How far back [`Records::recent`] looks, which bounds its time.
+const RECENT_ROWS: usize = 4096;
 
 fn place(segment: u8, row: u32) -> u32 {
     u32::from(segment) << ROW_BITS | row & ROW_MASK
@@ -151,6 +153,12 @@ impl Records {
             (TAIL, row) => self.tail.get(row).map(Located::Memory),
             (number, row) => self.segment(number)?.handle(row).map(Located::Disk),
         }
+    }
+
+    /// Finds one of the latest records of the tail, even if it has since been replaced or removed.
+    pub fn recent(&self, id: PointKey, revision: u64) -> Option<Located<'_>> {
+        let mut recent = self.tail.newest_first().take(RECENT_ROWS);
+        recent.find(|record| (record.id, record.revision) == (id, revision)).map(Located::Memory)
     }
 
     /// Whether a segment has this place.

@@ -19,6 +19,8 @@ pub(super) struct RecordTail {
     /// The memory of all chunks' extensions.
     extension_bytes: usize,
     first_row: u64,
+    /// Earlier rows may have lost their payloads.
+    released_before: u64,
     end_row: u64,
 }
 
@@ -42,7 +44,14 @@ struct Extension {
 
 impl RecordTail {
     pub fn new(record_bytes: usize) -> Self {
-        Self { record_bytes, chunks: VecDeque::new(), extension_bytes: 0, first_row: 0, end_row: 0 }
+        Self {
+            record_bytes,
+            chunks: VecDeque::new(),
+            extension_bytes: 0,
+            first_row: 0,
+            released_before: 0,
+            end_row: 0,
+        }
     }
 
     pub fn push(&mut self, record: Record<'_>) -> u32 {
@@ -90,6 +99,10 @@ impl RecordTail {
         })
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = Record<'_>> {
+        (self.released_before..self.end_row).rev().filter_map(|row| self.get(row as u32))
+    }
+
     /// Whether any record needs an extended header.
     pub fn is_extended(&self) -> bool {
         self.extension_bytes > 0
@@ -106,6 +119,7 @@ impl RecordTail {
 
     /// Frees the chunks that lie wholly before a row, and the payloads of all rows before it.
     pub fn release_before(&mut self, row: u64) {
+        self.released_before = self.released_before.max(row);
         while self.first_row + CHUNK_ROWS as u64 <= row {
             self.extension_bytes -= self.chunks.pop_front().map_or(0, |old| old.extension_bytes);
             self.first_row += CHUNK_ROWS as u64;

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, ticks};
-use trellis_types::{Moment, ServerId};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, net_of_drift, ticks};
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
@@ -348,6 +348,18 @@ impl Peers {
         if self.peers.entry(server).or_default().verdict.replace(verdict) != Some(verdict) {
             self.heartbeats_due.insert(server);
         }
+    }
+
+    /// For each peer that has been heard, the least that its clock can read now.
+    pub fn least_clocks(&self, now: Moment) -> impl Iterator<Item = ClockReading> {
+        self.peers.iter().filter_map(move |(&server, peer)| {
+            let Stamp { boot_id, at } = peer.heard.as_ref()?.1.sent;
+            Some(ClockReading {
+                server,
+                boot: boot_id.0,
+                at: at + net_of_drift(now - peer.heard_at),
+            })
+        })
     }
 
     /// Whether a heartbeat shows that this server's clock has stood still, after `since`. It does if

@@ -7,28 +7,64 @@
 //!
 //! A group that has got a cell of its own misleads the router too. Its vertices are about as near as
 //! its centroid, while those of an ordinary cell are much farther. So *tight cells* are also listed.
+//!
+//! A single vertex that is only somewhat far cannot be told from the tail of ordinary data. The farthest
+//! of those are listed as *strays*, which a search for an ordinary query need not score.
 
+mod codes;
 mod survey;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::CellId;
-use trellis_vector::{Scorer, Scoring, code_bytes};
+use trellis_types::format::Since;
+use trellis_vector::Scoring;
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use self::codes::Codes;
 pub use self::survey::GroupSurvey;
 use crate::graph::Graph;
 use crate::router::Router;
+use crate::slab::SlabId;
+
+/// The *weight* by which a group or vertex competes for room in the list, its slab and its point. The
+/// weight is its squared distance from the centroid, once for each result that it could give.
+type Far = (f32, SlabId, Vec<f32>);
 
 /// The cells and codes of a partition's far groups, as they are sent to the other servers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct FarGroups {
+    groups: Codes,
+    /// The tight cells in order, each with its squared radius.
+    tight: Vec<(CellId, f32)>,
+    strays: Codes,
+}
+
+/// The layout of [`FarGroups`] in messages and files.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
     cells: Vec<CellId>,
     anchor: Vec<f32>,
     #[serde(with = "serde_bytes")]
     codes: Vec<u8>,
-    /// The tight cells in order, each with its squared radius.
     tight: Vec<(CellId, f32)>,
+    #[serde(with = "Since::<8>")]
+    strays: Codes,
+}
+
+impl From<FarGroups> for Encoded {
+    fn from(
+        FarGroups { groups: Codes { cells, anchor, codes }, tight, strays }: FarGroups,
+    ) -> Self {
+        Self { cells, anchor, codes, tight, strays }
+    }
+}
+
+impl From<Encoded> for FarGroups {
+    fn from(Encoded { cells, anchor, codes, tight, strays }: Encoded) -> Self {
+        Self { groups: Codes { cells, anchor, codes }, tight, strays }
+    }
 }
 
 impl FarGroups {
@@ -37,17 +73,27 @@ impl FarGroups {
         GroupSurvey::default().advance(graph, router, usize::MAX).expect("there is no limit")
     }
 
+    /// This list as format 7 can carry it.
+    pub fn without_strays(self) -> Self {
+        Self { strays: Codes::default(), ..self }
+    }
+
+    /// Whether two lists differ in nothing but their strays.
+    pub fn has_same_groups(&self, other: &Self) -> bool {
+        (&self.groups, &self.tight) == (&other.groups, &other.tight)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.cells.is_empty() && self.tight.is_empty()
+        self.any_cell().is_none()
     }
 
     pub(crate) fn any_cell(&self) -> Option<CellId> {
-        self.cells.first().or(self.tight.first().map(|tight| &tight.0)).copied()
+        let tight = self.tight.first().map(|tight| &tight.0);
+        self.groups.cells.first().or(self.strays.cells.first()).or(tight).copied()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Self { cells, anchor, codes, tight } = self;
-        size_of_val(&cells[..]) + size_of_val(&anchor[..]) + codes.len() + size_of_val(&tight[..])
+        self.groups.memory_bytes() + self.strays.memory_bytes() + size_of_val(&self.tight[..])
     }
 
     /// A cell's squared radius, if it is listed as tight.
@@ -57,7 +103,8 @@ impl FarGroups {
 
     /// One of the partition's cells, if the list is full, so that nearer groups may have been left out.
     pub fn cell_if_full(&self) -> Option<CellId> {
-        self.cells.first().copied().filter(|_| self.cells.len() >= most_listed(self.anchor.len()))
+        let Codes { cells, anchor, .. } = &self.groups;
+        cells.first().copied().filter(|_| cells.len() >= most_listed(anchor.len()))
     }
 
     /// A hash that is zero for an empty list.
@@ -66,10 +113,9 @@ impl FarGroups {
             return 0;
         }
         let mut hasher = Xxh3::new();
-        self.cells.iter().for_each(|cell| hasher.update(cell.0.as_bytes()));
-        hasher.update(self.anchor.as_bytes());
-        hasher.update(&self.codes);
+        self.groups.add_to(&mut hasher);
         self.tight.iter().for_each(|at| hasher.update([at.0.0, at.1.to_bits()].as_bytes()));
+        self.strays.add_to(&mut hasher);
         hasher.digest()
     }
 
@@ -81,20 +127,21 @@ impl FarGroups {
         query: &[f32],
         (limit, sigmas): (f32, f32),
     ) -> Vec<(CellId, f32)> {
-        if self.anchor.len() != query.len() {
-            return Vec::new();
-        }
-        let (scorer, bytes) = (Scorer::new(scoring, query, &self.anchor), code_bytes(query.len()));
-        let mut scores = Vec::new();
-        scorer.scan(&self.codes, bytes, &mut scores);
-        let codes = self.codes.chunks_exact(bytes);
-        let best =
-            codes.zip(scores).map(|(code, score)| score - sigmas * scorer.sigma(code, score));
-        self.cells.iter().copied().zip(best).filter(|&(_, best)| best < limit).collect()
+        self.groups.better_than(scoring, query, (limit, sigmas))
+    }
+
+    /// The same for the strays.
+    pub fn strays_better_than(
+        &self,
+        scoring: Scoring,
+        query: &[f32],
+        bound: (f32, f32),
+    ) -> Vec<(CellId, f32)> {
+        self.strays.better_than(scoring, query, bound)
     }
 }
 
-/// How many groups a partition lists. If it has more, it lists the farthest of each kind.
+/// How many groups a partition lists. If it has more, it lists the weightiest of each kind.
 fn most_listed(dim: usize) -> usize {
     ((1 << 16) / dim).clamp(64, 256)
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{InlineGrantors, PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{CollectionId, Fence, MAX_K, PartitionId, PointKey};
+use trellis_types::{ClockReading, CollectionId, Fence, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -94,6 +94,8 @@ pub(crate) struct Visit {
     pub points: OnceCell<Arc<QueryPoints>>,
     /// The grantors of the replicas that the present holder has just read.
     pub leases_used: Vec<InlineGrantors>,
+    /// When the leases end on the lists of long vectors that it has scored, by the other servers' clocks.
+    pub list_ends: Vec<Arc<[ClockReading]>>,
     /// The first round of [probes](crate::probes) since the search reached this server.
     pub first_round: Option<u64>,
     pub lease_check: Option<CheckHandle>,

@@ -4,6 +4,8 @@
 //! holder [probes](crate::probes) a few of its [grantors](trellis_types::Grantors), which answer with
 //! readings of their clocks. No reading serves a later holder, for the reason that
 //! [`crate::read_positions`] gives.
+//! The same readings must also come before the ends of the leases on lists of long vectors, so those
+//! need no probes of their own.
 //!
 //! Nothing waits for that but the reply. The visit reads its records meanwhile, and its baton may go
 //! on to other servers. The results then name the check, and the coordinator uses them only once the
@@ -14,13 +16,13 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::timing::TICK;
-use trellis_types::{CollectionId, Moment, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::baton::Baton;
 use crate::message::{SearchTicket, ThreadId};
 use crate::probes::{Claim, Probes, Rounds, Standing};
 use crate::timers::{Timer, Timers};
-use crate::view::View;
+use crate::view::{CollectionView, View};
 
 /// Names a check throughout the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,29 @@ struct Check {
 }
 
 impl Baton {
+    /// Notes that the visit relies on a partition's list of long vectors. That of a replica on this
+    /// server is covered by its read lease.
+    pub fn rely_on_list(
+        &mut self,
+        partition: PartitionId,
+        collection: &CollectionView,
+        now: Moment,
+    ) {
+        let visit = &mut self.visit;
+        if let Some(ends) = collection.list_ends.get(&partition) {
+            if !visit.list_ends.iter().any(|known| Arc::ptr_eq(known, ends)) {
+                visit.list_ends.push(ends.clone());
+            }
+        } else if let Some(own) =
+            collection.local.get(&partition).filter(|own| own.is_searchable(now))
+        {
+            let grantors = own.inline_grantors();
+            if !visit.leases_used.contains(&grantors) {
+                visit.leases_used.push(grantors);
+            }
+        }
+    }
+
     /// Whether all the leases that it has used on this server were good, if that is known yet.
     pub fn are_leases_confirmed(&self) -> Option<bool> {
         self.visit.lease_check.as_ref().map_or(Some(true), |check| check.has_passed.get().copied())
@@ -112,7 +137,9 @@ impl LeaseChecks {
         let (is_foreseen, mut worst) =
             (rounds.foresees(baton.query.collection), Standing::Confirmed);
         let mut claims = Vec::with_capacity(baton.visit.leases_used.len());
-        for grantors in baton.visit.leases_used.drain(..) {
+        let list_ends = std::mem::take(&mut baton.visit.list_ends);
+        for mut grantors in baton.visit.leases_used.drain(..) {
+            list_ends.iter().for_each(|ends| grantors.end_by(ends));
             let claim = Claim { grantors, first_round, is_overdue: false };
             let standing = rounds.standing(&claim, view);
             if standing == Standing::Unasked && !is_foreseen {

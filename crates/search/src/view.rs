@@ -8,7 +8,7 @@ use trellis_graph::LongVectors;
 use trellis_routing::RoutingLayout;
 use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CellId, CollectionId, Metric, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, ClockReading, CollectionId, Metric, Moment, PartitionId, ServerId};
 
 /// The cluster as one server sees it.
 ///
@@ -38,6 +38,10 @@ pub struct CollectionView {
     /// Under the dot product, until when `long` is sure to have each partition's longest vectors. After
     /// that a search must find them elsewhere. It is empty under other metrics.
     pub listed_until: BTreeMap<PartitionId, Moment>,
+    /// For each list that is leased from another server, when that lease ends by the other servers' clocks.
+    pub list_ends: BTreeMap<PartitionId, Arc<[ClockReading]>>,
+    /// Under other metrics, the partitions whose lists no leader has confirmed since this server started.
+    pub unheard: Vec<PartitionId>,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }
@@ -46,6 +50,13 @@ impl CollectionView {
     /// Whether `long` has all that a search must know of a partition's longest vectors.
     pub fn is_listed(&self, partition: PartitionId, now: Moment) -> bool {
         self.listed_until.get(&partition).is_none_or(|&until| now < until)
+    }
+
+    /// The partitions that no server has, and that may have saved far groups which `long` lacks.
+    pub fn lost_with_their_lists(&self) -> impl Iterator<Item = PartitionId> {
+        let in_use =
+            self.layout.partitions_in_use().iter().take_while(|_| !self.unheard.is_empty());
+        in_use.filter(|at| at.servers.is_empty() && self.unheard.contains(&at.id)).map(|at| at.id)
     }
 
     /// The partitions whose longest vectors every search must score, in order.

@@ -16,6 +16,19 @@ pub struct InlineQuorum {
     pub ends: SmallVec<[ClockReading; 2]>,
 }
 
+impl InlineGrantors {
+    /// Has each grant end no later than its grantor's reading in `limits`, which are in the order of their servers.
+    pub fn end_by(&mut self, limits: &[ClockReading]) {
+        for end in self.0.iter_mut().flat_map(|quorum| &mut quorum.ends) {
+            if let Ok(at) = limits.binary_search_by_key(&end.server, |limit| limit.server)
+                && limits[at].is_before(end)
+            {
+                *end = limits[at];
+            }
+        }
+    }
+}
+
 impl From<&Grantors> for InlineGrantors {
     fn from(grantors: &Grantors) -> Self {
         let inline = |it: &Quorum| InlineQuorum { needed: it.needed, ends: it.ends[..].into() };

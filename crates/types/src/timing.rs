@@ -25,6 +25,11 @@ pub const fn despite_drift(span: Duration) -> Duration {
     Duration::from_nanos(span.as_nanos() as u64 * (100 + DRIFT_PERCENT) / 100)
 }
 
+/// How long has surely passed by any other server's clock, while `span` has by this one's.
+pub const fn net_of_drift(span: Duration) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 / (100 + DRIFT_PERCENT) * 100)
+}
+
 pub const TICKS_PER_SECOND: u64 = (1000 / TICK.as_millis()) as u64;
 /// The shortest heartbeat period between servers that share no group.
 pub const DISTANT_HEARTBEAT_TICKS: u32 = LEASE_TICKS / 2;

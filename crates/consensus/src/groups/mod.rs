@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, ServerId};
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use self::admission::Admission;
 use crate::GroupId;
@@ -569,6 +569,11 @@ impl Groups {
     /// When this server last found that its clock had stood still.
     pub fn clock_stopped_at(&self) -> Option<Moment> {
         self.effects.clock_stopped_at
+    }
+
+    /// The least that each other server's clock can read now.
+    pub fn least_clocks(&self, now: Moment) -> impl Iterator<Item = ClockReading> {
+        self.peers.least_clocks(now)
     }
 
     /// Whether several servers keep stalling for a moment, as they do on a starved host.

@@ -19,7 +19,7 @@ fn each_far_group_is_listed_once_from_its_first_vertex_until_its_last_is_deleted
     let pass = |survey: &mut GroupSurvey, graph: &Graph| {
         std::iter::repeat_with(|| survey.advance(graph, &router, 1)).flatten().next().unwrap()
     };
-    assert!(pass(&mut survey, &graph).is_empty());
+    assert!(pass(&mut survey, &graph).without_strays().is_empty());
 
     for size in [1, 5, 40] {
         let centre = near(&[0.0; DIM], 6.0, &mut rng);
@@ -30,7 +30,7 @@ fn each_far_group_is_listed_once_from_its_first_vertex_until_its_last_is_deleted
         assert_eq!(listed, FarGroups::of(&graph, &router));
         assert_eq!(listed.better_than(Scoring::L2, &centre, (100.0, 0.0)).len(), 1, "{size}");
         group.into_iter().for_each(|vertex| _ = graph.tombstone(vertex));
-        assert!(pass(&mut survey, &graph).is_empty());
+        assert!(pass(&mut survey, &graph).without_strays().is_empty());
     }
 }
 
@@ -124,7 +124,10 @@ fn a_twin_that_comes_after_a_pass_is_listed_by_the_next() {
     for is_empty in [true, false] {
         let vertex = graph.insert(CELL, &near(&centre, 0.01, &mut rng), 0);
         survey.look_at_vertex(&graph, vertex);
-        assert_eq!(survey.advance(&graph, &router, usize::MAX).unwrap().is_empty(), is_empty);
+        let listed = survey.advance(&graph, &router, usize::MAX).unwrap();
+        let strays = listed.strays_better_than(Scoring::L2, &centre, (15.0, 0.0));
+        assert_eq!(strays.len(), usize::from(is_empty));
+        assert_eq!(listed.without_strays().is_empty(), is_empty);
     }
 }
 
@@ -157,8 +160,8 @@ fn a_survey_after_each_write_agrees_with_a_whole_one_as_the_list_overflows_and_e
         } else {
             graph.tombstone(far.pop().unwrap());
         }
-        let listed = survey.advance(&graph, &router, usize::MAX).unwrap();
-        assert!(listed == FarGroups::of(&graph, &router), "step {step}");
+        let listed = survey.advance(&graph, &router, usize::MAX).unwrap().without_strays();
+        assert!(listed.has_same_groups(&FarGroups::of(&graph, &router)), "step {step}");
         assert_eq!(listed.is_empty(), far.is_empty());
     }
 }

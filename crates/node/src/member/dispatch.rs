@@ -264,7 +264,12 @@ impl Member {
                     if self.lone_disk.is_given_up_unforked(cx) => {}
                 Event::Group(group, GroupEvent::Discarding { tip }) => self.keeper.keep(group, tip),
                 Event::Group(METADATA_GROUP, event) => self.handle_registry_event(event),
-                Event::Group(partition, event) => self.replicas.handle_event(cx, partition, event),
+                Event::Group(partition, event) => {
+                    if let GroupEvent::Readable { read } = event {
+                        self.summaries.handle_readable(partition, read);
+                    }
+                    self.replicas.handle_event(cx, partition, event)
+                }
             }
         }
         self.cx.config.gate.open();

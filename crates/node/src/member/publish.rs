@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
-use trellis_graph::LongVectors;
 use trellis_replica::Topology;
 use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
@@ -53,8 +52,7 @@ impl Published {
         let mut view = View::clone(&self.view);
         for (id, collection) in &mut view.collections {
             if let Some(open) = cx.collections.get(id) {
-                collection.long = lists(open, summaries);
-                collection.listed_until = listed_until(cx, open, summaries);
+                set_lists(collection, cx, open, summaries);
             }
         }
         self.set_view(cx, view);
@@ -148,27 +146,38 @@ fn searchable(cx: &MemberContext, open: &Open, summaries: &Summaries) -> Collect
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));
     let target_recall = cx.metadata.collections[&open.layout.collection].target_recall;
-    let (listed_until, long) = (listed_until(cx, open, summaries), lists(open, summaries));
-    CollectionView { layout, target_recall, long, listed_until, local: local.collect() }
-}
-
-fn lists(open: &Open, summaries: &Summaries) -> Vec<Arc<LongVectors>> {
-    let lists = open.layout.partitions.iter().filter_map(|&id| Some(summaries.get(id)?.0));
-    lists.filter(|list| !list.is_empty()).cloned().collect()
-}
-
-/// The list of a partition that was given up for lost is empty, and says nothing of the vectors that it had.
-fn listed_until(
-    cx: &MemberContext,
-    open: &Open,
-    summaries: &Summaries,
-) -> BTreeMap<PartitionId, Moment> {
-    let by_dot = open.layout.space.schema().metric == Metric::Dot;
-    let until = |&id| {
-        let summary = summaries.get(id).filter(|_| cx.metadata.losses(id) == 0);
-        (id, summary.map_or(Moment::ZERO, |(_, until)| until))
+    let (long, listed_until, list_ends, unheard) = Default::default();
+    let mut view = CollectionView {
+        layout,
+        target_recall,
+        long,
+        listed_until,
+        list_ends,
+        unheard,
+        local: local.collect(),
     };
-    open.layout.partitions.iter().filter(|_| by_dot).map(until).collect()
+    set_lists(&mut view, cx, open, summaries);
+    view
+}
+
+fn set_lists(view: &mut CollectionView, cx: &MemberContext, open: &Open, summaries: &Summaries) {
+    let partitions = || open.layout.partitions.iter().copied();
+    let lists = partitions().filter_map(|id| Some(summaries.get(id)?.0));
+    view.long = lists.filter(|list| !list.is_empty()).cloned().collect();
+    if open.layout.space.schema().metric == Metric::Dot {
+        // The list of a partition that was given up for lost is empty, and says nothing of the vectors that it had.
+        let until = |id| {
+            let summary = summaries.get(id).filter(|_| cx.metadata.losses(id) == 0);
+            (id, summary.map_or(Moment::ZERO, |(_, until)| until))
+        };
+        view.listed_until = partitions().map(until).collect();
+        view.list_ends =
+            partitions().filter_map(|id| Some((id, summaries.lease_ends(id)?.clone()))).collect();
+    } else {
+        view.unheard = partitions()
+            .filter(|&id| !summaries.has_heard(id) || cx.metadata.losses(id) > 0)
+            .collect();
+    }
 }
 
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a

@@ -11,7 +11,11 @@ const ALL: [&str; 4] = ["a", "b", "c", "d"];
 
 fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
     let views = cluster.hosts.values().filter_map(|host| host.view.collections.get(&collection));
-    views.filter(|view| view.long.iter().any(|list| !list.far_groups.is_empty())).count()
+    views
+        .filter(|view| {
+            view.long.iter().any(|list| !list.far_groups.clone().without_strays().is_empty())
+        })
+        .count()
 }
 
 fn upsert(id: u64, length: f32) -> Write {
@@ -165,4 +169,30 @@ fn the_far_groups_of_a_dropped_collection_leave_the_disk() {
     cluster.ask("a", Request::Change(trellis_cluster::MetadataCommand::Drop(collection)));
     cluster.run_for(10);
     assert!(hints(&cluster) != before);
+}
+
+#[test]
+fn after_a_power_cut_searches_know_that_a_lost_partitions_saved_list_may_be_old() {
+    let all = ["a", "b", "c", "d", "e", "f", "g"];
+    let mut cluster = Cluster::of(&all);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    cluster.run_for(2);
+    let wary = |cluster: &Cluster| {
+        let views = cluster.hosts.values().map(|host| &host.view.collections[&collection]);
+        views.filter(|view| view.lost_with_their_lists().count() == 1).count()
+    };
+    let holds =
+        |address: &&str| !cluster.hosts[*address].view.collections[&collection].local.is_empty();
+    let (holders, others): (Vec<_>, Vec<_>) = all.into_iter().partition(holds);
+    let lost = Vec::from_iter(holders.iter().map(|address| (address, cluster.kill(address))));
+    cluster.run_for(5);
+    assert_eq!(wary(&cluster), 0);
+
+    let rest = Vec::from_iter(others.iter().map(|address| (address, cluster.kill(address))));
+    for (returning, expected) in [(rest, others.len()), (lost, 0)] {
+        returning.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+        cluster.run_for(5);
+        assert_eq!(wary(&cluster), expected);
+    }
 }

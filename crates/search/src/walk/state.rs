@@ -132,6 +132,7 @@ impl Baton {
     pub fn score_newly_listed(&mut self, collection: &CollectionView, now: Moment) {
         let unlisted = &mut self.progress.walk.unlisted;
         let listed = Vec::from_iter(unlisted.extract_if(.., |id| collection.is_listed(*id, now)));
+        listed.iter().for_each(|&partition| self.rely_on_list(partition, collection, now));
         if listed.is_empty() || collection.long.is_empty() {
             return;
         }

@@ -347,7 +347,7 @@ fn ordinary_data_has_no_far_groups_and_no_tight_cells() {
     let mut rig = rig_of(&BUILT);
     tell_of_groups(&mut rig);
     let lists = &rig.views[&ServerId(1)].collections[&COLLECTION].long;
-    assert!(lists.iter().all(|list| list.is_empty()));
+    assert!(lists.iter().all(|list| list.far_groups.clone().without_strays().is_empty()));
 }
 
 #[test]

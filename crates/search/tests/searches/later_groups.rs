@@ -13,7 +13,9 @@ use trellis_vector::{dot, squared_distance};
 use crate::effort::{noise, perturbed, tell_of_groups};
 use crate::exact::exact;
 use crate::rig::{Rig, request};
-use crate::{BASE, QUERIES, ROWS, SCHEMA, ids, insert, partition_of, replicas, rig_of};
+use crate::{
+    BASE, QUERIES, ROWS, SCHEMA, home_partition, ids, insert, partition_of, replicas, rig_of,
+};
 
 const LATER: usize = 25;
 
@@ -97,8 +99,12 @@ impl Collection {
 
     /// Saves pairs of rows that are farther from the centroids than the groups, and fill the lists.
     fn crowd_the_lists(&mut self, count: usize) {
+        self.crowd_the_lists_with_groups(count, 2);
+    }
+
+    fn crowd_the_lists_with_groups(&mut self, count: usize, size: usize) {
         let length = dot(&self.later[..DIM], &self.later[..DIM]).sqrt();
-        self.save(&perturbed(&vec![0.0; count * DIM], 1.25 * length, 2 << 20).repeat(2));
+        self.save(&perturbed(&vec![0.0; count * DIM], 1.25 * length, 2 << 20).repeat(size));
         tell_of_groups(&mut self.rig);
     }
 
@@ -112,9 +118,14 @@ impl Collection {
         first.iter().zip(second).map(|(first, second)| first + second).collect()
     }
 
-    /// Nothing leads to the later rows. So they are promised to queries that are close to them, and
-    /// to these `faint` likenesses only in an exact search.
-    fn assert_found_within_the_limit(&mut self, faint: &[f32], k: usize) {
+    fn assert_found(&mut self, faint: &[f32], k: usize) {
+        self.assert_found_if_close_or_exact(faint, k);
+        let recall = self.recall(faint, k);
+        assert!(recall >= 0.95, "{recall}");
+    }
+
+    /// Requires the later rows of close queries, and of exact searches for these `faint` likenesses.
+    fn assert_found_if_close_or_exact(&mut self, faint: &[f32], k: usize) {
         assert_eq!(self.recall(&perturbed(&self.later, 0.02, 4 << 20), k), 1.0);
         assert_eq!(self.recall_by(exact, &faint[..LATER * DIM], k), 1.0);
     }
@@ -224,11 +235,11 @@ fn scattered_rows_are_found_under_the_dot_product_though_they_fill_many_cells() 
 #[test]
 fn a_group_that_the_lists_have_yet_to_get_is_found_by_a_close_query_or_an_exact_search() {
     let mut collection = Collection::standin().with_groups_of(10);
-    collection.assert_found_within_the_limit(&collection.blends(), 10);
+    collection.assert_found_if_close_or_exact(&collection.blends(), 10);
 }
 
 #[test]
-fn a_group_that_full_lists_leave_out_is_found_by_a_close_query_or_an_exact_search() {
+fn a_faint_likeness_finds_a_group_whose_cell_is_last_in_turn_though_pairs_fill_the_lists() {
     let mut collection = Collection::clustered(Metric::L2, 300).with_groups_of(10);
     collection.crowd_the_lists(12_000);
     // These queries are far from the centroid of their group's cell, so it is the last in turn.
@@ -238,22 +249,7 @@ fn a_group_that_full_lists_leave_out_is_found_by_a_close_query_or_an_exact_searc
         let home = &collection.ordinary[home as usize * DIM..];
         query.iter_mut().zip(home).for_each(|(x, home)| *x -= 0.35 * home);
     }
-    collection.assert_found_within_the_limit(&queries, 10);
-}
-
-#[test]
-fn a_group_that_full_lists_leave_out_beside_wide_cells_is_found_by_a_close_query_or_an_exact_search()
- {
-    let mut collection = Collection::standin().with_groups_of(10);
-    collection.crowd_the_lists(8000);
-    collection.assert_found_within_the_limit(&collection.blends(), 10);
-}
-
-#[test]
-fn a_lone_row_that_is_not_listed_is_found_by_a_close_query_or_an_exact_search() {
-    let mut collection = Collection::standin().with_groups_of(1);
-    tell_of_groups(&mut collection.rig);
-    collection.assert_found_within_the_limit(&collection.blends(), 1);
+    collection.assert_found(&queries, 10);
 }
 
 #[test]
@@ -266,20 +262,49 @@ fn known_issue_219_a_faint_likeness_finds_a_group_before_the_lists_have_it() {
 
 #[test]
 #[should_panic(expected = "known issue 219")]
-fn known_issue_219_a_faint_likeness_finds_a_group_that_full_lists_leave_out() {
+fn known_issue_219_a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists() {
     let mut collection = Collection::standin().with_groups_of(10);
-    collection.crowd_the_lists(8000);
+    collection.crowd_the_lists_with_groups(8000, 10);
     let recall = collection.recall(&collection.blends(), 10);
     assert!(recall >= 0.95, "known issue 219: {recall}");
 }
 
 #[test]
-#[should_panic(expected = "known issue 219")]
-fn known_issue_219_a_faint_likeness_finds_a_lone_row_that_is_too_near_to_be_listed() {
+fn a_faint_likeness_finds_a_group_though_pairs_fill_the_lists() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    collection.crowd_the_lists(8000);
+    collection.assert_found(&collection.blends(), 10);
+}
+
+#[test]
+fn a_faint_likeness_finds_a_lone_row_that_is_little_farther_than_ordinary_ones() {
     let mut collection = Collection::standin().with_groups_of(1);
     tell_of_groups(&mut collection.rig);
-    let recall = collection.recall(&collection.blends(), 1);
-    assert!(recall >= 0.95, "known issue 219: {recall}");
+    collection.assert_found(&collection.blends(), 1);
+}
+
+#[test]
+fn no_full_reply_lacks_a_group_that_was_lost_with_its_list() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    let (faint, rig) = (collection.blends(), &mut collection.rig);
+    let (healthy, mut needless) = (rig.views.clone(), 0);
+    let queries = faint.chunks(DIM).zip(collection.ordinary.chunks(DIM));
+    for ((faint, ordinary), group) in queries.zip(collection.later.chunks(DIM).cycle()) {
+        let lost = home_partition(rig, group);
+        rig.views = healthy.clone();
+        let mut is_partial = |query, unheard: &[_]| {
+            for view in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
+                let mut partitions = view.layout.partitions.to_vec();
+                partitions.iter_mut().filter(|at| at.id == lost).for_each(|at| at.servers.clear());
+                (view.layout.partitions, view.unheard) = (partitions.into(), unheard.into());
+                view.local.remove(&lost);
+            }
+            rig.search(request(query, 10)).unwrap().missing_partitions == [lost]
+        };
+        assert!(is_partial(faint, &[lost]));
+        needless += usize::from(is_partial(ordinary, &[lost]) && !is_partial(ordinary, &[]));
+    }
+    assert!(needless < 20, "{needless} of 200");
 }
 
 /// Fills a cell with 40,000 rows that are within `spread` of each other, and far from a tight group

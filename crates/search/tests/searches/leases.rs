@@ -4,18 +4,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_import::{BuildOptions, build_in_process};
 use trellis_search::EngineRequest;
 use trellis_standin::DIM;
-use trellis_types::{ClockReading, Grantors, LayoutVersion, Moment, Phase, Quorum, ServerId};
+use trellis_types::{
+    ClockReading, Grantors, LayoutVersion, Metric, Moment, Phase, Quorum, Schema, ServerId,
+};
 
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{BUILT, QUERIES, ROWS, home_partition, ids, insert, queries, recall, rig_of};
+use crate::{
+    BASE, BUILT, QUERIES, ROWS, SCHEMA, home_partition, ids, insert, queries, recall, rig_of,
+};
 
 const DEADLINE: Duration = Duration::from_millis(50);
 
-/// Each replica has a grant from each of the others, which ends at `at` in their boot 0.
 fn rig_with_grants(at: Moment) -> Rig {
-    let rig = rig_of(&BUILT);
+    with_grants(rig_of(&BUILT), at)
+}
+
+/// Each replica has a grant from each of the others, which ends at `at` in their boot 0.
+fn with_grants(rig: Rig, at: Moment) -> Rig {
     for (&me, view) in &rig.views {
         for (&partition, replica) in &view.collections[&COLLECTION].local {
             let others = rig.layout.servers_of(partition).iter().filter(|&&other| other != me);
@@ -110,5 +118,25 @@ fn a_grantor_whose_clock_has_begun_again_confirms_no_grant_of_its_earlier_boot()
         rig.views.values_mut().for_each(|view| view.boot_id = boot_id);
         let answer = rig.search(request(vector, 1));
         assert_eq!(answer.is_ok_and(|answer| ids(&answer) == [ROWS]), boot_id == 0);
+    }
+}
+
+#[test]
+fn no_list_of_long_vectors_is_used_after_its_lease_has_ended_by_the_other_clocks() {
+    let schema = Schema { metric: Metric::Dot, ..SCHEMA };
+    let (ids, rows) = (Vec::from_iter(0..2000), &BASE[..2000 * DIM]);
+    let built = build_in_process(&BuildOptions::new(schema, 8), &ids, rows).unwrap();
+    let indexes = Vec::from_iter(built.partitions.iter().map(|built| built.index().unwrap()));
+    for at in [Moment::NEVER, Moment::ZERO] {
+        let mut rig = with_grants(Rig::new(schema, &built.plan, &indexes), Moment::NEVER);
+        let ends =
+            Arc::from_iter(rig.views.keys().map(|&server| ClockReading { server, boot: 0, at }));
+        for view in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
+            let remote =
+                view.layout.partitions.iter().filter(|it| !view.local.contains_key(&it.id));
+            view.list_ends = remote.map(|it| (it.id, Arc::clone(&ends))).collect();
+        }
+        let answer = rig.search(request(&QUERIES[..DIM], 10));
+        assert_eq!(answer.is_ok_and(|answer| !answer.partial), at == Moment::NEVER);
     }
 }

@@ -1007,3 +1007,35 @@ fn later_rows_along_a_line_are_found_by_dot_product_though_their_codes_score_wor
 fn later_rows_along_a_line_are_found_though_a_full_pool_drops_them() {
     search_beside_a_later_line(150_000, 1, |x| 50.0 * x);
 }
+
+#[test]
+fn the_best_of_near_ties_are_found_in_tight_clusters_from_afar() {
+    let centres = rows_of(20, 7, |noise| noise.vector(16));
+    for (metric, spread, length) in [(Metric::L2, 1e-4, 1e3), (Metric::Dot, 1e-6, 1.0)] {
+        let rows = rows_of(8000, 1, |noise| {
+            let centre = &centres[noise.below(20)];
+            noise.vector(16).iter().zip(centre).map(|(x, centre)| centre + spread * x).collect()
+        });
+        let far = |noise: &mut Noise| noise.vector(16).iter().map(|x| x * length).collect();
+        let mut collection = Collection::new(&rows, metric, Datatype::F32, FormatVersion::NEWEST);
+        collection.assert_exact(&rows_of(QUERIES, 2, far), &format!("{metric:?}"));
+    }
+}
+
+#[test]
+fn an_exact_search_ranks_multiples_of_one_vector_under_cosine() {
+    let rays = rows_of(20, 7, |noise| noise.vector(16));
+    let rows = rows_of(8000, 1, |noise| {
+        let (ray, length) = (&rays[noise.below(20)], 1.0 + noise.below(100_000) as f32 / 777.0);
+        ray.iter().map(|x| x * length).collect()
+    });
+    let Collection { mut rig, space, stored } =
+        Collection::new(&rows, Metric::Cosine, Datatype::F32, FormatVersion::NEWEST);
+    for query in rows_of(QUERIES, 2, |noise| noise.vector(16)) {
+        let answer = rig.search(EngineRequest { is_exact: true, ..patient(&query, 10) }).unwrap();
+        let mut all = Vec::from_iter(stored.iter().map(|row| space.precise_distance(&query, row)));
+        let hits = Vec::from_iter(ids(&answer).iter().map(|&id| all[id as usize]));
+        all.sort_by(f64::total_cmp);
+        assert_eq!(hits, all[..10]);
+    }
+}

@@ -111,6 +111,8 @@ impl Rig {
                 target_recall: 0.95,
                 long: Vec::new(),
                 listed_until: Default::default(),
+                list_ends: Default::default(),
+                unheard: Vec::new(),
                 local,
             };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();

@@ -1,13 +1,15 @@
 //! The leader's side of the leases on summaries.
 //!
 //! A replica *holds* the acknowledgement of an entry that changes its longest vectors until
-//! `SUMMARY_GRANT` after the entry has settled. Only a leader with a read lease grants, so by then no lease
-//! on an older summary is left. That alone is safe. This file ends a hold sooner, once every holder of a
+//! `SUMMARY_GRANT` after the entry has settled. A leader grants only once a majority has confirmed it since the
+//! request, which rests on no clock. So by then no lease on an older summary is left. That alone is safe.
+//! This file ends a hold sooner, once every holder of a
 //! lease has sent a receipt for a summary that covers the entry.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_consensus::ReadId;
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{ClockReading, Moment, PartitionId, ServerId};
 
@@ -35,8 +37,10 @@ pub struct SummaryGrants {
 
 struct Request {
     asked: ClockReading,
-    leased: Vec<(PartitionId, Option<SummaryTag>)>,
+    /// Each with the read that is to confirm its leader.
+    leased: Vec<(PartitionId, Option<SummaryTag>, ReadId)>,
     answers: Vec<SummaryAnswer>,
+    received: Moment,
 }
 
 struct Resignation {
@@ -48,6 +52,8 @@ struct Resignation {
 struct Leadership {
     epoch: u64,
     term: u64,
+    /// The last read that has confirmed this leader.
+    confirmed: Option<ReadId>,
     /// Once this entry has settled, no earlier leader grants any more.
     began: u64,
     /// Until then the `inherited` servers may have leases from earlier leaders.
@@ -72,15 +78,22 @@ struct Holder {
 }
 
 impl SummaryGrants {
-    /// A request is answered at the end of the turn, when a leader that was deposed in it knows so.
-    /// `answers` go in the same message.
+    /// A lease is given at the end of a turn, when a leader that was deposed in it knows so. `answers`
+    /// need none.
     pub fn enqueue(
         &mut self,
+        cx: &mut MemberContext,
         asked: ClockReading,
         leased: Vec<(PartitionId, Option<SummaryTag>)>,
         answers: Vec<SummaryAnswer>,
     ) {
-        self.requests.push(Request { asked, leased, answers });
+        let with_read = |(id, tag)| Some((id, tag, cx.groups.read(id).ok()?));
+        let leased = leased.into_iter().filter_map(with_read).collect();
+        self.requests.push(Request { asked, leased, answers, received: cx.now });
+    }
+
+    pub fn handle_readable(&mut self, id: PartitionId, read: ReadId) {
+        self.led.entry(id).and_modify(|led| led.confirmed = Some(read));
     }
 
     pub fn handle_receipt(&mut self, from: ServerId, id: PartitionId, version: u64) {
@@ -103,14 +116,23 @@ impl SummaryGrants {
 
     pub fn poll(&mut self, cx: &mut MemberContext) {
         self.follow_leaderships(cx);
-        for Request { asked, leased, mut answers } in std::mem::take(&mut self.requests) {
-            answers
-                .extend(leased.into_iter().filter_map(|(id, tag)| self.grant(cx, asked, id, tag)));
+        for mut request in std::mem::take(&mut self.requests) {
+            let (asked, mut answers) = (request.asked, std::mem::take(&mut request.answers));
+            request.leased.retain(|&(id, tag, read)| {
+                let waits = self.led.get(&id).is_some_and(|led| led.confirmed < Some(read));
+                if !waits {
+                    answers.extend(self.grant(cx, asked, id, tag));
+                }
+                waits
+            });
             if !answers.is_empty() {
                 cx.send(
                     asked.server,
                     Message::Summaries(SummaryMessage::Answer { asked, answers }),
                 );
+            }
+            if !request.leased.is_empty() && cx.now < request.received + SUMMARY_GRANT {
+                self.requests.push(request);
             }
         }
         self.tell_at = self.led.iter_mut().filter_map(|(&id, led)| led.end_holds(cx, id)).min();
@@ -139,6 +161,7 @@ impl SummaryGrants {
         for (id, epoch, settled) in cx.partitions.leaders_by_dot() {
             let led = self.led.entry(id).or_insert_with(|| Leadership {
                 epoch,
+                confirmed: None,
                 began: cx.groups.status(id).map_or(u64::MAX, |status| status.applied),
                 term: cx.groups.leading_term(id).unwrap_or(0),
                 sure_at: Moment::NEVER,
@@ -187,7 +210,7 @@ impl Leadership {
     fn resign(mut self, cx: &mut MemberContext, id: PartitionId) {
         self.review_holders(cx);
         // A replica may stop taking writes and begin again within one term.
-        if cx.groups.leading_term(id) == Some(self.term) {
+        if cx.groups.leading_term(id) == Some(self.term) || !self.knows_every_holder(cx) {
             return;
         }
         for voter in cx.metadata.voters(id).to_vec() {
@@ -197,6 +220,11 @@ impl Leadership {
                 Message::Summaries(SummaryMessage::Resigned { partition: id, term, holders }),
             );
         }
+    }
+
+    /// Without a hand-over, an earlier leader's holder may be a server that this one has yet to hear of.
+    fn knows_every_holder(&self, cx: &MemberContext) -> bool {
+        self.inherited.is_some() || cx.now >= self.sure_at
     }
 
     fn review_holders(&mut self, cx: &MemberContext) {
@@ -214,8 +242,10 @@ impl Leadership {
     fn end_holds(&mut self, cx: &mut MemberContext, id: PartitionId) -> Option<Moment> {
         let (held, summary) = (cx.partitions.last_held(id)?, cx.partitions.summary(id)?);
         self.review_holders(cx);
-        let known = self.holders.values().map(|holder| holder.version).fold(held, u64::min);
-        cx.partitions.release_acks(id, known);
+        if self.knows_every_holder(cx) {
+            let known = self.holders.values().map(|holder| holder.version).fold(held, u64::min);
+            cx.partitions.release_acks(id, known);
+        }
         let tell = |(&server, holder): (&ServerId, &mut Holder)| {
             if cx.now >= holder.tell_at() {
                 holder.told_at = cx.now;

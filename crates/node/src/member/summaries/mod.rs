@@ -10,18 +10,21 @@
 //! [saved](saved), and are asked for only when a leader's heartbeat shows that they differ.
 
 mod grants;
+mod lease_ends;
 pub(crate) mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_consensus::ReadId;
 use trellis_graph::LongVectors;
 use trellis_replica::PartitionSummary;
 use trellis_types::timing::{RENEW_SUMMARY_AFTER, SUMMARY_LEASE};
 use trellis_types::{ClockReading, Metric, Moment, PartitionId, ServerId};
 
 use self::grants::SummaryGrants;
+use self::lease_ends::{LeaseEnds, USED_FOR};
 use self::saved::{HintSaver, SavedHints};
 use super::MemberContext;
 use crate::wire::{Message, SummaryAnswer, SummaryMessage, SummaryTag};
@@ -35,7 +38,10 @@ pub struct Summaries {
     /// The lists of this server's replicas, each with the end of its read lease.
     own: BTreeMap<PartitionId, (Arc<LongVectors>, Moment)>,
     grants: SummaryGrants,
+    lease_ends: LeaseEnds,
     saver: HintSaver,
+    /// The partitions whose hints have agreed with a leader's since this server started.
+    heard: BTreeSet<PartitionId>,
     /// When this server last found that its clock had stood still. No earlier request gives a lease.
     clock_stopped_at: Option<Moment>,
     compare_at: Moment,
@@ -52,6 +58,7 @@ struct Fetched {
     received: Moment,
     /// The end of its lease. A hint has none.
     until: Moment,
+    ends: Arc<[ClockReading]>,
 }
 
 impl Summaries {
@@ -65,6 +72,18 @@ impl Summaries {
         let own = self.own.get(&id).map(|(list, until)| (list, *until));
         let fetched = self.fetched.get(&id).map(|fetched| (&fetched.summary.list, fetched.until));
         own.into_iter().chain(fetched).max_by_key(|&(_, until)| until)
+    }
+
+    /// When the lease on that list ends by the other servers' clocks, unless it is a replica's own.
+    pub fn lease_ends(&self, id: PartitionId) -> Option<&Arc<[ClockReading]>> {
+        let is_used =
+            |fetched: &&Fetched| self.own.get(&id).is_none_or(|own| own.1 <= fetched.until);
+        self.fetched.get(&id).filter(is_used).map(|fetched| &fetched.ends)
+    }
+
+    /// Whether a partition's hint has come from a leader. One from a disk may lack the latest groups.
+    pub fn has_heard(&self, id: PartitionId) -> bool {
+        self.heard.contains(&id)
     }
 
     pub fn are_any_leased(cx: &MemberContext) -> bool {
@@ -93,6 +112,7 @@ impl Summaries {
             let dropped =
                 self.fetched.extract_if(.., |id, _| !cx.metadata.partitions.contains_key(id));
             self.saver.is_unsaved |= dropped.count() > 0;
+            self.heard.retain(|id| cx.metadata.partitions.contains_key(id));
             self.ask_for_what_is_due(cx);
             self.saver.poll(cx, self.fetched.iter().map(|(&id, fetched)| (id, &fetched.summary)));
             self.is_unpublished |= std::mem::take(&mut self.is_extended);
@@ -108,7 +128,7 @@ impl Summaries {
                     known.into_iter().partition(|&(id, _)| is_hint(cx, id));
                 let hints = hints.into_iter().filter_map(|(id, tag)| self.hint_for(cx, id, tag));
                 let asked = ClockReading { server: from, ..asked };
-                self.grants.enqueue(asked, leased, hints.collect());
+                self.grants.enqueue(cx, asked, leased, hints.collect());
             }
             SummaryMessage::Answer { asked, answers } => {
                 if asked.is_of_same_clock(&read_clock(cx)) && asked.at <= cx.now {
@@ -138,6 +158,10 @@ impl Summaries {
         for leader in leaders {
             cx.send(leader, Message::Summaries(SummaryMessage::GivenBack(read_clock(cx))));
         }
+    }
+
+    pub fn handle_readable(&mut self, id: PartitionId, read: ReadId) {
+        self.grants.handle_readable(id, read);
     }
 
     pub fn handle_saved(&mut self, is_saved: bool) {
@@ -196,6 +220,7 @@ impl Summaries {
         }
         let (led, _) = by_leader.remove(&Some(cx.me)).unwrap_or_default();
         cx.liveness.set_hints(self.digest(&led));
+        self.hear(led);
         let compares = cx.now >= self.compare_at;
         if compares {
             self.compare_at = cx.now + COMPARE_HINTS_EVERY;
@@ -208,14 +233,20 @@ impl Summaries {
                 }
                 continue;
             };
-            let is_fresh = |old: &Fetched| old.until + RENEW_SUMMARY_AFTER > cx.now + SUMMARY_LEASE;
+            let is_fresh = |old: &Fetched| old.until + RENEW_SUMMARY_AFTER > cx.now + USED_FOR;
             let is_due = leased.iter().any(|id| !self.fetched.get(id).is_some_and(is_fresh));
             let mut wanted = if is_due { leased } else { Vec::new() };
             if compares && cx.liveness.hints(leader) != Some(self.digest(&hints)) {
                 wanted.extend(hints);
+            } else if compares {
+                self.hear(hints);
             }
             self.ask(cx, leader, &wanted);
         }
+    }
+
+    fn hear(&mut self, partitions: impl IntoIterator<Item = PartitionId>) {
+        partitions.into_iter().for_each(|id| self.is_unpublished |= self.heard.insert(id));
     }
 
     /// A hash of these partitions' lists, to which an empty or missing one adds nothing.
@@ -224,10 +255,11 @@ impl Summaries {
         fetched.map(|fetched| fetched.summary.list.digest()).fold(0, u64::wrapping_add)
     }
 
-    fn ask(&self, cx: &mut MemberContext, server: ServerId, partitions: &[PartitionId]) {
+    fn ask(&mut self, cx: &mut MemberContext, server: ServerId, partitions: &[PartitionId]) {
         let tag = |id| self.fetched.get(&id).map(|fetched| SummaryTag::of(&fetched.summary));
         let known = Vec::from_iter(partitions.iter().map(|&id| (id, tag(id))));
         if !known.is_empty() {
+            self.lease_ends.note_request(cx);
             let ask = SummaryMessage::Ask { asked: read_clock(cx), known };
             cx.send(server, Message::Summaries(ask));
         }
@@ -269,6 +301,7 @@ impl Summaries {
         let same = old.map(|old| &old.summary.list).filter(|list| list.digest() == tag.digest);
         let Some(list) = list.or_else(|| same.cloned()) else { return };
         self.keep(cx, id, PartitionSummary { version: tag.version, list }, asked);
+        self.hear((cx.groups.leader(id) == Some(from)).then_some(id));
         if wants_receipt {
             cx.send(from, Message::Summaries(SummaryMessage::Receipt(id, tag.version)));
         }
@@ -302,13 +335,18 @@ impl Summaries {
         asked: Moment,
     ) -> bool {
         let (digest, is_hint) = (summary.list.digest(), is_hint(cx, id));
-        let until = if is_hint { Moment::ZERO } else { asked + SUMMARY_LEASE };
-        let old = self.fetched.insert(id, Fetched { summary, asked, received: cx.now, until });
+        let list = summary.list.clone();
+        let lease = self.lease_ends.of(asked).filter(|_| !is_hint);
+        let (until, ends) = lease.map(|ends| (asked + USED_FOR, ends.clone())).unwrap_or_default();
+        let old =
+            self.fetched.insert(id, Fetched { summary, asked, received: cx.now, until, ends });
         let old = old.unwrap_or_default();
         let differs = old.summary.list.digest() != digest;
         self.note_lease(old.until, until, cx.now);
         self.is_unpublished |= differs;
-        self.saver.is_unsaved |= differs && is_hint;
+        // Strays change with ordinary writes, and would put off the saving of new groups.
+        let has_other_groups = || !list.far_groups.has_same_groups(&old.summary.list.far_groups);
+        self.saver.is_unsaved |= differs && is_hint && has_other_groups();
         differs
     }
 }

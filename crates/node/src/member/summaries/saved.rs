@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_cluster::ClusterId;
+use trellis_graph::LongVectors;
 use trellis_replica::PartitionSummary;
 use trellis_store::{Disk, read_small_file, write_small_file};
 use trellis_types::format::{self, Format};
@@ -61,7 +62,7 @@ impl HintSaver {
             return;
         }
         let hints = summaries.filter(|&(id, _)| is_hint(cx, id));
-        let partitions = BTreeMap::from_iter(hints.map(|(id, hint)| (id, hint.clone())));
+        let partitions = BTreeMap::from_iter(hints.map(|(id, hint)| (id, without_strays(hint))));
         let bytes: u64 = partitions.values().map(|hint| hint.list.memory_bytes() as u64).sum();
         self.next_at = cx.now + SAVE_EVERY.max(Duration::from_secs(bytes / BYTES_PER_S));
         self.is_saving = true;
@@ -77,6 +78,13 @@ impl HintSaver {
         self.is_saving = false;
         self.is_unsaved |= !is_saved;
     }
+}
+
+/// A change of strays is not saved, so the code of a deleted one would never be erased.
+fn without_strays(hint: &PartitionSummary) -> PartitionSummary {
+    let mut list = LongVectors::clone(&hint.list);
+    list.far_groups = list.far_groups.without_strays();
+    PartitionSummary { list: Arc::new(list), ..*hint }
 }
 
 #[cfg(test)]

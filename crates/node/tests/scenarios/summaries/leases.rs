@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use trellis_search::CollectionView;
 
 use super::*;
 
@@ -70,6 +71,48 @@ fn a_leader_that_was_replaced_while_it_was_paused_gives_no_lease() {
         assert_eq!([leader, "d"].map(|at| longest(&cluster, at, collection)), [None; 2]);
         cluster.step();
     }
+}
+
+/// The clock of d stands still too, so none of its heartbeats shows the leader its pause.
+#[test]
+fn a_leader_that_was_replaced_while_its_clock_stood_still_renews_no_lease() {
+    let (mut cluster, collection) = cluster();
+    let leader = leader(&mut cluster);
+    let others = Vec::from_iter(["a", "b", "c", "e"].into_iter().filter(|&at| at != leader));
+    split(&mut cluster, &[leader, "d"], &others);
+    let (began, mut paused) =
+        (cluster.now, [leader, "d"].map(|at| cluster.hosts.remove_entry(at).unwrap()));
+    cluster.run_for(3);
+    assert_eq!(cluster.write("e", collection, sized(5)), WriteOutcome::Saved);
+    paused.iter_mut().for_each(|(_, host)| host.clock_lag = cluster.now - began);
+    cluster.hosts.extend(paused);
+    let woke = cluster.now;
+    while cluster.now < woke + GRACE {
+        assert!(cluster.now < woke + SUMMARY_GRANT || longest(&cluster, "d", collection).is_none());
+        cluster.step();
+    }
+}
+
+#[test]
+fn no_other_clock_confirms_a_lease_that_ended_while_its_holders_clock_stood_still() {
+    let (mut cluster, collection) = cluster();
+    let confirmations = |cluster: &Cluster, view: &CollectionView| {
+        let ends = &view.list_ends[&view.layout.partitions[0].id];
+        let confirms = |at: &&str| {
+            let (server, now) =
+                (cluster.metadata("a").server_at(at), cluster.hosts[*at].clock(cluster.now));
+            ends.iter().any(|end| Some(end.server) == server && now < end.at)
+        };
+        ["a", "b", "c", "e"].into_iter().filter(confirms).count()
+    };
+    let view = cluster.hosts["d"].view.collections[&collection].clone();
+    while view.is_listed(view.layout.partitions[0].id, cluster.hosts["d"].clock(cluster.now)) {
+        assert_eq!(confirmations(&cluster, &view), 4);
+        cluster.step();
+    }
+    let paused = cluster.hosts.remove("d").unwrap();
+    save(&mut cluster, collection, 5.0);
+    assert_eq!(confirmations(&cluster, &paused.view.collections[&collection]), 0);
 }
 
 #[test]

@@ -314,6 +314,13 @@ impl Peers {
         self.peers.iter().filter(move |(_, peer)| is_delayed(peer)).map(|(&server, _)| server)
     }
 
+    pub fn distant_peers(&self) -> impl Iterator<Item = ServerId> {
+        let up = self.peers.iter().filter(|(_, peer)| peer.is_up());
+        let trips = up.filter_map(|(&server, peer)| Some((server, peer.latency.distance()?)));
+        let nearest = trips.clone().map(|(_, trip)| trip).min().unwrap_or_default();
+        trips.filter(move |&(_, trip)| trip > 2 * nearest + peer_latency::DISTANT).map(|it| it.0)
+    }
+
     pub fn queueing_delay(&self) -> Duration {
         let neighbours = self.peers.values().filter(|peer| peer.shares_group && peer.is_up());
         let mut delays = Vec::from_iter(neighbours.map(|peer| peer.latency.queueing_delay()));

@@ -326,7 +326,8 @@ impl Engine {
         let (me, layout) = (self.me.server, &collection.layout);
         baton.extend_scan_if_crowded(layout);
         let detector = &self.coordinator.detector;
-        detector.ejected(now).for_each(|server| baton.progress.detours.avoid_server(server));
+        let shunned = detector.ejected(now).chain(view.distant.iter().copied());
+        shunned.for_each(|server| baton.progress.detours.avoid_server(server));
         let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
         if let Some(server) = next_stop(baton, layout, load_score, me) {
             // The next visit is a walk, even if the search had begun to resolve overwrites. That

@@ -283,6 +283,7 @@ impl Rounds {
     fn cover(&self, me: ServerId, view: &View, now: Moment) -> Vec<ServerId> {
         let is_prompt = |server| {
             view.loads.contains_key(&server)
+                && !view.distant.contains(&server)
                 && self.peers.get(&server).is_none_or(|peer| !peer.late.contains(&now))
         };
         let (mut chosen, mut helpers) = (Vec::new(), Vec::new());

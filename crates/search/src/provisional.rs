@@ -210,9 +210,15 @@ pub(crate) fn next_step(
     let is_avoided =
         |server: &ServerId| detours.avoid.contains(server) || detours.ruled_out.contains(server);
     let waits = |lookup: &ReplicaLookup| lookup.leader == Some(me) && *time_left > patience;
-    let unasked = lookups
-        .iter()
-        .flat_map(|lookup| lookup.unasked(layout).filter(|&server| server == me || !waits(lookup)));
+    // A leader hears from a distant replica in half the time that a visit there would take.
+    let is_worth_asking = |lookup: &ReplicaLookup, server| {
+        let is_needless =
+            view.distant.contains(&server) && lookup.leader.is_some_and(|at| is_up(&at));
+        server == me || !waits(lookup) && !is_needless
+    };
+    let unasked = lookups.iter().flat_map(|lookup| {
+        lookup.unasked(layout).filter(|&server| is_worth_asking(lookup, server))
+    });
     let best = unasked.filter(is_up).min_by_key(|server| (*server != me, is_avoided(server)));
     let leaders = lookups.iter().filter_map(|lookup| lookup.leader).filter(is_up);
     let other_leader = leaders.min_by_key(|&leader| leader != me).filter(|&leader| leader != me);

@@ -24,6 +24,8 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, CollectionView>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
+    /// The servers that are much farther away than the rest. Batons and probes go there only if they must.
+    pub distant: Vec<ServerId>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
 }

@@ -189,6 +189,16 @@ fn one_broken_link_fails_no_search_and_no_write() {
     assert_eq!((searches.failed, writes.failed), (0, 0));
 }
 
+#[test]
+fn the_other_servers_searches_are_full_while_one_server_is_a_few_milliseconds_away() {
+    let trial = Trial::of(|world, victim| {
+        world.network.slow = Some((victim, Duration::from_millis([12, 8, 15, 12, 5][victim])));
+        vec![victim]
+    });
+    let (searches, _) = tally(Trial { seeds: SEEDS / 2, ..trial });
+    assert!(searches.is_within_a_thousandth());
+}
+
 /// Asserts that at most one request in a thousand fails or stalls.
 fn assert_served(trial: Trial) {
     let (searches, writes) = tally(Trial { seeds: SEEDS / 2 + 1, ..trial });

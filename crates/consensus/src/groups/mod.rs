@@ -601,6 +601,11 @@ impl Groups {
         self.peers.delayed_links()
     }
 
+    /// The peers that are some milliseconds farther away than the nearest.
+    pub fn distant_peers(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.distant_peers()
+    }
+
     /// How long messages queue just now on the way to and from most neighbours.
     pub fn queueing_delay(&self) -> Duration {
         self.peers.queueing_delay()

@@ -37,14 +37,14 @@ impl Published {
             .collect();
         let relays = cx.messenger.relay_routes.relays().clone();
         let (format, boot_id) = (cx.format, cx.groups.boot_id());
-        let loads = loads(cx);
-        self.set_view(cx, View { format, boot_id, collections, loads, relays });
+        let (loads, distant) = (loads(cx), Vec::from_iter(cx.groups.distant_peers()));
+        self.set_view(cx, View { format, boot_id, collections, loads, distant, relays });
     }
 
     pub fn update_loads(&mut self, cx: &mut MemberContext) {
-        let loads = loads(cx);
-        if loads != self.view.loads {
-            self.set_view(cx, View { loads, ..View::clone(&self.view) });
+        let (loads, distant) = (loads(cx), Vec::from_iter(cx.groups.distant_peers()));
+        if loads != self.view.loads || distant != self.view.distant {
+            self.set_view(cx, View { loads, distant, ..View::clone(&self.view) });
         }
     }
 

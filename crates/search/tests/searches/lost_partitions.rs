@@ -6,7 +6,7 @@ use trellis_import::{BuildOptions, build_in_process};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Metric, Moment};
 
-use crate::effort::noise;
+use crate::effort::{noise, perturbed};
 use crate::rig::request;
 use crate::{SCHEMA, home_partition, ids, replicas, rig_of};
 
@@ -27,11 +27,21 @@ fn overlapping(rows: std::ops::Range<u64>) -> Vec<f32> {
 
 #[test]
 fn most_searches_that_are_far_from_three_lost_partitions_of_forty_stay_full() {
-    let (rows, queries) = (overlapping(0..20_000), overlapping(20_000..20_300));
-    let built = build_in_process(&BuildOptions::new(SCHEMA, 10), &Vec::from_iter(0..20_000), &rows);
+    assert_far_searches_stay_full(&overlapping(0..20_000), &overlapping(20_000..20_300));
+}
+
+#[test]
+fn most_searches_within_a_separate_cluster_stay_full_though_a_next_nearest_cell_is_lost() {
+    let all = perturbed(&noise(0..300).repeat(201), 1.13, 1000);
+    let (rows, queries) = all.split_at(60_000 * DIM);
+    assert_far_searches_stay_full(rows, queries);
+}
+
+fn assert_far_searches_stay_full(rows: &[f32], queries: &[f32]) {
+    let numbers = Vec::from_iter(0..(rows.len() / DIM) as u64);
+    let built = build_in_process(&BuildOptions::new(SCHEMA, 10), &numbers, rows);
     let built = built.unwrap();
-    let (healthy, truth) =
-        (rig_of(&built), exact_neighbours(Metric::L2, DIM, &rows, &queries, 100));
+    let (healthy, truth) = (rig_of(&built), exact_neighbours(Metric::L2, DIM, rows, queries, 100));
     let stored_in = Vec::from_iter(rows.chunks(DIM).map(|row| home_partition(&healthy, row)));
     let (mut far, mut spoilt, mut full, mut found) = (0, 0, 0, 0);
     for three in healthy.layout.partitions.chunks_exact(3).step_by(2) {

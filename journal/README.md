@@ -286,6 +286,11 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-215-shared-lookup.md](bug-215-shared-lookup.md): One search's short deadline failed the rest of its batch.
 - [bug-216-filtered-shadows.md](bug-216-filtered-shadows.md): Filtered recall was never measured.
 - [bug-217-prepared-cells.md](bug-217-prepared-cells.md): An exact search was partial with every server up.
+- [bug-218-distant-searches.md](bug-218-distant-searches.md): Searches far from a lost partition were partial.
+- [bug-219-what-nothing-leads-to.md](bug-219-what-nothing-leads-to.md): Full replies missed lone vectors, long vectors and near ties.
+- [leads-on-searches.md](leads-on-searches.md): The leads that three studies of searches left.
+- [bug-221-distant-server.md](bug-221-distant-server.md): One server 12 ms away failed searches.
+- [bug-222-gets-starve.md](bug-222-gets-starve.md): Gets of a busy point could time out.
 - [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.

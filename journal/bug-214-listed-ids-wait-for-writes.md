@@ -13,3 +13,13 @@ the old has been acked, and otherwise with the old, for which its partition's le
 
 **Tests.** `a_peek_does_not_wait_for_an_overwrite_that_a_dead_replica_holds_up`, `a_peek_shows_only_what_searches_may_at_each_step_of_a_write`,
 and `test_a_search_among_listed_ids_is_full_while_they_are_overwritten`.
+
+## Reopened
+
+One run still had 1.03% of such searches not full. A peek that came between the removal and its ack was repeated after 10 ms, which also held up that directory's other items.
+And it could [chase the record](bug-222-gets-starve.md), as a get did.
+
+The directory now remembers a contested peek, and answers it again when the ack comes. The old record's leader says nothing if the record has gone. So nothing is repeated:
+in virtual time the slowest of 150 peeks takes 13 ms for 25, beside 7 with no write. A peek in that gap still waits for the removal to settle.
+
+The test of real processes compared two rates. It is replaced by `a_peek_is_not_repeated_at_whichever_step_of_a_write_it_comes` and the test of 222.

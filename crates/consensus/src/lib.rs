@@ -23,6 +23,7 @@ mod log;
 mod membership;
 mod notaries;
 mod output;
+mod peer_distance;
 mod peer_latency;
 mod peers;
 mod probation;

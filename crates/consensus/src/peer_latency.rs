@@ -45,10 +45,6 @@ const PAUSES_WITHIN: Duration = Duration::from_secs(10);
 const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
-/// A peer is distant if its latest trips, of which so many count, all take twice the nearest peer's and
-/// this much more. That is too little to hold up writes, but a search has time for few such trips.
-const DISTANCE_TRIPS: usize = 3;
-pub(crate) const DISTANT: Duration = Duration::from_millis(6);
 /// The wait for a sync that is not counted as slowness. A healthy disk can take this long while it
 /// also writes a checkpoint.
 const FAIR_DISK_WAIT: Duration = Duration::from_millis(100);
@@ -65,8 +61,8 @@ pub(crate) fn undue(disk_wait: Duration) -> Duration {
 pub(crate) struct PeerLatency {
     /// When each of the latest trips ended, and how long it took. The newest is first.
     trips: VecDeque<(Moment, Duration)>,
-    /// The latest trips, newest first, without the wait for the disk.
-    on_network: [Duration; DISTANCE_TRIPS],
+    /// The latest trip and the one before, without the wait for the disk.
+    on_network: [Duration; 2],
     /// The longest recent trip. It decays by an eighth with each new trip.
     peak: Option<Duration>,
     /// When the latest spike began.
@@ -89,8 +85,7 @@ impl PeerLatency {
         let trip = (now - began).saturating_sub(held);
         // The wait for the disk is no part of a spike, because searches do not wait for the log.
         self.watch_for_spike(trip, now);
-        self.on_network.rotate_right(1);
-        self.on_network[0] = trip;
+        self.on_network = [trip, self.on_network[0]];
         let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
         self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
         self.disk_wait = disk_wait;
@@ -145,15 +140,10 @@ impl PeerLatency {
         self.trips.iter().map(|&(_, took)| took).min()
     }
 
-    /// The shortest of the last few trips.
-    pub fn distance(&self) -> Option<Duration> {
-        self.on_network.into_iter().take(self.trips.len()).min()
-    }
-
     /// Whether messages take much longer just now than `best`, the shortest recent trip to any peer.
     /// That takes two slow trips, or one that is slower by a spike.
     pub fn is_delayed_beside(&self, best: Duration) -> bool {
-        let ([latest, earlier, ..], limit) = (self.on_network, 2 * best + SLACK);
+        let ([latest, earlier], limit) = (self.on_network, 2 * best + SLACK);
         latest.min(earlier) > limit || latest > limit + SPIKE
     }
 

@@ -16,6 +16,7 @@ use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
+use crate::peer_distance::{PeerDistance, is_distant};
 use crate::peer_latency::{self, PeerLatency};
 use crate::wire::{Echo, Roles, ServerHeartbeat};
 use crate::witness::{DiskVerdict, Incarnation};
@@ -50,6 +51,7 @@ struct Peer {
     /// All neighbours have been silent since this one was last heard, so the fault was probably here.
     is_silence_excused: bool,
     latency: PeerLatency,
+    distance: PeerDistance,
     /// In how many ticks the peer has repeated its latest echo.
     stale_echoes: u32,
     /// The link counts as having just stalled until then.
@@ -316,9 +318,9 @@ impl Peers {
 
     pub fn distant_peers(&self) -> impl Iterator<Item = ServerId> {
         let up = self.peers.iter().filter(|(_, peer)| peer.is_up());
-        let trips = up.filter_map(|(&server, peer)| Some((server, peer.latency.distance()?)));
+        let trips = up.filter_map(|(&server, peer)| Some((server, peer.distance.trip()?)));
         let nearest = trips.clone().map(|(_, trip)| trip).min().unwrap_or_default();
-        trips.filter(move |&(_, trip)| trip > 2 * nearest + peer_latency::DISTANT).map(|it| it.0)
+        trips.filter(move |&(_, trip)| is_distant(trip, nearest)).map(|it| it.0)
     }
 
     pub fn queueing_delay(&self) -> Duration {
@@ -423,6 +425,12 @@ impl Peers {
             // then, so if the peer was still echoing this one after that, the next one was delayed.
             let period = if peer.shares_group { TICK } else { TICK * distant_ticks.into() };
             peer.latency.record(echo.sent.at, echo.held.min(period), heartbeat.disk_wait, now.at);
+            if let Some((_, last)) = &peer.heard
+                && last.sent.boot_id == heartbeat.sent.boot_id
+            {
+                let gaps = [now.at - peer.heard_at, heartbeat.sent.at - last.sent.at];
+                peer.distance.record(now.at - echo.sent.at, echo.held, gaps);
+            }
         }
         let was_due = |(_, last): &(Incarnation, ServerHeartbeat)| {
             last.sent.boot_id == heartbeat.sent.boot_id

@@ -6,6 +6,7 @@
 
 **Fix.** A peer is *distant* if its last three heartbeats took twice the nearest peer's round trip, and 6 ms more. Batons and probes avoid it, which left 42 failures.
 A search that resolves an overwrite also waits at the leader rather than ask it, which left 4.
+Drifting clocks then made healthy peers seem distant, which a test of pauses showed. With drift allowed for, 8 of 20,347 fail.
 
 **Cost.** The other replicas take its searches. It may still lead, so writes, gets and searches among listed ids still wait for it, as do its own clients.
 

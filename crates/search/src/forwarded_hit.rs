@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::{Route, RoutingLayout};
-use trellis_store::{ForwardingPointer, LogPosition, SharedIndex};
+use trellis_store::{ForwardingPointer, LogPosition, POINTERS_KEPT_FOR, SharedIndex};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
@@ -128,9 +128,8 @@ impl PointerSources {
                 Some(_) => None,
                 None => continue,
             };
-            if replica.forwarding_pointers.is_empty() {
-                check_forgotten(progress, replica);
-            } else {
+            let pointers = &replica.forwarding_pointers;
+            if !pointers.is_empty() || pointers.has_forgotten_since(&progress.read.earliest) {
                 replicas.push((replica.clone(), seen_through));
             }
         }
@@ -156,6 +155,8 @@ impl PointerSources {
         };
         let is_walking = baton.progress.resolution.is_none();
         let kth = baton.progress.results.hits.get(k - 1).map(|kth| kth.hit.distance);
+        let (read, is_long) =
+            (baton.progress.read.earliest.clone(), baton.query.lifetime > POINTERS_KEPT_FOR);
         let mut collect = |pointer: &ForwardingPointer| {
             let &ForwardingPointer { id, version, to, there_by, .. } = pointer;
             let Progress { forwarded_hits, results, .. } = &baton.progress;
@@ -182,7 +183,17 @@ impl PointerSources {
                 replica.forwarding_pointers.for_each(&mut collect);
             }
         }
-        self.replicas.iter().for_each(|(replica, _)| check_forgotten(&mut baton.progress, replica));
+        // Pointers expire meanwhile, so this must come after the look through the others.
+        let lacks_one = |(replica, _): &(Arc<SharedIndex>, _)| {
+            let pointers = &replica.forwarding_pointers;
+            // A replica that has just arrived has no older pointers, but no search has relied on it.
+            pointers.has_forgotten_since(&read)
+                && replica.has_had_lease()
+                && !(is_long && pointers.recall_since(&read, &mut collect))
+        };
+        if self.replicas.iter().any(lacks_one) {
+            baton.mark_partial(Reason::Moved);
+        }
     }
 }
 
@@ -204,17 +215,6 @@ fn is_left_to_scan(baton: &Baton, to: Address, there_by: LogPosition, cells: usi
     (to.cell.0 as usize) < cells
         && first_read.is_none_or(|first| first >= there_by.index)
         && baton.scans_cell(to.cell, there_by.partition)
-}
-
-/// Marks the results as partial if a replica has forgotten a pointer that the search may need. Call this
-/// after looking through those that it has.
-fn check_forgotten(progress: &mut Progress, replica: &SharedIndex) {
-    // A replica that has just arrived has no older pointers, but no search has relied on it.
-    if replica.forwarding_pointers.has_forgotten_since(&progress.read.earliest)
-        && replica.has_had_lease()
-    {
-        progress.results.mark_partial(Reason::Moved);
-    }
 }
 
 /// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if

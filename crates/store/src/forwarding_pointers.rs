@@ -6,13 +6,14 @@
 //! say where to look, and never put an id in the results themselves.
 //!
 //! No answer depends on that second. A replica remembers up to which log positions it has *forgotten*
-//! pointers, so a search can tell whether it needed one that is gone.
+//! pointers, so a search can tell whether it needed one that is gone. The latest of those are
+//! *archived*, for the few searches that take longer.
 //!
 //! Every search of the partition scans the pointers, so their codes are stored in one contiguous
 //! array.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -23,10 +24,13 @@ use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 use crate::{LogPosition, LogPositions};
 
 /// How long a pointer is kept: at least a second by any server's clock.
-const KEPT_FOR: Duration = despite_drift(Duration::from_secs(1));
+pub const POINTERS_KEPT_FOR: Duration = despite_drift(Duration::from_secs(1));
 /// The most RAM that a replica's pointers may take. It has room for the f32 points of 4 MiB of
 /// vectors, even if those vectors are stored as f16.
 const MAX_BYTES: usize = 8 << 20;
+/// How long a pointer is archived, which is a search's longest deadline, and the most RAM for that.
+const ARCHIVED_FOR: Duration = Duration::from_secs(600);
+const MAX_ARCHIVED_BYTES: usize = 512 << 10;
 /// A search skips a pointer only if the score from its code is worse than the search's bound by
 /// this many standard deviations.
 const SIGMAS: f32 = 8.0;
@@ -45,6 +49,10 @@ pub struct ForwardingPointer {
 }
 
 impl ForwardingPointer {
+    fn positions(&self) -> [LogPosition; 2] {
+        [self.there_by, self.left_at]
+    }
+
     fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.point)
     }
@@ -56,6 +64,8 @@ pub struct ForwardingPointers {
     kept: RwLock<Kept>,
     has_any: AtomicBool,
     has_forgotten_any: AtomicBool,
+    /// When the oldest archived pointer is due, in nanoseconds.
+    archive_due: AtomicU64,
     /// The anchor of all codes.
     origin: Vec<f32>,
 }
@@ -71,6 +81,34 @@ struct Kept {
     bytes: usize,
     /// The latest `there_by` and `left_at` of the pointers that are gone.
     forgotten: LogPositions,
+    archive: Archive,
+}
+
+#[derive(Default)]
+struct Archive {
+    pointers: VecDeque<(Moment, ForwardingPointer)>,
+    bytes: usize,
+    /// As `forgotten`, for the pointers that are not here either.
+    lost: LogPositions,
+}
+
+impl Archive {
+    fn add(&mut self, at: Moment, pointer: ForwardingPointer) {
+        self.bytes += pointer.bytes();
+        self.pointers.push_back((at, pointer));
+        self.trim(Moment::ZERO);
+    }
+
+    /// A pointer that was crowded out before it had a date would never age.
+    fn trim(&mut self, now: Moment) {
+        let Self { pointers, bytes, lost } = self;
+        while let Some((_, oldest)) = pointers.pop_front_if(|&mut (at, _)| {
+            *bytes > MAX_ARCHIVED_BYTES || at == Moment::NEVER || at + ARCHIVED_FOR < now
+        }) {
+            oldest.positions().into_iter().for_each(|position| lost.raise(position));
+            *bytes -= oldest.bytes();
+        }
+    }
 }
 
 impl ForwardingPointers {
@@ -79,6 +117,7 @@ impl ForwardingPointers {
             kept: RwLock::default(),
             has_any: AtomicBool::new(false),
             has_forgotten_any: AtomicBool::new(false),
+            archive_due: AtomicU64::new(u64::MAX),
             origin: vec![0.0; dim],
         }
     }
@@ -92,19 +131,19 @@ impl ForwardingPointers {
         kept.codes.extend(code);
         kept.bytes += pointer.bytes();
         kept.pointers.push_back((Moment::NEVER, pointer));
-        self.forget_while(&mut kept, |_, bytes| bytes > MAX_BYTES);
+        self.forget(&mut kept, Moment::ZERO);
     }
 
     /// Gives new pointers the time `now`, and removes expired ones. `now` must have been read after
     /// the last vertex was removed.
     pub fn date(&self, now: Moment) {
-        if self.is_empty() {
+        if self.is_empty() && now.as_nanos() <= self.archive_due.load(Ordering::SeqCst) {
             return;
         }
         let mut kept = self.kept.write();
         let undated = kept.pointers.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
         undated.for_each(|(at, _)| *at = now);
-        self.forget_while(&mut kept, |at, _| at + KEPT_FOR < now);
+        self.forget(&mut kept, now);
     }
 
     /// Whether a pointer is gone that a search may need, which has read partitions as early as
@@ -116,10 +155,25 @@ impl ForwardingPointers {
             && self.kept.read().forgotten.is_anywhere_past(read)
     }
 
+    /// Calls `visit` with each forgotten pointer that such a search may need. Returns false if the
+    /// archive may lack one.
+    pub fn recall_since(&self, read: &LogPositions, visit: impl FnMut(&ForwardingPointer)) -> bool {
+        let archive = &self.kept.read().archive;
+        if archive.lost.is_anywhere_past(read) {
+            return false;
+        }
+        let is_later =
+            |at: &LogPosition| read.get(at.partition).is_some_and(|read| read < at.index);
+        let pointers = archive.pointers.iter().map(|(_, pointer)| pointer);
+        pointers.filter(|pointer| pointer.positions().iter().any(is_later)).for_each(visit);
+        true
+    }
+
     /// Says which pointers a replica lacks that has just been loaded from a checkpoint.
     pub fn start_without(&self, forgotten: LogPositions) {
         self.has_forgotten_any.store(!forgotten.is_empty(), Ordering::SeqCst);
-        self.kept.write().forgotten = forgotten;
+        let kept = &mut *self.kept.write();
+        (kept.archive.lost, kept.forgotten) = (forgotten.clone(), forgotten);
     }
 
     #[inline]
@@ -161,16 +215,21 @@ impl ForwardingPointers {
         code_bytes(self.origin.len())
     }
 
-    /// Removes the oldest pointer for as long as `is_due`, which is given that pointer's time and
-    /// the total size of all pointers.
-    fn forget_while(&self, kept: &mut Kept, is_due: impl Fn(Moment, usize) -> bool) {
-        let Kept { pointers, codes, bytes, forgotten } = kept;
-        while let Some((_, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
+    /// Archives the pointers that have expired by `now`, or that there is no room for.
+    fn forget(&self, kept: &mut Kept, now: Moment) {
+        let Kept { pointers, codes, bytes, forgotten, archive } = kept;
+        let is_due = |at: Moment, bytes| bytes > MAX_BYTES || now - at > POINTERS_KEPT_FOR;
+        while let Some((at, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
             forgotten.raise(oldest.there_by);
             forgotten.raise(oldest.left_at);
             self.has_forgotten_any.store(true, Ordering::SeqCst);
             *bytes -= oldest.bytes();
+            archive.add(at, oldest);
         }
+        archive.trim(now);
+        let due =
+            archive.pointers.front().map_or(u64::MAX, |(at, _)| (*at + ARCHIVED_FOR).as_nanos());
+        self.archive_due.store(due, Ordering::SeqCst);
         let needed = pointers.len() * self.code_bytes();
         if codes.len() > 2 * needed {
             *codes = codes.split_off(codes.len() - needed);

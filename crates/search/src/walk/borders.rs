@@ -1,4 +1,4 @@
-//! Rules out the entry cells that the cluster around the query does not reach into.
+//! Rules out the cells that the cluster around the query does not reach into.
 //!
 //! A walk should begin in each of the nearest cells, since a cluster may be split between them. But where a
 //! cell holds several separate clusters, the next nearest centroids are of unrelated ones. A search that
@@ -15,7 +15,7 @@ use crate::effort::FEWEST_JUDGED;
 const CLUSTER_SIGMAS: f32 = 5.0;
 
 impl Walk<'_, '_> {
-    pub(super) fn rule_out_entry_cells(&mut self) {
+    pub(super) fn rule_out_unreached_cells(&mut self) {
         let (router, walk) = (&self.graph.layout.router, &self.baton.progress.walk);
         // While cells change, or after a revival, a vector need not be in its nearest cell.
         let are_all_at_home = self.graph.layout.former.is_none() && walk.misplaced.is_empty();
@@ -35,7 +35,8 @@ impl Walk<'_, '_> {
         let leaders = Vec::from_iter(leaders);
         let mut known = FxHashMap::default();
         let mut may_reach = |cell| {
-            let margins = leaders.iter().filter_map(|(own, point)| Some(distance(point, cell)? - own));
+            let margins =
+                leaders.iter().filter_map(|(own, point)| Some(distance(point, cell)? - own));
             *known.entry(cell).or_insert_with(|| may_reach_zero(&Vec::from_iter(margins)))
         };
         let walk = &mut self.baton.progress.walk;

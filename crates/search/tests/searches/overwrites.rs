@@ -142,6 +142,16 @@ fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_
 
 #[test]
 fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
+    outlast_a_forwarding_pointer(Duration::from_secs(1000), true);
+}
+
+#[test]
+fn a_search_of_several_seconds_is_full_and_has_an_id_that_moved_as_it_began() {
+    outlast_a_forwarding_pointer(Duration::from_secs(2), false);
+}
+
+/// The pointer's replicas see twice `age` pass.
+fn outlast_a_forwarding_pointer(age: Duration, may_be_partial: bool) {
     let second = Duration::from_secs(1);
     for (query, first, old) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
@@ -150,11 +160,12 @@ fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
         let ticket = rig.begin(first, patient());
         overwrite(&rig, ROWS, 2, address, query);
         // The baton spends this time on the network, where it is not charged.
-        for _ in 0..2 {
+        for at in [rig.now + age, rig.now + 2 * age] {
             rig.now += 2 * second;
-            replicas(&rig, old_home).for_each(|shared| shared.forwarding_pointers.date(rig.now));
+            replicas(&rig, old_home).for_each(|shared| shared.forwarding_pointers.date(at));
         }
         let answer = rig.finish(first, ticket).unwrap();
+        assert!(may_be_partial || !answer.partial, "{answer:?}");
         assert!(answer.partial || answer.hits[0].id == ROWS, "{answer:?}");
 
         let home = home_partition(&rig, query);

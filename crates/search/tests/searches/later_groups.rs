@@ -294,9 +294,9 @@ fn no_full_reply_lacks_a_group_that_was_lost_with_its_list() {
         rig.views = healthy.clone();
         let mut is_partial = |query, unheard: &[_]| {
             for view in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
-                let mut partitions = view.layout.partitions.to_vec();
-                partitions.iter_mut().filter(|at| at.id == lost).for_each(|at| at.servers.clear());
-                (view.layout.partitions, view.unheard) = (partitions.into(), unheard.into());
+                let partitions = view.layout.partitions.iter_mut();
+                partitions.filter(|at| at.id == lost).for_each(|at| at.servers.clear());
+                view.unheard = unheard.into();
                 view.local.remove(&lost);
             }
             rig.search(request(query, 10)).unwrap().missing_partitions == [lost]

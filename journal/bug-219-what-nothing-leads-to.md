@@ -1,7 +1,7 @@
 # Bug 219: full replies missed what nothing leads to (in part)
 
 **Found by** a review of what the documents admitted. Commits 57b06e82 and 98b71793 had also turned fourteen expected failures into tests of their defects.
-Each is a test of the promise again. Three of W6's pass. The fourth, and those of W2, W3, W12, H5, H19, S1 and S8, are expected failures.
+Each is a test of the promise again. Three of W6's pass. The fourth, and those of W2, W3, W12, H5, H19 and S1, are expected failures. S8 has been fixed.
 
 Recall below is of [blends](bug-W6-later-groups.md#small-groups), among 280,000 rows of the stand-in under `dot`, in one process.
 

@@ -9,7 +9,13 @@ So a search's 50 ms had to cover two syncs.
 
 **Rejected.** Letting partitions vouch until they are fenced: the wait would remain between the fence and the switch's end.
 
-**What is left.** A search during a switch still needs a round trip to the metadata's leader. On a host with several times more threads ready than cores, 30 of 3,927 searches failed through
-the switched alias, and 9 of 4,221 through another. So the bug stays open. The fix has not been run on a quiet host.
+**A second cause.** After that fix, 30 of 3,927 searches still failed on a busy host, against 9 of 4,221 through another alias. That was put down to the CPU. But a follower held its answer to the leader's
+Raft read until its own entries were synced, and a switch writes entries. That answer says only that the follower knows no later term, so it now waits for the vote alone.
 
-**Tests.** `a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk` in the simulator. `test_searches_through_an_alias_succeed_while_it_is_switched` is still expected to fail on a busy host.
+**What is left.** A search during a switch needs a round trip to the metadata's leader and its majority. Above 50 servers it may also wait for the pause between copies of the metadata, which was read and not run.
+
+**Tests.** In the simulator, `a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk`, and `no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch`, which allows no failure with syncs of 60 ms.
+The latter replaces a test on real servers that compared two rates of failure, and so depended on the host.
+
+**A fault of the harness.** The new timing made seed 8 of `random_faults_allow_no_stale_answer_while_read_replicas_come_and_go` end with no leader. It swaps a disk only once a group is whole, so that a minority is lost.
+But it took an outgoing voter for a read replica, and so took the disk from one of a joint configuration's two outgoing voters. A whole group must now also have left its joint configuration.

@@ -30,7 +30,7 @@ impl Group {
 
         // A leader sends its entries in parallel with writing them, but sends nothing until its
         // term and vote are synced.
-        let after_vote = self.vote_batch.filter(|&batch| !effects.log.is_synced(batch));
+        let after_vote = self.unsynced_vote(effects);
         let after_all = self.unsynced.back().map(|&(batch, _)| batch);
         self.dispatch(ready.take_messages(), after_vote, effects);
         self.dispatch(ready.take_persisted_messages(), after_all, effects);
@@ -58,13 +58,20 @@ impl Group {
         effects.log.push(LogRecord::Entries { group: self.id, first_index, entries });
     }
 
+    fn unsynced_vote(&self, effects: &Effects) -> Option<u64> {
+        self.vote_batch.filter(|&batch| !effects.log.is_synced(batch))
+    }
+
     fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
         for message in messages {
             // Raft's own heartbeat responses are sent only to confirm a read. Otherwise the group's
             // heartbeats replace them.
-            if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
-                continue;
-            }
+            let after = match message.msg_type {
+                MessageType::MsgHeartbeatResponse if message.context.is_empty() => continue,
+                // It says only that this replica knows no later term, so it waits for no entries.
+                MessageType::MsgHeartbeatResponse => self.unsynced_vote(effects),
+                _ => after,
+            };
             match after {
                 None => self.send_raft(message, effects),
                 Some(_) if self.held.len() == MAX_HELD_MESSAGES => {}

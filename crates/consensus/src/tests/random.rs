@@ -145,7 +145,10 @@ impl Trial {
                 c.set_roles(group, servers, &read_replicas);
                 let in_place = |leader: usize| {
                     let replicas = c.groups(leader).status(group).unwrap().replicas;
-                    replicas.len() == servers.len().max(read_replicas.len())
+                    // An outgoing voter looks like a read replica, but its set still needs a majority.
+                    let mut sets = c.groups(leader).voter_sets();
+                    sets.all(|(id, .., sets)| id != group || sets.len() == 1)
+                        && replicas.len() == servers.len().max(read_replicas.len())
                         && replicas.iter().filter(|r| r.voter).count() == servers.len()
                 };
                 c.leaders(group).into_iter().any(in_place)

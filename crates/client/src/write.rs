@@ -7,6 +7,9 @@ use trellis_api::{Id, Outcome, PayloadChange, Point, Result, WriteResult, limits
 use crate::Client;
 use crate::call::{Failure, call};
 
+/// Half the rate below which a server gives up on a request, so that the server decides.
+const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
+
 impl Client {
     /// Inserts or overwrites points, and gives one result for each, in order.
     ///
@@ -15,7 +18,8 @@ impl Client {
         let ids: Vec<Id> = points.iter().map(Point::id).collect();
         let request = proto::UpsertRequest { collection: collection.to_owned(), points };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
-        results(&ids, call!(self, upsert(request), IfNotTaken, timeout(&ids)))
+        let timeout = timeout(&ids, &request);
+        results(&ids, call!(self, upsert(request), IfNotTaken, timeout))
     }
 
     /// Merges changes into the payloads of points that exist, and gives one result for each, in order.
@@ -29,7 +33,8 @@ impl Client {
         let ids: Vec<Id> = points.iter().map(PayloadChange::id).collect();
         let request = proto::SetPayloadRequest { collection: collection.to_owned(), points };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
-        results(&ids, call!(self, set_payload(request), IfNotTaken, timeout(&ids)))
+        let timeout = timeout(&ids, &request);
+        results(&ids, call!(self, set_payload(request), IfNotTaken, timeout))
     }
 
     /// Deletes points, and gives one result for each, in order. Deleting an absent id is saved.
@@ -49,14 +54,16 @@ impl Client {
         limits::batch("ids", ids.len())?;
         let request = proto::IdsRequest::new(collection, ids.clone());
         limits::size(prost::Message::encoded_len(&request), limits::MAX_QUERY_BYTES)?;
-        results(&ids, call!(self, delete(request), IfNotTaken, timeout(&ids)))
+        let timeout = timeout(&ids, &request);
+        results(&ids, call!(self, delete(request), IfNotTaken, timeout))
     }
 }
 
 /// The client's time-out for a write. It is a little longer than the server's, so that the server's
-/// outcome for each item arrives first.
-fn timeout(ids: &[Id]) -> Duration {
-    limits::write_timeout(ids.len()) + Duration::from_secs(1)
+/// outcome for each item arrives first. The server's begins only once it has the request.
+fn timeout(ids: &[Id], request: &impl prost::Message) -> Duration {
+    let upload_s = request.encoded_len() as u64 / SLOWEST_BYTES_PER_S;
+    limits::write_timeout(ids.len()) + Duration::from_secs(1 + upload_s)
 }
 
 fn results(ids: &[Id], reply: Result<proto::WriteReply, Failure>) -> Result<Vec<WriteResult>> {

@@ -12,6 +12,7 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from .client import AsyncClient, AsyncCollection
+from .offload import RUN_ELSEWHERE
 from .results import Datatype, FieldType, IdType, Metric
 
 Arguments = ParamSpec("Arguments")
@@ -47,6 +48,7 @@ class LoopThread:
         def start() -> None:
             nonlocal task
             if self._finishing is None and claim.acquire(blocking=False):
+                RUN_ELSEWHERE.set(functools.partial(self._run_by_caller, queue))
                 task = self._loop.create_task(call)
                 task.add_done_callback(end)
 
@@ -108,6 +110,12 @@ class LoopThread:
             self._thread.join()
             if self._finishing:
                 self._finishing.result()
+
+    async def _run_by_caller(self, callbacks: Callbacks, work: Callable[[], Result]) -> Result:
+        """If `work` raises, the caller has the exception, and cancels the call."""
+        results: asyncio.Queue[Result] = asyncio.Queue()
+        callbacks.put(lambda: self._submit(functools.partial(results.put_nowait, work())))
+        return await results.get()
 
     def _serve(self) -> None:
         while not (self._finishing and self._finishing.done()):

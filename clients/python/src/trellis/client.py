@@ -27,6 +27,7 @@ from .batches import (
     get_points,
 )
 from .errors import PartialResult, TrellisError
+from .offload import off_loop
 from .payloads import AnyPayload, as_json, batch_payloads, combined, narrowing
 from .pinning import ID_TYPE, Pin
 from .results import (
@@ -198,10 +199,10 @@ class AsyncCollection:
         `progress` shows a bar once the write has taken two seconds, or is a function that is told
         how many are saved, and of how many. A point keeps nothing of its former payload.
         """
-        row_ids, matrix = as_ids(ids), as_floats(vectors, axes=2)
+        row_ids, matrix = await off_loop(as_ids, ids), await off_loop(as_floats, vectors, 2)
         if len(row_ids) != len(matrix):
             raise ValueError(f"there are {len(row_ids)} ids and {len(matrix)} vectors")
-        texts = [] if payloads is None else as_json(payloads, len(row_ids))
+        texts = [] if payloads is None else await off_loop(as_json, payloads, len(row_ids))
 
         def body(rows: Rows) -> Any:
             points = [{"id": row_ids[row], "vector": matrix[row]} for row in rows]
@@ -221,8 +222,8 @@ class AsyncCollection:
 
         A member replaces the one of its name, or removes it if `None`. Absent ids are refused.
         """
-        row_ids = as_ids(ids)
-        texts = as_json(combined(row_ids, changes), len(row_ids))
+        row_ids = await off_loop(as_ids, ids)
+        texts = await off_loop(as_json, await off_loop(combined, row_ids, changes), len(row_ids))
 
         def body(rows: Rows) -> Any:
             return {"points": [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]}
@@ -233,7 +234,7 @@ class AsyncCollection:
 
     async def delete(self, ids: AnyIds, *, progress: Progress = True) -> None:
         """Deletes any number of points, and ends as `upsert` does. Absent ids are no error."""
-        row_ids = as_ids(ids)
+        row_ids = await off_loop(as_ids, ids)
 
         def body(rows: Rows) -> Any:
             return {"ids": row_ids[rows].tolist()}
@@ -244,7 +245,7 @@ class AsyncCollection:
 
     async def get(self, ids: AnyIds) -> Points:
         """The stored vectors. Absent ids are left out."""
-        wanted, client, pin = as_ids(ids), self._client, Pin(self._path)
+        wanted, client, pin = await off_loop(as_ids, ids), self._client, Pin(self._path)
 
         async def fetch(batch: Ids) -> Points:
             path = f"{pin.path}/get"
@@ -393,7 +394,8 @@ class AsyncCollection:
 
         Each search's `deadline` counts from when its batch is sent.
         """
-        queries, wanted = as_floats(vectors, axes=2), narrowing(filter, max_distance, group_by)
+        queries = await off_loop(as_floats, vectors, 2)
+        wanted = narrowing(filter, max_distance, group_by)
         found = BatchHits(
             ids=np.full((len(queries), k), NO_ID),
             distances=np.full((len(queries), k), np.inf, np.float32),

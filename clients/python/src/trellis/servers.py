@@ -23,6 +23,8 @@ PATIENCE_SHARE = 0.4
 MAX_PATIENCE_S = 2.0
 CONNECT_TIMEOUT_S = 2.0
 COMPARE_TIMEOUT_S = 1.0
+# Half the rate below which a server gives up on a request, so that the server decides.
+SLOWEST_BYTES_PER_S = 16 << 10
 PROBE_INTERVAL_S = 0.5
 PROBES_PER_DISCOVERY = 120
 # How many servers that seem well are probed each time, since one that is cut off still answers.
@@ -57,6 +59,16 @@ async def send_once(
         raise
     except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as cause:
         raise aiohttp.ClientConnectionError(str(cause)) from cause
+
+
+def encoded(body: Any) -> bytes:
+    return orjson.dumps(body, option=orjson.OPT_SERIALIZE_NUMPY)
+
+
+def abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        if not task.cancel() and not task.cancelled():
+            task.exception()
 
 
 def shortfall(reply: dict[str, Any]) -> float:
@@ -134,9 +146,7 @@ class Servers:
                         self._suspects.update(overtaken)
                         return reply
         finally:
-            for task in asked:
-                if not task.cancel():
-                    task.exception()
+            abandon(asked)
         if partials:
             return min(partials.values(), key=shortfall)
         if failure and not asked:
@@ -151,11 +161,36 @@ class Servers:
         *others, last = self._choose()
         for url in others:
             try:
-                return await self._call(url, method, path, body, timeout_s)
+                return await self._upload(url, method, path, body, timeout_s)
             except TrellisError as error:
                 if error.code not in NOT_TAKEN:
                     raise
-        return await self._call(last, method, path, body, timeout_s)
+        return await self._upload(last, method, path, body, timeout_s)
+
+    async def _upload(self, url: str, method: str, path: str, body: Any, timeout_s: float) -> Any:
+        """A server's time begins once it has the request. So a call also gets the time that its
+        bytes may take on a slow link, for as long as the server is not silent."""
+        data = b"" if body is None else encoded(body)
+        longest_s = timeout_s + len(data) // SLOWEST_BYTES_PER_S
+        call = asyncio.create_task(self._call(url, method, path, data or None, longest_s))
+        silence = asyncio.create_task(self._until_silent(url, timeout_s))
+        try:
+            await asyncio.wait([call, silence], return_when="FIRST_COMPLETED")
+            if call.done():
+                return call.result()
+        finally:
+            abandon([call, silence])
+        self._suspects.add(url)
+        raise TrellisError("connection_lost", f"{url} did not answer in {timeout_s} s")
+
+    async def _until_silent(self, url: str, for_s: float) -> None:
+        silent_at = monotonic() + for_s
+        await asyncio.sleep(for_s / 4)
+        while (left_s := silent_at - monotonic()) > 0:
+            with contextlib.suppress(TrellisError):
+                await self._call(url, "GET", "/healthz", None, left_s)
+                silent_at = monotonic() + for_s
+            await asyncio.sleep(min(PROBE_INTERVAL_S, silent_at - monotonic()))
 
     async def discover(self, timeout_s: float) -> None:
         """Learns the cluster's servers. Those that cannot be reached stay suspects."""
@@ -220,7 +255,7 @@ class Servers:
     async def _call(
         self, url: str, method: str, path: str, body: Any, timeout_s: float | None
     ) -> Any:
-        data = None if body is None else orjson.dumps(body, option=orjson.OPT_SERIALIZE_NUMPY)
+        data = body if isinstance(body, bytes | None) else encoded(body)
         try:
             async with self._session.request(
                 method,

@@ -1,6 +1,7 @@
 """A write of any size: cut into batches, of which every item ends saved, refused or unknown."""
 
 import asyncio
+import contextlib
 import random
 from collections.abc import Callable
 from time import monotonic
@@ -12,6 +13,7 @@ from tqdm import tqdm
 
 from .batches import each
 from .errors import TrellisError, UnknownOutcome, WriteRefused
+from .offload import off_loop
 from .pinning import Pin
 from .results import Ids
 from .servers import IN_DOUBT, NOT_TAKEN, Servers
@@ -24,6 +26,16 @@ FIRST_PAUSE_S, MAX_PAUSE_S = 0.05, 1.0
 SECONDS_BEFORE_BAR = 2
 REFUSED, UNKNOWN, SAVED = range(3)
 OUTCOMES = {"refused": REFUSED, "unknown": UNKNOWN, "saved": SAVED}
+
+
+def last_rows(ids: Ids) -> Rows:
+    """The last row of each id, in order."""
+    if ids.dtype == object:
+        # Sorting strings would keep every other thread from running.
+        by_id = {id: row for row, id in enumerate(ids)}
+        return np.sort(np.fromiter(by_id.values(), np.intp))
+    _, from_end = np.unique(ids[::-1], return_index=True)
+    return np.sort(len(ids) - 1 - from_end)
 
 
 class Write:
@@ -41,7 +53,9 @@ class Write:
         self._servers, self._ids, self._body = servers, ids, body
         self._pin, self._verb = Pin(path), verb
         self._patience_s = patience_s
-        self._give_up_at = monotonic() + patience_s
+        # Once a batch has been late they go one at a time, or a server may find each too slow.
+        self._link: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
+        self._slow_link = asyncio.Lock()
         # What is never sent will never take effect, which is what a refusal says.
         self._outcomes = np.full(len(ids), REFUSED, np.uint8)
         self._reasons: dict[int, str] = {}
@@ -49,8 +63,8 @@ class Write:
 
     async def run(self, batch_size: int, progress: Progress) -> None:
         # Batches overtake each other, so only the last row of an id may be sent.
-        _, from_end = np.unique(self._ids[::-1], return_index=True)
-        rows = np.sort(len(self._ids) - 1 - from_end)
+        rows = await off_loop(last_rows, self._ids)
+        self._give_up_at = monotonic() + self._patience_s
         saved = 0
 
         def count(newly_saved: int) -> None:
@@ -70,7 +84,7 @@ class Write:
     async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
         pause_s = FIRST_PAUSE_S
         while True:
-            async with self._pin.turn():
+            async with self._pin.turn(), self._link:
                 if self._rejection or monotonic() >= self._give_up_at:
                     return
                 is_final = await self._send(rows)
@@ -88,6 +102,7 @@ class Write:
         """Returns which of the rows got a refusal that would only be repeated."""
         # A second more than the server takes at most, so that its word on each item comes first.
         timeout_s, path = 6 + 0.002 * len(rows), f"{self._pin.path}/{self._verb}"
+        began = monotonic()
         try:
             reply = await self._servers.change("POST", path, timeout_s, self._body(rows))
         except TrellisError as error:
@@ -96,6 +111,8 @@ class Write:
             if error.code not in IN_DOUBT | NOT_TAKEN:
                 self._rejection = error
             return np.zeros(len(rows), np.bool_)
+        if monotonic() - began > timeout_s:
+            self._link = self._slow_link
         results = reply["results"]
         # A server that is behind may refuse them all for a collection that has been dropped.
         if any(result["outcome"] != "refused" for result in results):

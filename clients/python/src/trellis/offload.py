@@ -1,0 +1,20 @@
+"""Keeps work that grows with a call's size off the event loop, where other calls have deadlines."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextvars import ContextVar
+from typing import Any, TypeVar
+
+Result = TypeVar("Result")
+
+# The blocking client replaces this with its caller's thread, which works even as Python exits.
+RUN_ELSEWHERE: ContextVar[Callable[[Callable[[], Any]], Awaitable[Any]]] = ContextVar(
+    "RUN_ELSEWHERE", default=asyncio.to_thread
+)
+
+
+async def off_loop(work: Callable[..., Result], *arguments: Any) -> Result:
+    # An iterator, such as a database's cursor, may be tied to this thread.
+    listed = [list(one) if isinstance(one, Iterator) else one for one in arguments]
+    result: Result = await RUN_ELSEWHERE.get()(lambda: work(*listed))
+    return result

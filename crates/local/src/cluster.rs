@@ -24,7 +24,7 @@ use crate::process::{self, ProcessState};
 use crate::{Credentials, LocalServer, Ports, environment};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the port of a server that has just died may take to close.
 const PORT_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -33,6 +33,8 @@ pub enum Input {
     AlignTicks(Beat),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
+    /// Whether the API has writes that are arriving or being answered, for which a shutdown waits.
+    Answering(bool),
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
 }

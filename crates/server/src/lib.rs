@@ -82,7 +82,7 @@ pub fn serve(config: Config, build: &str) -> anyhow::Result<()> {
 async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let mut stop_signals = signals::listen()?;
     let listener = listener::bind(config.listen()).await?;
-    let (handle, budget, mut stopped) = start(&config, build, &listener)?;
+    let (handle, budget, stopped) = start(&config, build, &listener)?;
     let memory_mib = handle.server.memory_bytes >> 20;
     let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
     let endpoint = &handle.server.endpoint;
@@ -102,12 +102,17 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
     let (thread, its) = (std::thread::Builder::new().name("vitals".into()), handle.clone());
     thread.spawn(move || vitals::keep_watch(&its))?;
-    loop {
-        tokio::select! {
-            signal = stop_signals.next() => tracing::info!(signal, "shutting down"),
-            result = &mut stopped => return result?.context("the server cannot go on"),
-        }
-        handle.inbox.input(Input::Shutdown);
+    let stop = async {
+        let signal = stop_signals.next().await;
+        tracing::info!(signal, "shutting down");
+        let watch = connections.open_writes.watch(|any| handle.inbox.input(Input::Answering(any)));
+        // The first report must come first, or a lone server could stop at once.
+        futures::future::join(watch, async { handle.inbox.input(Input::Shutdown) }).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        never = stop => never,
+        result = stopped => result?.context("the server cannot go on"),
     }
 }
 

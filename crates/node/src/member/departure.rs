@@ -19,11 +19,16 @@ use super::{MemberContext, MemberEnding};
 /// client that had not might send a write just as the connection closed, and could not learn its
 /// outcome.
 const LINGER: Duration = ROUTES_PERIOD.saturating_add(ticks(3));
-/// After this long the server stops, whatever is unfinished.
-const LEAVE_WITHIN: Duration = Duration::from_secs(5);
+/// After this long the server gives up on handing its leaderships over.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// After this long the server stops, whatever is unfinished. The largest write may take 25 s, and
+/// supervisors kill a server after 30.
+const LEAVE_WITHIN: Duration = Duration::from_secs(26);
 
 pub struct Departure {
     since: Option<Moment>,
+    /// See [`Input::Answering`](crate::Input::Answering).
+    pub is_answering: bool,
     /// The server began with an empty disk, and has yet to see current metadata that lists it. A peer
     /// that was cut off may have welcomed it under an id that had been removed.
     may_have_stale_id: bool,
@@ -31,7 +36,7 @@ pub struct Departure {
 
 impl Departure {
     pub fn new(cx: &MemberContext) -> Self {
-        Self { since: None, may_have_stale_id: !cx.groups.has_restarted() }
+        Self { since: None, is_answering: false, may_have_stale_id: !cx.groups.has_restarted() }
     }
 
     pub fn confirm_id(&mut self, cx: &MemberContext, gossip: &Gossip) {
@@ -66,8 +71,10 @@ impl Departure {
         let Some(waited) = self.since.map(|since| cx.now - since) else { return false };
         let others_stay =
             cx.liveness.heartbeats().any(|(_, heartbeat)| !heartbeat.condition.leaving);
-        let is_needed =
-            is_handing_over || cx.partitions.has_requests() || others_stay && waited < LINGER;
+        let is_needed = is_handing_over && waited < HAND_OVER_WITHIN
+            || self.is_answering
+            || cx.partitions.has_requests()
+            || others_stay && waited < LINGER;
         !is_needed || waited >= LEAVE_WITHIN
     }
 }

@@ -35,6 +35,7 @@ impl Member {
             Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::Beat(beat) => cx.partitions.set_beat(beat),
             Input::AlignTicks(beat) => cx.groups.align_ticks(|from| beat.after(from)),
+            Input::Answering(any) => self.departure.is_answering = any,
             Input::Shutdown => self.departure.begin(cx),
         }
         self.cx.config.gate.open();

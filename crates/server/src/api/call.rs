@@ -13,7 +13,7 @@ use trellis_qdrant::Route;
 use trellis_types::{CollectionId, IdType};
 
 use super::access;
-use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
+use crate::connections::{CallGuard, Charge, Connection, OpenWrite, OpenWrites, Side, WorkGuard};
 use crate::memory::Claim;
 use crate::permits::offload_permit;
 use crate::searcher::Searcher;
@@ -123,18 +123,26 @@ struct CallState {
     target: Mutex<Option<(CollectionId, IdType)>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
+    _write: Option<OpenWrite>,
 }
 
 impl Call {
     /// Charges a call's base memory. If even that is not available, no refusal can be sent, so this
     /// fails and closes the connection.
-    pub fn begin(connection: &Arc<Connection>, searcher: Searcher, terms: Terms) -> Result<Self> {
+    pub fn begin(
+        connection: &Arc<Connection>,
+        writes: &OpenWrites,
+        searcher: Searcher,
+        terms: Terms,
+    ) -> Result<Self> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
         let _call = connection.begin_call();
+        let _write =
+            (terms.side == Side::Writes && terms.shape == CallShape::Unary).then(|| writes.begin());
         let (data, claim, target) = Default::default();
-        Ok(Self(Arc::new(CallState { searcher, base, data, claim, target, _work, _call })))
+        Ok(Self(Arc::new(CallState { searcher, base, data, claim, target, _work, _call, _write })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is

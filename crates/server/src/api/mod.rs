@@ -226,7 +226,8 @@ impl ApiSession {
         let terms = Terms::of(request.method(), request.uri().path(), trust, is_importing);
         let tag =
             key.map_or_else(KeyTag::default, |key| self.api.key_tags.known(self.api.tags[key]));
-        let call = match Call::begin(&self.connection, self.searcher.for_key(tag), terms) {
+        let writes = &self.connections.open_writes;
+        let call = match Call::begin(&self.connection, writes, self.searcher.for_key(tag), terms) {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };

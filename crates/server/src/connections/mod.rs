@@ -13,6 +13,7 @@ mod connection;
 mod framing;
 mod handshakes;
 mod intake;
+mod open_writes;
 mod strangers;
 mod turnstile;
 mod watched;
@@ -36,6 +37,7 @@ pub use self::framing::HEAD_BYTES;
 use self::handshakes::Handshakes;
 pub use self::handshakes::Line;
 pub use self::intake::Intake;
+pub use self::open_writes::{OpenWrite, OpenWrites};
 pub use self::strangers::Stage;
 use self::strangers::{Pace, Stranger, Strangers};
 pub use self::turnstile::Turnstiles;
@@ -77,6 +79,7 @@ pub struct Connections {
     stranger_places: usize,
     pace: Pace,
     pub handshakes: Handshakes,
+    pub open_writes: OpenWrites,
     descriptors: Arc<Semaphore>,
     budget: Arc<Budget>,
     table: Mutex<ConnectionTable>,
@@ -119,6 +122,7 @@ impl Connections {
             stranger_places,
             pace,
             handshakes: Handshakes::default(),
+            open_writes: OpenWrites::default(),
             descriptors,
             budget,
             table,

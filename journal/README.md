@@ -306,6 +306,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-311-float32-stored-two-ways.md](bug-311-float32-stored-two-ways.md): one float32 price was stored as two numbers.
 - [bug-312-client-stayed-with-a-cut-off-zone.md](bug-312-client-stayed-with-a-cut-off-zone.md): the Rust client stayed with a cut-off zone.
 - [bug-313-client-kept-a-former-address.md](bug-313-client-kept-a-former-address.md): the Rust client did not follow servers to new addresses.
+- [bug-314-large-calls-overran-deadlines.md](bug-314-large-calls-overran-deadlines.md): clients overran deadlines beside large calls.
 - [bug-315-writes-outlasted-their-limits.md](bug-315-writes-outlasted-their-limits.md): writes outlasted their time limits.
 - [bug-316-bad-id-ended-a-write-half-way.md](bug-316-bad-id-ended-a-write-half-way.md): a bad id ended a Python upsert half way.
 - [bug-317-local-servers-outlived-their-program.md](bug-317-local-servers-outlived-their-program.md): `LocalClient`'s servers outlived their program.
@@ -313,7 +314,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-319-cancelled-calls-failed-their-neighbours.md](bug-319-cancelled-calls-failed-their-neighbours.md): cancelled gRPC calls failed the others on their connection.
 - [bug-320-searches-failed-during-a-switch.md](bug-320-searches-failed-during-a-switch.md): searches through an alias failed while it was switched.
 - [bug-321-gateway-error-called-a-refusal.md](bug-321-gateway-error-called-a-refusal.md): Python called a gateway's timeout a refusal.
+- [bug-322-slow-link-left-upserts-unknown.md](bug-322-slow-link-left-upserts-unknown.md): an upsert on a slow link ended unknown.
 - [bug-323-client-stayed-with-a-dead-proxy.md](bug-323-client-stayed-with-a-dead-proxy.md): the Rust client stayed with a dead proxy.
+- [bug-324-restart-left-upserts-unknown.md](bug-324-restart-left-upserts-unknown.md): a rolling restart left large upserts unknown.
 - [bug-325-small-qdrant-calls-refused.md](bug-325-small-qdrant-calls-refused.md): small calls to Qdrant's API got 413.
 - [bug-326-doubles-during-an-upgrade.md](bug-326-doubles-during-an-upgrade.md): during an upgrade, old and new servers read a double differently.
 - [bug-327-undefined-condition-emptied-a-collection.md](bug-327-undefined-condition-emptied-a-collection.md): an `undefined` condition, or an empty `except`, emptied a collection.

@@ -11,10 +11,9 @@ Independent tests of 54b9b63d left these suspicions, with no script. Each that c
 | A score that equals the threshold is kept. `"3"` deletes point 3. `with_payload=["a.b"]` drops a scalar `a`. | Fixed with 310: each is as in the local mode. |
 | Rust's `get` hides a lost partition. | Fixed with 113. |
 | Qdrant's `set_payload` by filter, or an append, spans two collections. | Ruled out by reading. Since [306](bug-306-one-call-mixed-two-collections.md) every step names the collection's id. Before format 8 an append compares ids at its end. |
+| Python's `timeout` starts before its sort. The Rust client does not refresh its servers while its only collection gives errors. A server leaves after 5 s. | Fixed with 314, 312 and 324. |
 
 The rest were only read, and not reproduced. Each can make a call slow, partial, refused or unknown, and says so. None can change or return a wrong point.
 
-- Python's `timeout` starts before it sorts the ids.
 - Searches that fetch payloads are partial beside hot overwrites.
-- The Rust client hedges only a first attempt, and does not refresh its servers while its only collection gives errors.
-- A server leaves after 5 s, though a write may take longer.
+- The Rust client hedges only a first attempt.

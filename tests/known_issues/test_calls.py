@@ -1,18 +1,19 @@
 """Calls through Qdrant's API, gRPC and the Python client."""
 
-import contextlib
+import json
 import os
 import signal
+import socket
 import struct
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import numpy as np
 import pytest
-from lab import BrokenPromise, known_issue, matching, points, promised, run, within
+from lab import matching, points, promised, run, within
 
 import trellis
 from harness import TRELLIS, is_listening, random_vectors
@@ -73,22 +74,26 @@ def test_import_and_python_store_one_float32_as_one_number(lab):
     promised(changed["payload"] == imported["payload"], changed)
 
 
-@known_issue(314)
-def test_a_python_search_keeps_its_deadline_beside_a_large_write(lab):
-    def abandon(*_):
-        raise InterruptedError
+@pytest.mark.parametrize("verb", ["upsert", "set_payload", "delete"])
+def test_a_python_search_is_answered_while_a_write_is_prepared(lab, verb):
+    class Long:
+        """Stands for a column so long that a whole search is made while it is read."""
 
+        def __init__(self, item):
+            self.item = item
+
+        def __iter__(self):
+            ended, _ = wait([pool.submit(shop.search, [1, 2], deadline=20)], timeout=20)
+            promised(ended and not ended.pop().exception())
+            yield self.item
+
+    ids, payloads = Long(1), Long({"a": 1})
+    columns = {"upsert": [ids, [[1, 2]], payloads], "set_payload": [ids, payloads], "delete": [ids]}
     lab.up(1)
-    vectors = random_vectors(3_000_000, 4)
-    payloads = [{"title": "a red hat", "price": 19.5, "tags": ["hat", "red"]}] * len(vectors)
     with trellis.Client(lab.url()) as client, ThreadPoolExecutor(1) as pool:
-        shop = client.create("c", 4)
-        writing = pool.submit(shop.upsert, range(len(vectors)), vectors, payloads, progress=abandon)
-        while not writing.done():
-            began = time.monotonic()
-            with contextlib.suppress(trellis.TrellisError):
-                shop.search(vectors[0], deadline=0.1)
-            promised(time.monotonic() - began < 0.8)
+        shop = client.create("c", 2)
+        shop.upsert([1], [[1, 2]])
+        getattr(shop, verb)(*columns[verb])
 
 
 def test_a_write_through_an_alias_keeps_its_time_limit(lab):
@@ -176,31 +181,6 @@ def test_expired_grpc_calls_fail_no_other_on_their_connection(lab):
             promised(written.code() == grpc.StatusCode.OK, written.details())
 
 
-# It is not strict, since it fails only on a busy host.
-@pytest.mark.xfail(reason="bug 320", raises=BrokenPromise)
-def test_searches_through_an_alias_succeed_while_it_is_switched(lab):
-    lab.up(3)
-    for name, alias in zip("abc", ["live", "live", "still"], strict=True):
-        lab.create(name)
-        lab.save("upsert", points([1]), name)
-        lab.ok("PUT", f"/v1/aliases/{alias}", {"collection": name})
-
-    def switch():
-        for name in "ab" * 100:
-            lab.ok("PUT", "/v1/aliases/live", {"collection": name})
-
-    def failed_share(alias, via):
-        statuses = []
-        while not switching.done():
-            statuses.append(lab.post("search", {"vector": [0, 0]}, alias, via)[0])
-        return np.mean(np.array(statuses) != 200)
-
-    with ThreadPoolExecutor(7) as pool:
-        switching = pool.submit(switch)
-        shares = list(pool.map(failed_share, ["live"] * 3 + ["still"] * 3, [0, 1, 2] * 2))
-    promised(sum(shares[:3]) <= sum(shares[3:]), shares)
-
-
 @pytest.mark.parametrize("was_open", [False, True])
 def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch, was_open):
     data = lab.directory / "my data"
@@ -221,7 +201,6 @@ def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch, w
     assert (data / "cluster.json").stat().st_mode & 0o077 == 0
 
 
-@known_issue(322)
 def test_a_python_upsert_is_saved_over_a_slow_link(lab):
     lab.up(1)
     lab.create(dim=256)
@@ -232,6 +211,22 @@ def test_a_python_upsert_is_saved_over_a_slow_link(lab):
             client.collection("c").upsert(range(900), random_vectors(900, 256), progress=False)
         except trellis.UnknownOutcome as error:
             promised(False, error)
+
+
+def test_a_stopping_server_refuses_a_write_that_is_still_arriving(lab):
+    lab.up(1)
+    lab.create()
+    body = json.dumps({"points": points([1])}).encode()
+    head = "POST /v1/collections/c/upsert HTTP/1.1\r\nExpect: 100-continue\r\n"
+    head += f"Host: {lab.address(0)}\r\nContent-Length: {len(body)}\r\n\r\n"
+    with socket.create_connection(("127.0.0.1", lab.ports[0]), timeout=60) as link:
+        link.sendall(head.encode())
+        assert link.recv(1000).startswith(b"HTTP/1.1 100")
+        lab.processes[0].terminate()
+        within(3, lambda: lab.processes[0].poll() is not None)
+        link.sendall(body)
+        promised(link.recv(1000).startswith((b"HTTP/1.1 503", b"HTTP/1.1 200")))
+    assert lab.processes[0].wait(60) == 0
 
 
 def test_qdrant_gives_as_many_groups_as_asked_while_their_values_change(lab):

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use trellis_cluster::MetadataCommand;
-use trellis_node::{Growth, Reply, Request};
+use trellis_node::{Growth, Reply, Request, Write, WriteOutcome, WritePathReply};
 
 use crate::checks;
 use crate::history::{ClientCall, Operation, Response};
@@ -169,6 +169,41 @@ fn a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk() {
     assert!(matches!(reply, Ok(Reply::Metadata(copy)) if copy.meaning_of("live").is_some()));
 }
 
+/// A search has 50 ms by default, and may wait for two lookups. Here a sync takes longer than that.
+#[test]
+fn no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch() {
+    for (seed, servers) in [(1, 3), (2, 4), (3, 7)] {
+        let mut world = busy_world(seed, servers);
+        let collection = world.workload.collection;
+        let set = |alias: &str, target| {
+            Request::Change(MetadataCommand::SwitchAliases([(alias.into(), target)].into()))
+        };
+        switch(&mut world, Some(collection));
+        let settings = world.settings("next");
+        let Ok(Reply::Changed { collection: next, .. }) = world.ask(1, Request::Create(settings))
+        else {
+            panic!("no second collection");
+        };
+        world.run_for(PAUSE);
+        world.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(60));
+        world.tell(1, set("live", next));
+        let has_switched = |world: &World, server| {
+            world.api_view(server).unwrap().metadata.aliases.targets.get("live") == next.as_ref()
+        };
+        while !(0..servers).all(|server| has_switched(&world, server)) {
+            for server in 0..servers {
+                let timeout = Duration::from_millis(15);
+                let reply =
+                    world.ask(server, Request::Lookup { name: Some("live".into()), timeout });
+                assert!(
+                    matches!(reply, Ok(Reply::Metadata(_))),
+                    "{server} of {servers}: {reply:?}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_removed() {
     let mut world = busy_world(1, 4);
@@ -194,6 +229,28 @@ fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_remov
     assert_eq!(verdicts(&mut world), [true].into());
     switch(&mut world, None);
     assert_eq!(verdicts(&mut world), [false].into());
+}
+
+#[test]
+fn a_server_that_is_stopped_finishes_a_write_that_takes_long() {
+    let mut world = busy_world(1, 4);
+    world.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(200));
+    let dim = world.scenario.schema.dim;
+    let upsert = |id: u64| Write::Upsert {
+        id: id.into(),
+        vector: vec![1.0 + (id % 100) as f32; dim],
+        payload: Default::default(),
+    };
+    let writes = trellis_node::Operation::Write((1_000_000..1_005_000).map(upsert).collect());
+    let request = Request::Operate(world.workload.collection, writes, Duration::from_secs(25));
+    let (began, id) = (world.now(), world.tell(0, request));
+    world.shut_down(0);
+    let reply = world.reply_to(id, "the write's reply");
+    let Ok(Reply::Operated(WritePathReply::Written(items))) = reply else { panic!("{reply:?}") };
+    let unsaved = Vec::from_iter(items.iter().filter(|item| item.outcome != WriteOutcome::Saved));
+    let took = world.now() - began;
+    assert!(unsaved.is_empty(), "after {took:?}, {} are like {:?}", unsaved.len(), unsaved[0]);
+    assert!(took > Duration::from_secs(6), "{took:?} is too quick to show anything");
 }
 
 fn switch(world: &mut World, target: Option<trellis_types::CollectionId>) {

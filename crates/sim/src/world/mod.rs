@@ -160,7 +160,11 @@ impl World {
     pub fn ask(&mut self, server: usize, request: Request) -> Result<Reply, Breach> {
         let what = format!("a reply to {request:?}");
         let id = self.tell(server, request);
-        self.wait_for(&what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
+        self.reply_to(id, &what)
+    }
+
+    pub fn reply_to(&mut self, id: RequestId, what: &str) -> Result<Reply, Breach> {
+        self.wait_for(what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
     }
 
     /// Makes a request as an operator, and does not wait for the reply.

@@ -108,7 +108,7 @@ impl World {
         Rule::Available.broken("the first import does not end".into())
     }
 
-    fn settings(&self, name: &str) -> Settings {
+    pub fn settings(&self, name: &str) -> Settings {
         let (schema, target_recall) = (self.scenario.schema, self.scenario.target_recall);
         let fields =
             if self.workload.has_payloads { crate::wanted::fields() } else { Default::default() };

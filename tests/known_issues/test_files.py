@@ -129,7 +129,7 @@ def test_a_distant_folder_gives_the_same_payload_through_a_link(lab):
     (lab.directory / "link").symlink_to("lang=en/out")
     for name, path in [("a", "lang=en/out"), ("b", "link")]:
         assert lab.succeeds("import", path, "--payload", name=name)
-    promised(lab.ask("get", "a", ids=[1]) == lab.ask("get", "b", ids=[1]))
+        promised(lab.ask("get", name, ids=[1])["points"][0].get("payload") == {"lang": "en"})
 
 
 def test_columns_whose_names_differ_by_a_dotted_suffix_are_imported(lab):

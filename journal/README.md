@@ -357,6 +357,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-421-distant-folder.md](bug-421-distant-folder.md): a distant folder gave a column or none, by how the path was spelt.
 - [bug-422-dotted-members.md](bug-422-dotted-members.md): dotted members were nested, and `name` beside `name.1` was refused.
 - [bug-423-sound-files-taken-for-a-table.md](bug-423-sound-files-taken-for-a-table.md): sound files were taken for an Iceberg table.
+- [bug-424-silent-store.md](bug-424-silent-store.md): a backup failed if S3 was silent to one server.
+- [bug-425-iceberg-names.md](bug-425-iceberg-names.md): some Iceberg tables were imported with their deleted rows.
+- [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.
 - [bug-503-filters-freeze-a-server.md](bug-503-filters-freeze-a-server.md): a text filter or `group_by` froze a server.

@@ -6,6 +6,6 @@
 
 **Cause.** Any failure to read the backup's mark was reported as a place that is not shared, which is final.
 
-**Fix.** Only a mark that is missing is. After any other failure, the next round goes round that server. An import that loses a server while planning is not fixed by this.
+**Fix.** Only a mark that is missing is. After any other failure, the next round goes round that server. Imports have [a fix of their own](bug-413-import-server-lost-while-planning.md).
 
 **Test.** `test_a_backup_outlives_a_server_that_cannot_reach_its_place`.

@@ -6,7 +6,7 @@ import uuid
 
 import pytest
 
-from harness import TRELLIS, Cluster
+from harness import TRELLIS, Cluster, claim_ports, eventually, is_listening
 
 # The tests must not reach, or send keys meant for, a cluster that their user has set up.
 for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
@@ -50,3 +50,27 @@ def load(cluster, target):
         return done.stderr
 
     return run
+
+
+@pytest.fixture
+def s3(tmp_path):
+    """The whole environment of a command that uses the server."""
+    (tmp_path / "buckets/lake").mkdir(parents=True)
+    address = "127.0.0.1", claim_ports(1)
+    server = subprocess.Popen(
+        ["s3s-fs", "--access-key", "pinfold", "--secret-key", "secret", "--host", address[0]]
+        + ["--port", str(address[1]), tmp_path / "buckets"],
+        stdout=subprocess.DEVNULL,
+    )
+    try:
+        eventually(lambda: is_listening(f"{address[0]}:{address[1]}"))
+        yield {
+            "PATH": os.environ["PATH"],
+            "AWS_ENDPOINT_URL": f"http://{address[0]}:{address[1]}",
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_ACCESS_KEY_ID": "pinfold",
+            "AWS_SECRET_ACCESS_KEY": "secret",
+        }
+    finally:
+        server.kill()
+        server.wait()

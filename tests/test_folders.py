@@ -33,6 +33,7 @@ def test_folders_give_their_columns_however_the_path_is_spelt(
 
 
 ICEBERG = [f"metadata/{name}.metadata.json" for name in ("v1", f"00001-{UUID(int=7)}.gz")]
+ICEBERG += [f"metadata/v3-{UUID(int=7)}.metadata.json", "metadata/v3.metadata.json.gz"]
 
 
 def test_a_documents_metadata_is_no_tables_log(load, target, tmp_path):

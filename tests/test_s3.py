@@ -1,7 +1,6 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
 import fcntl
-import os
 import signal
 import socket
 import subprocess
@@ -11,31 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import TRELLIS, Cluster, claim_ports, eventually, is_listening, random_vectors
-
-
-@pytest.fixture
-def s3(tmp_path):
-    """The whole environment of a command that uses the server."""
-    (tmp_path / "buckets/lake").mkdir(parents=True)
-    address = "127.0.0.1", claim_ports(1)
-    server = subprocess.Popen(
-        ["s3s-fs", "--access-key", "pinfold", "--secret-key", "secret", "--host", address[0]]
-        + ["--port", str(address[1]), tmp_path / "buckets"],
-        stdout=subprocess.DEVNULL,
-    )
-    try:
-        eventually(lambda: is_listening(f"{address[0]}:{address[1]}"))
-        yield {
-            "PATH": os.environ["PATH"],
-            "AWS_ENDPOINT_URL": f"http://{address[0]}:{address[1]}",
-            "AWS_ALLOW_HTTP": "true",
-            "AWS_ACCESS_KEY_ID": "pinfold",
-            "AWS_SECRET_ACCESS_KEY": "secret",
-        }
-    finally:
-        server.kill()
-        server.wait()
+from harness import TRELLIS, Cluster, eventually, random_vectors
 
 
 @pytest.fixture

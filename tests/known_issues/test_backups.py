@@ -2,7 +2,9 @@
 
 import fcntl
 import signal
+import socket
 
+import pytest
 from lab import Lab, promised, within
 
 from harness import eventually, random_vectors
@@ -42,3 +44,19 @@ def test_a_backup_outlives_a_server_that_cannot_reach_its_place(lab):
         lab.restart(server)
         lab.await_whole()
     promised(lab.succeeds("backup", "create"))
+
+
+@pytest.mark.parametrize("via", [0, 2])
+def test_a_backup_goes_round_a_server_to_which_s3_is_silent(lab, s3, monkeypatch, via):
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    lab.up(3, "--backups=s3://lake/backups")
+    lab.load(random_vectors(20_000))
+    silent = lab.cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{silent.getsockname()[1]}")
+    lab.restart(2)
+    lab.await_ready(2)
+    lab.await_whole()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", s3["AWS_ENDPOINT_URL"])
+    promised(lab.succeeds("backup", "create", via=via))
+    promised(lab.succeeds("backup", "verify", lab.flags[-1]))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 
 use crate::directory::UNFINISHED;
-use crate::listing::{Listing, manifest_key, mark_key};
+use crate::listing::{CLOCK_KEY, Listing, manifest_key, mark_key};
 use crate::store::{Entry, Store};
 use crate::{Manifest, Name, ObjectId};
 
@@ -54,6 +54,11 @@ impl Repository {
         Self { store, shown_as: shown_as.into() }
     }
 
+    /// Fails unless the store answers a read.
+    pub async fn reach(&self) -> Result<()> {
+        self.has(CLOCK_KEY).await.map(drop)
+    }
+
     /// The backups that were finished.
     pub async fn names(&self) -> Result<BTreeSet<Name>> {
         Ok(self.list().await?.finished)
@@ -83,7 +88,7 @@ impl Repository {
     /// The cluster that made each finished backup.
     pub(crate) async fn owners(&self, listing: &Listing) -> Result<BTreeMap<Name, String>> {
         let mut owners = BTreeMap::new();
-        for &name in &listing.finished {
+        for &name in listing.finished.iter().rev() {
             let unknown = || {
                 format!(
                     "{name} may be any cluster's newest; mend or delete its manifest, or give \
@@ -92,11 +97,23 @@ impl Repository {
             };
             let cluster = match listing.tags.get(&name) {
                 Some(cluster) => cluster.clone(),
-                None => self.manifest(name).await.with_context(unknown)?.cluster,
+                None => self.untagged_owner(name, &owners).await.with_context(unknown)?,
             };
             owners.insert(name, cluster);
         }
         Ok(owners)
+    }
+
+    /// A damaged manifest is believed if it names the cluster of a `later` backup, since no damage turns
+    /// one cluster's id into another's.
+    async fn untagged_owner(&self, name: Name, later: &BTreeMap<Name, String>) -> Result<String> {
+        let key = manifest_key(name);
+        let bytes = self.read(&key).await?;
+        Manifest::decode(&bytes).map(|manifest| manifest.cluster).or_else(|error| {
+            let text = String::from_utf8_lossy(&bytes);
+            let named = later.values().find(|cluster| text.contains(&format!("\"{cluster}\"")));
+            named.cloned().ok_or(error.context(format!("cannot use {self}/{key}")))
+        })
     }
 
     /// Whether a backup was begun in this place.

@@ -32,6 +32,11 @@ impl From<ObjectMeta> for Entry {
     }
 }
 
+/// Whether a bucket failed in a way that may pass. The library gives up on that within seconds.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
+}
+
 impl Store {
     pub async fn read(&self, key: String) -> Result<Option<Bytes>> {
         match self {

@@ -29,7 +29,7 @@ const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Routes {
     /// The server that the client first connected to, and the URL by which it did.
-    seed: (ServerId, String),
+    pub seed: (ServerId, String),
     /// Whether calls go only to URLs that the user gave, so that no routes are needed.
     pinned: bool,
     pub dialer: Dialer,

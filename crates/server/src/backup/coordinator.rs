@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::channel::oneshot;
 use futures::future::{join_all, ready, try_join_all};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Request, Streaming};
 use trellis_api::proto::backup_client::BackupClient;
 use trellis_api::proto::copy_step::Step;
@@ -19,7 +19,7 @@ use trellis_api::proto::{
     copy_event,
 };
 use trellis_api::{CLUSTER_HEADER, CollectionSettings, Error, validate_name};
-use trellis_backup::{Claim, Manifest, ObjectId, Place, Repository};
+use trellis_backup::{Claim, Manifest, ObjectId, Place, Repository, is_outage};
 use trellis_cluster::CollectionMetadata;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, PartitionId, ServerId};
@@ -31,7 +31,11 @@ use crate::Handle;
 const MAX_FAILED_COPIES: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Copying has no time-out, so only unanswered pings reveal that a server is frozen or gone.
+/// How long a server may take to read its first file from the place, and to catch up.
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long one that copies may go without progress, as when its disk or its way to the place hangs.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Unanswered pings reveal sooner that a server is frozen or gone.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -46,6 +50,10 @@ pub async fn run(
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
     let repository = place.open(name)?;
+    let reached = timeout(START_TIMEOUT, repository.reach()).await;
+    reached.ok().with_context(|| format!("{repository} does not answer"))??;
+    // Until it hears this, the caller may turn to another server.
+    events.send(Ok(BackupEvent { event: Some(backup_event::Event::Rows(0)) })).await?;
     let claim = Claim::new(&repository).await?;
     let backup = claim.name;
     let manifest = RefCell::new(Manifest {
@@ -63,7 +71,12 @@ pub async fn run(
 
     let work = async {
         let manifest = while_wanted(events, coordinator.back_up(&repository, &request)).await?;
-        claim.finish(&manifest).await.map(|()| manifest)
+        let until = Instant::now() + Duration::from_secs(request.patience_s.into());
+        while let Err(error) = claim.finish(&manifest).await {
+            ensure!(is_outage(&error) && Instant::now() < until, error);
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(manifest)
     };
     let Manifest { rows, new_bytes, .. } = claim.hold_for(work).await?;
     let done =
@@ -116,6 +129,7 @@ impl Coordinator<'_> {
         let patience = Duration::from_secs(request.patience_s.into());
         let (mut waiting_since, mut failed_copies) = (Instant::now(), 0);
         loop {
+            let avoided = self.failures.borrow().len();
             let error = match self.watch_all().await {
                 Ok(shares) => match self.copy_all(repository, shares).await {
                     Ok(()) => break,
@@ -125,6 +139,8 @@ impl Coordinator<'_> {
                         error
                     }
                 },
+                // However long it took to find a server at fault, a round without it is worth trying.
+                Err(error) if self.failures.borrow().len() > avoided => error,
                 Err(error) if waiting_since.elapsed() >= patience => return Err(error),
                 Err(error) => error,
             };
@@ -150,7 +166,10 @@ impl Coordinator<'_> {
 
     async fn watch_all(&self) -> Result<Vec<Share>> {
         let partitions = self.partitions().await?;
-        let watch = |(server, share)| self.blaming(server, self.watch(server, share));
+        let in_time = async |server, share| {
+            timeout(START_TIMEOUT, self.watch(server, share)).await.ok().context(STALLED)?
+        };
+        let watch = |(server, share)| self.blaming(server, in_time(server, share));
         let shares = try_join_all(self.deal(&partitions)?.into_iter().map(watch)).await?;
         // A point may have left for a partition that nobody watches.
         ensure!(self.partitions().await? == partitions, "the collection has new partitions");
@@ -261,8 +280,10 @@ impl Coordinator<'_> {
 }
 
 const OUT_OF_TURN: &str = "it spoke out of turn";
+const STALLED: &str = "its disk, or the place for backups, does not answer";
 
 async fn next(events: &mut Streaming<CopyEvent>) -> Result<copy_event::Event> {
-    let message = events.message().await.map_err(Error::from)?;
+    let message = timeout(PROGRESS_TIMEOUT, events.message()).await.ok().context(STALLED)?;
+    let message = message.map_err(Error::from)?;
     message.and_then(|message| message.event).context("it ended the call early")
 }

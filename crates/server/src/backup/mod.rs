@@ -73,7 +73,10 @@ impl Backups {
             let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let outcome = outcome.map_err(anyhow::Error::from).and_then(|runtime| {
                 place.prepare()?;
-                runtime.block_on(work(&handle, &place, request, &events))
+                let outcome = runtime.block_on(work(&handle, &place, request, &events));
+                // Dropping it would wait for a call to a directory that hangs.
+                runtime.shutdown_background();
+                outcome
             });
             if let Err(error) = outcome {
                 let code = error.downcast_ref().map_or(ErrorCode::Unavailable, |e: &Error| e.code);

@@ -13,13 +13,16 @@ pub const TABLE_LOGS: [&str; 3] = ["_delta_log", ".hoodie", "_spark_metadata"];
 /// Iceberg's log is a folder of this name, if it has [such files](is_iceberg_log).
 pub const ICEBERG_LOG: &str = "metadata";
 
-/// Iceberg numbers them, as `v3.metadata.json` or `00003-UUID.metadata.json`, perhaps with `.gz` between.
+/// Iceberg's writers number them, as `v3` or `00003`, perhaps with `-UUID`. Compressed ones have `.gz`
+/// before or after `.metadata.json`. A bare number is left out, since documents are named so too.
 pub fn is_iceberg_log(name: &str) -> bool {
-    let Some(stem) = name.strip_suffix(".metadata.json") else { return false };
-    let stem = stem.trim_end_matches(".gz");
+    let Some(stem) = name.trim_end_matches(".gz").strip_suffix(".metadata.json") else {
+        return false;
+    };
+    let stem = [".gz", ".gzip"].iter().find_map(|codec| stem.strip_suffix(codec)).unwrap_or(stem);
     let numbered = stem.split_once('-').filter(|(_, rest)| Uuid::try_parse(rest).is_ok());
-    let number = numbered.map(|(number, _)| number).or(stem.strip_prefix('v'));
-    number.is_some_and(|number| number.parse::<u64>().is_ok())
+    let number = numbered.map_or(stem, |(number, _)| number).trim_start_matches('v');
+    number != stem && number.parse::<u64>().is_ok()
 }
 
 pub struct Listed {

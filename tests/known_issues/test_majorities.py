@@ -1,6 +1,7 @@
 """What a live majority of servers should be able to do."""
 
 import re
+import signal
 import time
 
 from lab import known_issue, old_build, points, promised, within
@@ -37,7 +38,21 @@ def test_a_partition_with_two_replicas_saves_though_three_of_nine_servers_are_de
     promised(within(20, lambda: lab.saves("upsert", points([1]), via=via)))
 
 
-@known_issue(610)
+def test_two_servers_of_three_create_a_collection_after_they_have_restarted(lab):
+    lab.up(3)
+    lab.create("before")
+    lab.await_whole()
+    lab.kill(2)
+    for server in [0, 1]:
+        lab.kill(server, number=signal.SIGTERM)
+        lab.start(server)
+        lab.await_ready(0, 1)
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.start(2)
+    lab.await_whole()
+
+
 def test_two_servers_of_three_take_an_import(lab):
     lab.up(3)
     lab.kill(2)
@@ -46,6 +61,10 @@ def test_two_servers_of_three_take_an_import(lab):
     header = b"".join(size.to_bytes(4, "little") for size in rows.shape)
     (lab.directory / "rows.fbin").write_bytes(header + rows.tobytes())
     promised(lab.succeeds("import", "rows.fbin"))
+    # Success means that both have the rows, so either can pass them on.
+    lab.kill(0)
+    lab.start(2)
+    assert len(lab.ask("get", via=1, ids=list(range(100)))["points"]) == 100
 
 
 @known_issue(611)

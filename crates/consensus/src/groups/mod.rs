@@ -469,11 +469,8 @@ impl Groups {
     /// follower learns of only after the rest of the log.
     pub fn has_lost_quorum(&self, group: GroupId) -> bool {
         let Some(membership) = self.groups.get(&group).map(Group::membership) else { return false };
-        let last_heard = |server| match self.peers.status(server) {
-            _ if server == self.config.server => None,
-            Some(peer) => Some(peer.incarnation),
-            None => self.witness.newest_claim(server).map(|claim| claim.incarnation),
-        };
+        let last_heard =
+            |server| self.last_incarnation_of(server).filter(|_| server != self.config.server);
         let is_lost = |GroupMember { id, incarnation }| {
             (self.is_removed)(id.server) || last_heard(id.server).is_some_and(|i| i != incarnation)
         };
@@ -629,6 +626,12 @@ impl Groups {
     /// A peer's status, or `None` if nothing has been heard from it in this boot.
     pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         self.peers.status(server)
+    }
+
+    /// A peer's incarnation when it was last heard of, even if that was before this server restarted.
+    pub fn last_incarnation_of(&self, server: ServerId) -> Option<Incarnation> {
+        let saved = || self.witness.newest_claim(server).map(|claim| claim.incarnation);
+        self.peer(server).map(|peer| peer.incarnation).or_else(saved)
     }
 
     /// The leader of a group, according to the latest heartbeats. The group need not have a replica

@@ -369,10 +369,13 @@ pub fn origin(
     if placement.is_empty() {
         return Err(Error::NoSuchCollection);
     }
-    let initial_member = |&server| match cx.groups.peer(server) {
+    // A saved incarnation may have ended since, and a group with a majority of those could never start.
+    let is_heard = |server| server == cx.me || cx.groups.peer(server).is_some();
+    let most_are_heard = 2 * placement.iter().filter(|&&id| is_heard(id)).count() > placement.len();
+    let initial_member = |&server| match cx.groups.last_incarnation_of(server) {
         _ if server == cx.me => Ok((server, cx.groups.incarnation())),
-        Some(peer) => Ok((server, peer.incarnation)),
-        None => Err(Error::Unavailable(format!(
+        Some(incarnation) if is_heard(server) || most_are_heard => Ok((server, incarnation)),
+        _ => Err(Error::Unavailable(format!(
             "server {server} is to hold a replica and is down; start it, or add a server"
         ))),
     };

@@ -18,12 +18,16 @@ const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 const LATECOMER_POLL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The servers that are up, not draining, have room on their disks, and can all reach each other.
-/// Fails if they are too few to give each partition its full number of replicas.
-pub async fn able_servers(
-    handle: &Handle,
-    import: CollectionId,
-) -> Result<(Arc<Metadata>, Vec<ServerId>)> {
+pub struct Chosen {
+    pub metadata: Arc<Metadata>,
+    /// The servers that are up, not draining, have room on their disks, and can all reach each other.
+    pub able: Vec<ServerId>,
+    /// If those are one too few, the server that is to fetch each partition's last replica when it can.
+    pub absent: Option<ServerId>,
+}
+
+/// Fails if the able servers are too few to be a majority of each partition's replicas.
+pub async fn choose(handle: &Handle, import: CollectionId) -> Result<Chosen> {
     let (registered, asked) = (handle.metadata()?.servers.len(), Instant::now());
     while handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
         sleep(LATECOMER_POLL).await;
@@ -52,13 +56,18 @@ pub async fn able_servers(
         members.retain(|id| id != worst);
     }
 
-    let (needed, able) = (metadata.servers.len().min(REPLICAS), members.len());
+    let others = metadata.staying_servers().filter(|id| !members.contains(id) && has_room(id));
+    let absent = others
+        .max_by_key(|&id| metadata.spread(&[&members[..], &[id]].concat()))
+        .filter(|_| members.len() < REPLICAS && metadata.servers.len() >= REPLICAS);
+    let needed = metadata.servers.len().min(REPLICAS) - usize::from(absent.is_some());
+    let able = members.len();
     if able < needed {
         return Err(Error::unavailable(format!(
             "an import needs {needed} servers up, not {able}; they must reach each other, and have room on their disks"
         )));
     }
-    Ok((metadata, members))
+    Ok(Chosen { metadata, able: members, absent })
 }
 
 /// The answer to [`ImportCommand::Probe`].

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::{ImportIntake, ImportStage, Imported};
 use trellis_api::{Error, Result};
-use trellis_cluster::{REPLICAS, Settings};
+use trellis_cluster::Settings;
 use trellis_import::{AdvancePlan, MAX_ROWS, Plan, Sealed, Shape, graph_bytes};
 use trellis_types::ServerId;
 
@@ -89,7 +89,6 @@ impl Orchestrator {
             self.spec.round += 1;
             let lost = at_first - self.members.len();
             if self.spec.round as usize > lost + UNEXPLAINED_FAILURES
-                || self.members.len() < at_first.min(REPLICAS)
                 || !self.replace_lost_builders()
             {
                 return Err(error);
@@ -113,9 +112,10 @@ impl Orchestrator {
     async fn plan(&mut self, settings: &Settings, reservation: &Reservation) -> Result<()> {
         let Self { handle, senders, .. } = self;
         let (schema, collection, rows) = (settings.schema, reservation.collection, self.rows);
-        let (metadata, servers) = members::able_servers(handle, collection).await?;
+        let members::Chosen { metadata, able, absent } =
+            members::choose(handle, collection).await?;
         let bytes = graph_bytes(schema.dim, rows);
-        let servers = room::servers_with_room(handle, &metadata, servers, bytes).await?;
+        let servers = room::servers_with_room(handle, &metadata, able, bytes).await?;
         for &id in &servers {
             let url = handle.transport.url(&metadata.servers[&id].endpoint);
             self.members.push(ImportConnection::new(handle, collection, id, &url)?);
@@ -138,9 +138,10 @@ impl Orchestrator {
             Ok((plan, shares))
         };
         // Only this server is at work, so it takes all of its host's cores.
-        let (Plan { router, placement, .. }, shares) =
+        let (Plan { router, mut placement, .. }, shares) =
             worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
         drop(loan);
+        placement.iter_mut().for_each(|replicas| replicas.extend(absent));
         reservation.lay_out(&router, placement.clone()).await?;
         (self.spec.is_filled, self.spec.placement) = (vec![false; placement.len()], placement);
         let layout = handle.layout(collection).await?;

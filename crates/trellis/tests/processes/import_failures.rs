@@ -175,12 +175,25 @@ fn an_import_outlives_a_builder_that_dies_while_it_is_planned() {
 }
 
 #[test]
-fn the_death_of_the_orchestrator_or_of_one_of_three_leaves_nothing_and_it_can_be_done_again() {
-    let mut three = Cluster::up(3);
-    let error = import_and_kill(&mut three, 2, "sending rows").unwrap_err();
-    assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
-    wait_until_nothing_is_left(&three);
+fn two_servers_of_three_finish_an_import_and_the_third_gets_every_row_when_it_returns() {
+    for dies_first in [true, false] {
+        let mut cluster = Cluster::up(3);
+        if dies_first {
+            cluster.kill(2).unwrap();
+            import(cluster.url(0), rows(6000), |_| ()).unwrap();
+            cluster.start().unwrap();
+        } else {
+            import_and_kill(&mut cluster, 2, "sending rows").unwrap();
+        }
+        eventually("the third has every row", || {
+            cluster.http(0).get("/v1/cluster").ok()["servers"][2]["stored_vectors"] == 6000
+        });
+        assert_eq!(cluster.check("c")["live"], 6000);
+    }
+}
 
+#[test]
+fn the_death_of_the_orchestrator_leaves_nothing_and_it_can_be_done_again() {
     let mut cluster = Cluster::up(4);
     let error = import_and_kill(&mut cluster, 0, "sending rows").unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable, "{error}");

@@ -379,6 +379,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-605-log-on-a-hung-disk.md](bug-605-log-on-a-hung-disk.md): A log that could not be written stopped the server.
 - [bug-608-lone-server-and-names.md](bug-608-lone-server-and-names.md): A lone server never grew if its list had host names.
 - [bug-609-rebuilds-that-never-end.md](bug-609-rebuilds-that-never-end.md): A rebuild stayed on a hung disk, or never began.
+- [bug-610-creates-beside-a-dead-server.md](bug-610-creates-beside-a-dead-server.md): Imports and creates were refused beside one dead server of three.
+- [bug-611-hidden-format-mismatch.md](bug-611-hidden-format-mismatch.md): An empty server hid a mismatch of formats.
 - [bug-613-stopped-in-turn.md](bug-613-stopped-in-turn.md): servers that stopped in turn waited for the last.
 - [bug-614-roll-call-to-older-builds.md](bug-614-roll-call-to-older-builds.md): a revival waited for servers of an older build.
 - [bug-615-one-id-after-a-swap.md](bug-615-one-id-after-a-swap.md): Two processes kept one id after they swapped addresses.

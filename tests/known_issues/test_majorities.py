@@ -62,16 +62,25 @@ def test_two_servers_of_three_take_an_import(lab):
     (lab.directory / "rows.fbin").write_bytes(header + rows.tobytes())
     promised(lab.succeeds("import", "rows.fbin"))
     # Success means that both have the rows, so either can pass them on.
-    lab.kill(0)
-    lab.start(2)
+    lab.kill(0, 1)
+    for server in [1, 2]:
+        lab.start(server, "--without-witness=0")
     assert len(lab.ask("get", via=1, ids=list(range(100)))["points"]) == 100
 
 
-@known_issue(611)
 def test_an_empty_server_says_that_its_cluster_has_an_older_format(lab):
     lab.up(3, program=old_build("d7f54cc"))
     lab.start(3, program=TRELLIS)
     promised(within(10, lambda: "format" in lab.log(3).read_text().partition("\n")[2]))
+    assert lab.processes[3].wait(60) != 0
+    assert "the cluster is in format 6" in lab.log(3).read_text()
+
+
+def test_an_empty_server_of_an_old_build_says_that_its_cluster_has_a_newer_format(lab):
+    lab.up(3)
+    lab.start(3, program=old_build("d7f54cc"))
+    assert lab.processes[3].wait(60) != 0
+    assert "the cluster is in format" in lab.log(3).read_text()
 
 
 def test_servers_that_stopped_in_turn_do_without_the_last(lab):

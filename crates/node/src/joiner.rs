@@ -16,12 +16,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
-use trellis_types::format::{self, Unreadable};
+use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
 use trellis_types::{Moment, ServerId};
 
 use crate::enrolment::Enrolment;
 use crate::migration::Incompatible;
+use crate::old_envelope::{OldEnvelope, take_envelope};
 use crate::wire::{Envelope, cookie_of};
 use crate::{Config, Failure, Output};
 
@@ -65,6 +66,10 @@ pub struct Joiner {
     unreadable: Option<Unreadable>,
     /// Why a server has turned this one away since the last complaint.
     refusal: Option<String>,
+    /// Whether the list may be silent because its builds are from before the floor. If not, it is never
+    /// asked in their format, since a build of format 7 would take this server for one of them.
+    may_face_old_cluster: bool,
+    ask_old_cluster_at: Moment,
 }
 
 struct Offer {
@@ -95,6 +100,8 @@ impl Joiner {
             failure: None,
             unreadable: None,
             refusal: None,
+            may_face_old_cluster: true,
+            ask_old_cluster_at: now + ANSWER_WITHIN / 2,
             config,
         }
     }
@@ -105,7 +112,15 @@ impl Joiner {
     }
 
     pub fn handle_message(&mut self, mut bytes: &[u8], now: Moment) {
-        match format::take(&mut bytes) {
+        let envelope = take_envelope(&mut bytes);
+        self.may_face_old_cluster &= match &envelope {
+            Ok(Envelope::JoinRequest { server, .. }) => {
+                server.build.newest_format() != FormatVersion::FLOOR
+            }
+            Ok(Envelope::Probe { .. } | Envelope::Probed { .. }) | Err(_) => true,
+            Ok(_) => false,
+        };
+        match envelope {
             Ok(Envelope::Messages(header)) => self.hear_caller(header.cluster, header.endpoint),
             Ok(Envelope::IdWanted(claim, _) | Envelope::IdTaken(claim)) => {
                 self.hear_caller(claim.cluster, claim.endpoint)
@@ -123,6 +138,9 @@ impl Joiner {
                 self.found_at = Moment::NEVER;
                 self.refusal = Some(reason);
             }
+            // It could join no cluster that this server founds, so it counts for nothing.
+            Ok(Envelope::JoinRequest { server, .. })
+                if server.build.newest_format() < FormatVersion::FLOOR => {}
             Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
                 self.hear_joining_peer(server.endpoint.clone(), server.endpoint, now)
             }
@@ -281,7 +299,19 @@ impl Joiner {
             self.complain_at = now + COMPLAIN_EVERY;
             self.complain();
         }
+        self.ask_in_oldest_format(now, outputs);
         None
+    }
+
+    /// Gets a cluster from before the floor to answer with its format.
+    fn ask_in_oldest_format(&mut self, now: Moment, outputs: &mut Vec<Output>) {
+        if self.may_face_old_cluster && now >= self.ask_old_cluster_at {
+            self.ask_old_cluster_at = now + COMPLAIN_EVERY;
+            let request =
+                OldEnvelope::JoinRequest { server: self.config.server.clone(), cookie: None };
+            let silent = self.listed.iter().filter(|&to| !self.joining_peers.contains_key(to));
+            outputs.extend(silent.map(|to| request.send_to(to.clone())));
+        }
     }
 
     fn complain(&mut self) {

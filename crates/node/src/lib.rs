@@ -15,6 +15,7 @@ mod member;
 mod migration;
 mod mover;
 mod node;
+mod old_envelope;
 mod request;
 mod status;
 mod unread_log;

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{Endpoint, MetadataCommand, ServerMetadata};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use super::changes::MetadataChanges;
 use super::{MemberContext, lone_disk};
+use crate::old_envelope::OldEnvelope;
 use crate::wire::{Envelope, Header, cookie_of};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -29,11 +31,15 @@ pub fn handle_join_request(
     if let Some(reason) = lone_disk::refusal(cx) {
         return cx.outputs.push(Envelope::Refused(reason).send_to(server.endpoint));
     }
+    if !server.build.reads(cx.metadata.format()) {
+        let format = cx.metadata.format();
+        return cx.outputs.push(match server.build.newest_format() < FormatVersion::FLOOR {
+            true => OldEnvelope::Incompatible(format).send_to(server.endpoint),
+            false => Envelope::Incompatible(format).send_to(server.endpoint),
+        });
+    }
     let right_cookie = cookie_of(cx.metadata.cluster, &server.endpoint);
     let answer = match cx.metadata.server_at(&server.endpoint) {
-        _ if !server.build.reads(cx.metadata.format()) => {
-            Envelope::Incompatible(cx.metadata.format())
-        }
         Some(listed) => match vacant_id(cx, listed, &server.endpoint) {
             Some(id) if id == listed => Envelope::Welcome(cx.metadata.clone()),
             Some(id) => Envelope::WelcomeAs(id, cx.metadata.clone()),

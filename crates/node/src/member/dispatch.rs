@@ -12,6 +12,7 @@ use trellis_types::{Moment, ServerId};
 
 use super::{Member, MemberEnding, admission, known_voters, metadata_voter};
 use crate::job::JobResult;
+use crate::old_envelope::take_envelope;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Reply, Request, RequestId};
 
@@ -71,7 +72,7 @@ impl Member {
     }
 
     fn handle_envelope(&mut self, mut bytes: &[u8], is_direct: bool) {
-        match format::take(&mut bytes) {
+        match take_envelope(&mut bytes) {
             // After a restart, a call from a server that the disk does not list would stop this one.
             Ok(Envelope::JoinRequest { .. })
                 if self.lone_disk.is_alone(&self.cx) && self.gossip.is_unsaved() => {}

@@ -25,7 +25,9 @@ def test_a_mask_of_tensors_is_no_list_of_ids():
         as_ids([Tensor(False), Tensor(True)])
 
 
-@pytest.mark.parametrize("form", [lambda matrix: matrix, list])
+@pytest.mark.parametrize(
+    "form", [lambda matrix: matrix, list, lambda matrix: pd.Series(list(matrix))]
+)
 def test_what_lies_under_a_mask_is_no_vector(form):
     with pytest.raises(ValueError, match="masked"):
         as_floats(form(np.ma.array([[1.0, 2.0]], mask=[[False, True]])), axes=2)
@@ -55,3 +57,13 @@ def test_numpys_float32_is_spelt_alike_in_any_layout_and_under_any_print_options
     }
     with np.printoptions(legacy="1.13"):
         assert as_json([payload], 1) == [b'{"a":1234567.0,"b":[[19.99]],"c":[[19.99,1]]}']
+
+
+def test_a_map_in_a_typed_column_is_a_list_of_pairs():
+    column = pa.array([{"m": [("k", 0.1)]}], pa.struct({"m": pa.map_(pa.string(), pa.float32())}))
+    assert as_json(column, 1) == [b'{"m":[["k",0.1]]}']
+
+
+def test_a_frame_is_no_column_of_payloads():
+    with pytest.raises(ValueError, match="a dict for each id"):
+        as_json(pd.DataFrame({"p": [1, 2]}, index=[7, 3]), 2)

@@ -99,9 +99,7 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
-    rows = vectors if axes == 2 and isinstance(vectors, list | tuple) else [vectors]
-    if any(map(np.ma.is_masked, rows)):
-        raise ValueError("some of a vector's components are masked")
+    refuse_masks(vectors if axes == 2 and isinstance(vectors, list | tuple) else [vectors])
     array = np.asarray(vectors)
     if axes == 2 and array.ndim == 1 and array.dtype == object and len(array):
         array = stacked(array)
@@ -114,11 +112,17 @@ def as_floats(vectors: ArrayLike, axes: int) -> Floats:
     return array
 
 
+def refuse_masks(vectors: Iterable[object]) -> None:
+    if any(map(np.ma.is_masked, vectors)):
+        raise ValueError("some of a vector's components are masked")
+
+
 def stacked(rows: NDArray[np.object_]) -> Floats:
     """A column of pandas or Arrow comes as an object for each row."""
     for number, row in enumerate(rows):
         if not isinstance(row, Sized) or len(row) != len(rows[0]):
             raise ValueError(f"the vector in row {number} is missing, or not as long as the first")
+    refuse_masks(rows)
     return np.array(list(rows), dtype=np.float32)
 
 

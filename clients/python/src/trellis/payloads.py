@@ -50,7 +50,9 @@ def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayloa
 def is_typed(column: object) -> bool:
     """Whether this is a column of Arrow, pandas or Polars whose rows all have the same members."""
     is_arrow = hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_c_stream__")
-    return is_arrow and str(getattr(column, "dtype", "")) != "object"
+    # A frame has no `dtype`. Arrow would make a member of its index.
+    has_type = hasattr(column, "to_pylist") or str(getattr(column, "dtype", "object")) != "object"
+    return is_arrow and has_type
 
 
 def typed_rows(column: object) -> list[Any]:
@@ -66,7 +68,8 @@ def typed_rows(column: object) -> list[Any]:
         if isinstance(value, tuple):
             return [as_typed(member, kind.field(at).type) for at, member in enumerate(value)]
         if isinstance(value, list):
-            return [as_typed(item, kind.value_type) for item in value]
+            items = getattr(kind, "storage_type", kind).field(0).type
+            return [as_typed(item, items) for item in value]
         return value
 
     whole = pa.chunked_array(column)

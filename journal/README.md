@@ -292,6 +292,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-221-distant-server.md](bug-221-distant-server.md): One server 12 ms away failed searches.
 - [bug-222-gets-starve.md](bug-222-gets-starve.md): Gets of a busy point could time out.
 - [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
+- [bug-224-stray-misses.md](bug-224-stray-misses.md): One stray miss began a fallback, which overloaded a large collection.
 - [bug-225-long-searches.md](bug-225-long-searches.md): A search of over a second was never full beside overwrites.
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.

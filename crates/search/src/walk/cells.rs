@@ -128,6 +128,11 @@ impl CellQueue {
         self.scanned.binary_search(&cell).is_ok()
     }
 
+    /// How many vertices the scanned cells have had, on average.
+    pub fn mean_slots(&self) -> f32 {
+        self.slots as f32 / self.scanned.len().max(1) as f32
+    }
+
     /// How many cells have been held or scanned.
     pub fn done(&self) -> usize {
         self.scanned.len() + self.near.iter().filter(|near| near.is_held).count()

@@ -18,6 +18,7 @@ mod overwrites;
 mod reassignments;
 mod rig;
 mod slices;
+mod spot_checks;
 mod spreading;
 mod unfitted;
 mod walks;

@@ -53,7 +53,7 @@ Where a scan of everything costs no more than a walk may, any miss still begins 
 | 32 others of `tests/hard`, most of them drawn | 342 | 0.9956, 0.9954 | 0.865, 0.865 |
 
 Six of those last rows are under 0.95 with or without the fix: `composed-04` central (0.865 and 0.875 at k of 1 and 10, although every search falls back),
-three kinds of `composed-06` at k = 1, and `normalised-02` stretched (0.946). That is on ten servers. On five real ones, the first has 0.995 or more.
+three kinds of `composed-06` at k = 1, and `normalised-02` stretched (0.946). On five or ten real servers the first has 0.995 or more, so the runner may be at fault. The others were not run there.
 
 **Still open.** More searches are partial than at 54b9b63d. Every search pays for its first spot check and its wider slack, which do not grow much with the collection.
 About one in a thousand still falls back at 10M, at a cost that does. Nothing larger was measured.

@@ -361,6 +361,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-423-sound-files-taken-for-a-table.md](bug-423-sound-files-taken-for-a-table.md): sound files were taken for an Iceberg table.
 - [bug-424-silent-store.md](bug-424-silent-store.md): a backup failed if S3 was silent to one server.
 - [bug-425-iceberg-names.md](bug-425-iceberg-names.md): some Iceberg tables were imported with their deleted rows.
+- [bug-426-partitioned-export.md](bug-426-partitioned-export.md): a partitioned export lost its partition column.
+- [bug-427-nesting-by-statistics.md](bug-427-nesting-by-statistics.md): nesting depended on a file's statistics.
+- [bug-428-link-to-a-link.md](bug-428-link-to-a-link.md): a link to a linked partition gave no column.
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

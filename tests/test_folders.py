@@ -137,3 +137,23 @@ def test_an_index_that_partitions_have_lost_matters_only_if_it_may_be_the_ids(
     assert "index=True" in load(tmp_path / "with", "--payload", "--id-column=row", status=1)
     load(tmp_path / "with", "--payload")
     assert target.get([5, 9]).payloads == [{"shop": 7}, {"shop": 8}]
+
+
+def test_an_export_that_was_partitioned_keeps_that_column(cluster, load, target, tmp_path):
+    load(part(tmp_path / "rows"))
+    command = [TRELLIS, "export", "--url", cluster.urls[0], "--collection", target.name]
+    subprocess.run([*command, tmp_path / "out"], check=True)
+    table = pq.read_table(tmp_path / "out").append_column("shop", [["a"]])
+    pq.write_to_dataset(table, parts := tmp_path / "parts", partition_cols=["shop"])
+    assert "would be left out" in load(parts, "--skip-checksum", "--append", status=1)
+    load(parts / "shop=a", "--skip-checksum", "--append", "--payload")
+    assert target.get([1]).payloads == [{"shop": "a"}]
+
+
+def test_every_link_on_the_way_gives_its_column(load, target, tmp_path):
+    part(tmp_path / "raw")
+    (tmp_path / "day=3").mkdir()
+    (tmp_path / "day=3/shop=7").symlink_to("../raw")
+    (tmp_path / "latest").symlink_to("day=3/shop=7/")
+    load(tmp_path / "latest", "--payload")
+    assert target.get([1]).payloads == [{"day": 3, "shop": 7}]

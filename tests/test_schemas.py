@@ -210,3 +210,13 @@ def test_a_dotted_column_keeps_its_name_beside_one_that_can_have_no_members(stor
         1: {"name": "a", "name.1": "b", "seller": {"id": "s"}},
         2: {"name.1": "c"},
     }
+
+
+@pytest.mark.parametrize("last", [None, float("nan"), 1.5])
+def test_only_a_value_stands_in_a_dotted_columns_way(stored, tmp_path, last):
+    seller = pa.array([None] * (ROWS - 1) + [last], pa.float64())
+    rows = {"id": range(ROWS), "vector": [[1.0, 2.0]] * ROWS, "seller.id": ["s"] * ROWS}
+    table = pa.table(rows | {"seller": seller})
+    pq.write_table(table, tmp_path / "f", write_statistics=False, row_group_size=290)
+    expected = {"seller.id": "s"} if last == 1.5 else {"seller": {"id": "s"}}
+    assert stored(tmp_path / "f")[0][1] == expected

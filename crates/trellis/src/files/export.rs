@@ -176,7 +176,7 @@ pub fn admit(
 /// A file counts as an export if it has any of three marks: the checksum key, the settings key or
 /// the schema's name. So damage to one mark cannot make an export pass for another tool's file,
 /// which would not be verified.
-fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
+pub(super) fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
     let stored = value_of(footer, CHECKSUM_KEY);
     let is_export = stored.is_some()
         || value_of(footer, SETTINGS_KEY).is_some()

@@ -89,7 +89,7 @@ impl Format {
 
     /// Whether a folder may give it a column. An export is whole, and a file's own column comes first.
     fn takes(&self, column: &str) -> bool {
-        !matches!(self, Self::Parquet(it) if it.settings.is_some() || it.stores(column))
+        !matches!(self, Self::Parquet(it) if it.is_untouched_export || it.stores(column))
     }
 
     /// Ranges of rows that cover the file. Each is cheap to begin reading at.
@@ -109,13 +109,18 @@ impl Format {
 }
 
 impl Input {
-    fn choose_payload(&mut self, options: &ReadOptions) {
+    fn choose_payload(&mut self, options: &ReadOptions) -> Result<()> {
         self.listed.columns.retain(|column| options.columns.is_payload(&column.name));
         let mut plain = BTreeSet::from_iter(self.listed.columns.iter().map(|it| it.name.clone()));
         if let Format::Parquet(parquet) = &self.format {
-            plain.extend(parquet.plain_columns());
+            plain.extend(
+                parquet
+                    .plain_columns()
+                    .with_context(|| format!("cannot import {}", self.listed.name))?,
+            );
         }
         self.plain = plain.into();
+        Ok(())
     }
 
     /// Fails if pandas gave the rows other numbers than they are to get, since those may be their ids.
@@ -169,7 +174,7 @@ impl Inputs {
             });
         }
         allow_left_out(&files, options)?;
-        files.iter_mut().for_each(|file| file.choose_payload(options));
+        files.iter_mut().try_for_each(|file| file.choose_payload(options))?;
         let with_dim = files.iter().find_map(|file| Some((file.format.describe().0?, file)));
         let (dim, first) = with_dim.context("there are no rows with vectors to import")?;
         let id_type = first.format.describe().1;

@@ -54,10 +54,17 @@ pub fn list(path: &Path) -> Result<Vec<Listed>> {
 
 /// The folders that a file is in, outermost first: its real ones, and then those of links that lead to it.
 fn folders_of(file: &Path) -> Result<Vec<String>> {
-    let folder = |file: PathBuf| file.parent().map(Path::to_owned).unwrap_or_default();
-    let spelt = folder(std::path::absolute(file)?);
+    let folder = |file: &Path| file.parent().map(Path::to_owned).unwrap_or_default();
+    let (mut file, mut folders) = (std::path::absolute(file)?, Vec::new());
+    while let Some(link) = file.ancestors().filter(|it| it.is_symlink()).last() {
+        let home = fs::canonicalize(folder(link))?;
+        folders.extend([folder(&file), home.clone()]);
+        file =
+            home.join(fs::read_link(link)?).join(file.strip_prefix(link)?).components().collect();
+    }
+    folders.push(fs::canonicalize(folder(&file))?);
     let mut names = Vec::new();
-    for path in [&spelt, &fs::canonicalize(&spelt)?, &folder(fs::canonicalize(file)?)] {
+    for path in folders {
         names.extend(path.components().rev().map_while(|name| match name {
             Component::Normal(name) => Some(name.to_string_lossy().into_owned()),
             _ => None,

@@ -1,6 +1,5 @@
 //! Parquet files with a column of vectors, and perhaps others for ids and payloads.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,10 +9,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::ArrayRef;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
-use parquet::basic::{ConvertedType, LogicalType};
+use parquet::basic::ConvertedType;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::properties::ReaderProperties;
 use parquet::file::serialized_reader::SerializedRowGroupReader;
+use parquet::schema::types::TypePtr;
 use serde_json::Value;
 use trellis_client::{CollectionSettings, IdType, Part, Point};
 
@@ -33,6 +33,8 @@ const BATCH_ROWS: u64 = 256;
 pub struct Parquet {
     /// Present if the file is an export.
     pub settings: Option<CollectionSettings>,
+    /// Other tools carry the settings over to the files that they make of an export.
+    pub is_untouched_export: bool,
     pub part: Part,
     /// The rows of each row group.
     pub groups: Vec<Range<u64>>,
@@ -76,6 +78,8 @@ impl Parquet {
             groups.push(start..start.saturating_add(group.num_rows().try_into()?));
         }
         let parquet = Self {
+            is_untouched_export: settings.is_some()
+                && (!options.skip_checksum || export::verify(&file, footer).is_ok()),
             settings,
             part: export::part(footer),
             groups,
@@ -117,19 +121,34 @@ impl Parquet {
 
     /// The payload's columns that hold something other than objects. One that has only nulls holds
     /// nothing: pandas leaves such a column where it has flattened objects of which some were missing.
-    pub fn plain_columns(&self) -> impl Iterator<Item = String> {
-        let chunks = self.metadata.row_groups().iter().flat_map(|group| group.columns());
-        let filled = chunks.filter(|chunk| {
-            let nulls = chunk.statistics().and_then(|it| it.null_count_opt());
-            nulls != Some(chunk.num_values() as u64)
-                && chunk.column_descr().logical_type_ref() != Some(&LogicalType::Unknown)
-        });
-        let filled = BTreeSet::from_iter(filled.map(|it| it.column_path().parts()[0].as_str()));
-        let plain = self.columns.payload.iter().filter(move |column| {
+    pub fn plain_columns(&self) -> Result<Vec<String>> {
+        let (payload, mut plain) = (&self.columns.payload, Vec::new());
+        for column in payload {
             let is_list = column.get_basic_info().converted_type() == ConvertedType::LIST;
-            (column.is_primitive() || is_list) && filled.contains(column.name())
-        });
-        plain.map(|column| column.name().to_owned())
+            let prefix = format!("{}.", column.name());
+            let matters = payload.iter().any(|other| other.name().starts_with(&prefix));
+            if (column.is_primitive() || is_list)
+                && (!matters || contained(|| self.has_value(column))?)
+            {
+                plain.push(column.name().to_owned());
+            }
+        }
+        Ok(plain)
+    }
+
+    fn has_value(&self, column: &TypePtr) -> Result<bool> {
+        let mut stored = self.columns.others().filter(|it| self.columns.range_of(it).is_none());
+        let Some(at) = stored.position(|it| Arc::ptr_eq(it, column)) else { return Ok(true) };
+        for group in self.groups.iter().filter(|group| !group.is_empty()) {
+            for batch in self.cursor_at(group.start)?.others.into_iter().flatten() {
+                let batch = batch?;
+                let value = |row| to_json(batch.column(at), row, &self.records.meanings[at]);
+                if (0..batch.num_rows()).any(|row| !matches!(value(row), Ok(Json::Null))) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub fn ranges(&self) -> &[RangeIndex] {

@@ -3,6 +3,7 @@ moment, so these ones follow a script."""
 
 import asyncio
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from aiohttp import web
@@ -171,3 +172,16 @@ def test_a_search_that_reached_nothing_ties_the_others_to_no_collection(monkeypa
     replies = [batch("7", True), batch("8", False), batch("8", False)]
     play(replies, lambda c: c.search_many([[0]] * 3, deadline=9, at_once=1, allow_partial=True), [])
     assert [path.split("/")[3] for path in paths if "search" in path] == ["c", "c", "@8"]
+
+
+def test_a_call_needs_none_of_the_applications_threads():
+    async def delete_from_the_only_thread(points):
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        await asyncio.to_thread(
+            lambda: asyncio.run_coroutine_threadsafe(points.delete([1]), loop).result(20)
+        )
+
+    received = []
+    play([outcomes({1: "saved"})], delete_from_the_only_thread, received)
+    assert [body for _, body in received] == [{"ids": [1]}]

@@ -2,14 +2,24 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextvars import ContextVar
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar, copy_context
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 
+
+async def on_new_thread(work: Callable[[], Result]) -> Result:
+    """Not in a pool, whose threads may all be busy, or be waiting for this very call."""
+    thread = ThreadPoolExecutor(1)
+    result = thread.submit(copy_context().run, work)
+    thread.shutdown(wait=False)
+    return await asyncio.wrap_future(result)
+
+
 # The blocking client replaces this with its caller's thread, which works even as Python exits.
 RUN_ELSEWHERE: ContextVar[Callable[[Callable[[], Any]], Awaitable[Any]]] = ContextVar(
-    "RUN_ELSEWHERE", default=asyncio.to_thread
+    "RUN_ELSEWHERE", default=on_new_thread
 )
 
 

@@ -348,3 +348,27 @@ fn replicas_whose_checkpoints_fail_stop_their_logs_and_go_on_once_they_succeed()
         assert_eq!(cluster.warnings("a"), [""; 0]);
     }
 }
+
+#[test]
+fn a_checkpoint_that_found_the_disk_full_is_tried_again_as_soon_as_there_is_room() {
+    // The room comes back in each second of the pause between two attempts.
+    for seconds in 1..=3 {
+        let mut cluster = start(&["a"], short_log);
+        let (collection, _) = create(&mut cluster, "c");
+        let disk = cluster.hosts["a"].disk.clone();
+        disk.set_faults(Faults { fail_blobs: true, ..Faults::default() });
+        for first in (1000..5000).step_by(50) {
+            let more = Operation::Write((first..first + 50).map(upsert).collect());
+            cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(1)));
+        }
+        assert!(cluster.warnings("a").concat().contains("cannot take a checkpoint"));
+        disk.set_faults(Faults { full: true, free_bytes: Some(0), ..Faults::default() });
+        cluster.run_for(seconds);
+
+        disk.set_faults(Faults::default());
+        cluster.run_for(1);
+        let warnings = cluster.warnings("a").concat();
+        assert!(!warnings.contains("cannot take a checkpoint"), "after {seconds} s: {warnings}");
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    }
+}

@@ -113,6 +113,7 @@ impl Replicas {
     /// Starts the next checkpoint, if one is due. They are taken one at a time, which bounds both
     /// their RAM and the disk's queue.
     pub fn checkpoint_next(&mut self, cx: &mut MemberContext) {
+        self.retry_if_room_is_back(cx);
         if self.doing(FileTask::Checkpoint) == 0
             && let Some(id) = self.next_to_checkpoint(cx)
             && let Some(mark) = cx.groups.mark(id)
@@ -127,6 +128,18 @@ impl Replicas {
                 JobResult::Replica(id, Done::Checkpointed(written))
             });
         }
+    }
+
+    /// Ends the pause after failed checkpoints when a full disk has room again. Their replicas count as
+    /// unsavable from then on, and would stop taking entries before the pause was over.
+    fn retry_if_room_is_back(&mut self, cx: &MemberContext) {
+        let is_disk_full = cx.liveness.is_own_disk_full();
+        if self.was_disk_full && !is_disk_full {
+            for LocalReplica { checkpoints, .. } in self.all.values_mut() {
+                checkpoints.retry_at = checkpoints.retry_at.min(cx.now);
+            }
+        }
+        self.was_disk_full = is_disk_full;
     }
 
     /// Chooses the replica to checkpoint. Replicas that are due a checkpoint take turns, and one

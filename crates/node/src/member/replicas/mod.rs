@@ -53,6 +53,8 @@ pub struct Replicas {
     emptied: BTreeSet<PartitionId>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
+    /// Whether the disk was full when the next checkpoint was last chosen.
+    was_disk_full: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -403,4 +403,5 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-709-authorities-read-once.md](bug-709-authorities-read-once.md): a change of authority cut off running clients.
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
 - [bug-712-no-erasure-before-admission.md](bug-712-no-erasure-before-admission.md): a server that waits for a witness erases nothing (open).
+- [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

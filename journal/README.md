@@ -294,6 +294,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
 - [bug-224-stray-misses.md](bug-224-stray-misses.md): One stray miss began a fallback, which overloaded a large collection.
 - [bug-225-long-searches.md](bug-225-long-searches.md): A search of over a second was never full beside overwrites.
+- [bug-226-lone-batch-overloads.md](bug-226-lone-batch-overloads.md): one batch of searches can overload a small, idle server (open).
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
 - [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.
@@ -404,4 +405,5 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
 - [bug-712-no-erasure-before-admission.md](bug-712-no-erasure-before-admission.md): a server that waits for a witness erases nothing (open).
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
+- [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

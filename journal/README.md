@@ -394,6 +394,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-615-one-id-after-a-swap.md](bug-615-one-id-after-a-swap.md): Two processes kept one id after they swapped addresses.
 - [bug-616-finalized-on-return.md](bug-616-finalized-on-return.md): An upgrade was finalized as soon as a crashed server returned.
 - [bug-617-votes-for-a-dead-candidate.md](bug-617-votes-for-a-dead-candidate.md): Voters waited four seconds for a candidate that had died.
+- [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.

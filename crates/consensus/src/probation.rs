@@ -127,6 +127,11 @@ impl Probation {
             && jury.peers.leases_of(server).is_empty()
     }
 
+    /// Whether the server has vouched for this boot, other than as a stand-in.
+    pub fn has_word_of(&self, server: ServerId, jury: &Jury) -> bool {
+        self.vouched.contains_key(&server) && !self.is_stand_in(server, jury)
+    }
+
     fn is_silent(&self, server: ServerId, jury: &Jury) -> bool {
         (!self.vouched.contains_key(&server) || self.is_stand_in(server, jury) && !jury.may_revive)
             && !jury.required.waived.contains(&server)

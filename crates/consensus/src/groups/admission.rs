@@ -36,6 +36,11 @@ impl Groups {
         matches!(&self.admission, Admission::Restarted(probation) if probation.is_stand_in(server, &self.jury()))
     }
 
+    /// Whether this server has yet to take part, and `server` has not vouched for it, or only as a stand-in.
+    pub fn lacks_word_of(&self, server: ServerId) -> bool {
+        matches!(&self.admission, Admission::Restarted(probation) if !probation.has_word_of(server, &self.jury()))
+    }
+
     /// The servers of which more must answer, with no time-out: after a restart to vouch for this
     /// one's disk, and later to notarise its log.
     pub fn awaited_witnesses(&self) -> Vec<ServerId> {

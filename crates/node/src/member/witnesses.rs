@@ -54,7 +54,8 @@ impl Witnesses {
         }
         let has_lapsed = |waiver: &Waiver| match *waiver {
             Waiver::Witness(server) => {
-                cx.groups.peer(server).is_some_and(|peer| peer.up) && !cx.groups.is_stand_in(server)
+                cx.groups.peer(server).is_some_and(|peer| peer.up)
+                    && !cx.groups.lacks_word_of(server)
             }
             Waiver::LostWrites => is_revived,
         };

@@ -306,6 +306,32 @@ fn without_witness_holds_while_its_server_is_gone_and_again_after_a_start_withou
     }
 }
 
+/// Server b's volume is replaced, and the others hear from b before it hears from them.
+#[test]
+fn without_witness_holds_for_a_server_that_is_up_but_has_yet_to_answer() {
+    let all = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&all);
+    restart(&mut cluster, "b", Config { volume: 1, ..config("b") });
+    cluster.run_for(3);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let lost = cluster.metadata("a").server_at("b").unwrap();
+    let others = ["a", "c"].map(|at| (at, cluster.kill(at)));
+    cluster.start("b", Config { volume: 2, ..config("b") }, Arc::default());
+    others.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.run_for(5);
+    assert!(!is_ready(&cluster, "a"));
+
+    cluster.cuts = vec![("a", "b"), ("c", "b")];
+    for at in ["a", "c"] {
+        restart(&mut cluster, at, Config { without_witnesses: vec![lost], ..config(at) });
+    }
+    cluster.run_for(1);
+    cluster.cuts.clear();
+    all.iter().for_each(|at| cluster.until_ready(at));
+    assert_eq!(cluster.stored("b", collection), [1]);
+}
+
 /// The notaries that saved a position may have been c, e and f.
 #[test]
 fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_disk() {

@@ -269,6 +269,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
 - [bug-114-voters-that-nobody-chose.md](bug-114-voters-that-nobody-chose.md): a move passed through voters that nobody chose.
 - [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone`.
+- [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged (open).
 - [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
 - [bug-202-horizon-closes-early.md](bug-202-horizon-closes-early.md): A scan of matches stopped early.
 - [bug-203-undeclared-filters.md](bug-203-undeclared-filters.md): Undeclared filters lost recall.
@@ -366,6 +367,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-426-partitioned-export.md](bug-426-partitioned-export.md): a partitioned export lost its partition column.
 - [bug-427-nesting-by-statistics.md](bug-427-nesting-by-statistics.md): nesting depended on a file's statistics.
 - [bug-428-link-to-a-link.md](bug-428-link-to-a-link.md): a link to a linked partition gave no column.
+- [bug-429-caller-loses-the-store.md](bug-429-caller-loses-the-store.md): a backup does not outlive its coordinator's loss of the store (open).
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

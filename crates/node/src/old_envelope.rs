@@ -40,3 +40,11 @@ pub fn take_envelope(bytes: &mut &[u8]) -> Result<Envelope, Unreadable> {
         _ => Err(error),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<super::OldEnvelope>();
+    }
+}

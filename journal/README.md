@@ -336,6 +336,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-338-deleting-an-index-dropped-a-collection.md](bug-338-deleting-an-index-dropped-a-collection.md): deleting the index on `..` dropped the collection.
 - [bug-339-typed-columns-and-masks.md](bug-339-typed-columns-and-masks.md): the fixes of 332 and 333 broke maps, and let in frames and a column of masks.
 - [bug-340-async-client-waits-for-a-pool.md](bug-340-async-client-waits-for-a-pool.md): the asynchronous client waited for the application's threads.
+- [bug-341-spread-over-proxies.md](bug-341-spread-over-proxies.md): behind proxies, the Rust client also used one whose server was cut off.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
@@ -397,6 +398,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-616-finalized-on-return.md](bug-616-finalized-on-return.md): An upgrade was finalized as soon as a crashed server returned.
 - [bug-617-votes-for-a-dead-candidate.md](bug-617-votes-for-a-dead-candidate.md): Voters waited four seconds for a candidate that had died.
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
+- [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority (open).
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.

@@ -47,8 +47,10 @@ impl Members {
     pub fn add_proxies(&self) {
         let mut servers = Servers::clone(&self.servers.load());
         let threads = servers.values().map(|first| first.streams.stubs.len() as u32).sum();
-        for (id, url) in (0..u32::MAX).rev().zip(self.spare_urls()) {
-            if let Ok(proxy) = Server::new(&self.dialer, &self.detector, id, &url, threads) {
+        let spare = self.spare_urls();
+        let last_first = self.given.iter().rev().filter(|&url| spare.contains(url));
+        for (id, url) in (0..u32::MAX).rev().zip(last_first) {
+            if let Ok(proxy) = Server::new(&self.dialer, &self.detector, id, url, threads) {
                 proxy.eject();
                 servers.insert(proxy.id, proxy);
             }

@@ -138,7 +138,9 @@ impl Routes {
         if choices.is_empty() {
             choices.extend(untried);
         }
-        let next = self.round_robin.fetch_add(1, Relaxed).checked_rem(choices.len())?;
+        // Nothing tells whether a proxy's server is cut off, so later ones are only fallbacks.
+        let step = usize::from(!self.pinned);
+        let next = self.round_robin.fetch_add(step, Relaxed).checked_rem(choices.len())?;
         Some(choices[next].clone())
     }
 

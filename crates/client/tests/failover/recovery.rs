@@ -83,3 +83,17 @@ async fn a_client_behind_proxies_leaves_a_dead_one_for_another_and_for_nothing_e
     assert_eq!(delete(&client).await, Ok(vec![Outcome::Saved; 2]));
     assert_eq!(cluster.requests()[..3], [0; 3]);
 }
+
+#[tokio::test]
+async fn a_client_behind_proxies_keeps_to_the_first_that_answers() {
+    let mut cluster = FakeCluster::start(3);
+    let proxies = [0, 1, 2].map(|server| cluster.add_address(server));
+    let url = proxies.map(|proxy| cluster.url(proxy)).join(",");
+    let access = Access { url, behind_proxy: true, ..Access::default() };
+    let client = Client::connect(access).await.unwrap();
+    cluster.kill(proxies[0]);
+    until_answered_by(&client, [1]).await;
+    // By then both of the others have answered a probe.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    until_answered_by(&client, [1]).await;
+}

@@ -6,4 +6,4 @@
 
 **Likely cause,** by reading. Items that are not taken by three quarters of the deadline are refused, and blamed on the majority if leaders are changing. They change often when all disks are slow.
 
-**Not fixed,** and it has no test yet.
+**Not fixed.** The test with 8,000 is back as an expected failure, `known_issue_619_a_larger_write_to_slow_disks_is_not_refused_before_its_deadline`. Its first refusal is now for overload, so it does not check the reason.

@@ -233,6 +233,16 @@ fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_remov
 
 #[test]
 fn a_server_that_is_stopped_finishes_a_write_that_takes_long() {
+    stop_during_upserts_to_slow_disks(5000);
+}
+
+#[test]
+#[should_panic(expected = "Refused(")]
+fn known_issue_619_a_larger_write_to_slow_disks_is_not_refused_before_its_deadline() {
+    stop_during_upserts_to_slow_disks(8000);
+}
+
+fn stop_during_upserts_to_slow_disks(count: usize) {
     let mut world = busy_world(1, 4);
     world.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(200));
     let dim = world.scenario.schema.dim;
@@ -241,7 +251,7 @@ fn a_server_that_is_stopped_finishes_a_write_that_takes_long() {
         vector: vec![1.0 + (id % 100) as f32; dim],
         payload: Default::default(),
     };
-    let writes = trellis_node::Operation::Write((1_000_000..1_005_000).map(upsert).collect());
+    let writes = trellis_node::Operation::Write((1_000_000..).take(count).map(upsert).collect());
     let request = Request::Operate(world.workload.collection, writes, Duration::from_secs(25));
     let (began, id) = (world.now(), world.tell(0, request));
     world.shut_down(0);

@@ -402,6 +402,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority (open).
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower (open).
+- [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone (open).
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.

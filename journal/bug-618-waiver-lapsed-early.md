@@ -1,6 +1,6 @@
 # `--without-witness` lapsed before it had acted
 
-**Found.** By a tester of disks. Three servers lost power, and one's volume was replaced. The others were restarted with `--without-witness`, while packets to the replaced server
+**Found.** By an independent test of old disks. Three servers lost power, and one's volume was replaced. The others were restarted with `--without-witness`, while packets to the replaced server
 were dropped for 0.7 s. They waited for good, and another restart with the flag did not help. No data was lost.
 
 **Cause.** The fix for [104](bug-104-unmounted-volume.md) let the flag lapse once its server was up and was no stand-in. Any heartbeat shows a server to be up, but only its verdict

@@ -370,7 +370,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-426-partitioned-export.md](bug-426-partitioned-export.md): a partitioned export lost its partition column.
 - [bug-427-nesting-by-statistics.md](bug-427-nesting-by-statistics.md): nesting depended on a file's statistics.
 - [bug-428-link-to-a-link.md](bug-428-link-to-a-link.md): a link to a linked partition gave no column.
-- [bug-429-caller-loses-the-store.md](bug-429-caller-loses-the-store.md): a backup does not outlive its coordinator's loss of the store (open).
+- [bug-429-caller-loses-the-store.md](bug-429-caller-loses-the-store.md): a backup did not outlive the server that was called.
+- [bug-430-parts-of-two-exports.md](bug-430-parts-of-two-exports.md): parts of two collections passed for one export.
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

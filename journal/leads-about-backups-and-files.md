@@ -19,6 +19,6 @@ Independent tests and reviews of 54b9b63d left these.
 | A list `size` is taken for the vectors, beside embeddings as text | Unchanged: the only list of numbers is the documented default. | Reading only |
 | `--skip-bad-rows` keeps an id's earlier row if its last is bad | Unchanged: upserts in order would end so too, and the bad row is reported. | Reading only |
 | A restored export may hold text in an integer field | Unchanged: so may the collection that it came from. | Reading only |
-| A backup of a revived collection lacks the export's warning | Open | |
-| Several senders cannot restore an empty export's parts | Open. One sender can. | |
-| Parts of two exports with equal settings pass as one | Open: a part does not name its collection. | Reading only |
+| A backup of a revived collection lacks the export's warning | Fixed: both print it by one function. | Reading only |
+| Several senders cannot restore an empty export's parts | Unchanged: they fail, saying that there are no rows, and one sender can. Nothing is lost. | Reading only |
+| Parts of two exports with equal settings pass as one | Reproduced, and fixed as [430](bug-430-parts-of-two-exports.md) | Its test |

@@ -1,6 +1,8 @@
 """A backup goes round one server's fault."""
 
+import contextlib
 import fcntl
+import os
 import signal
 import socket
 
@@ -16,8 +18,16 @@ def load_five(lab: Lab) -> None:
     lab.load(random_vectors(20_000))
 
 
-def test_a_backup_does_not_wait_for_a_server_that_falls_silent_while_it_copies(lab):
-    load_five(lab)
+def broken_place(lab: Lab):
+    """A loop of links fails every read."""
+    (broken := lab.directory / "broken").mkdir()
+    (broken / "c").symlink_to("c")
+    return broken
+
+
+@contextlib.contextmanager
+def held_backup(lab: Lab, *flags: str):
+    """A backup that is copying throughout the block, and must succeed after it."""
     assert lab.succeeds("backup", "create")
     # A lease holds up a server that reads the last backup. SIGURG, which tells of that, is ignored.
     held = [
@@ -26,20 +36,49 @@ def test_a_backup_does_not_wait_for_a_server_that_falls_silent_while_it_copies(l
     for file in held:
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    command = lab.begin("backup", "create")
+    command = lab.begin("backup", "create", *flags)
     eventually(lambda: any(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK for file in held))
-    with lab.paused(3):
-        for file in held:
-            file.close()
-        promised(within(90, lambda: command.poll() is not None) and command.returncode == 0)
+    yield
+    for file in held:
+        file.close()
+    promised(within(90, lambda: command.poll() is not None))
+    promised(command.returncode == 0, command.stdout.read())
+    promised(len(list(lab.directory.glob("backups/c/*Z.json"))) == 2)
+    promised(lab.succeeds("backup", "verify", f"--backups={lab.directory}/backups", via=1))
+
+
+def test_a_backup_does_not_wait_for_a_server_that_falls_silent_while_it_copies(lab):
+    load_five(lab)
+    with held_backup(lab):
+        lab.cleanup.enter_context(lab.paused(3))
+
+
+def test_a_backup_outlives_the_server_that_was_called(lab):
+    load_five(lab)
+    with held_backup(lab):
+        lab.kill(0)
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_a_backup_outlives_the_called_servers_way_to_its_place(lab, is_long):
+    load_five(lab)
+    (way := lab.directory / "way").symlink_to("backups")
+    (lab.directory / "backups").mkdir(exist_ok=True)
+    lab.flags[-1] = f"--backups={way}"
+    lab.restart(0)
+    lab.await_ready(0)
+    lab.await_whole()
+    with held_backup(lab, "--patience-s=15"):
+        (turned := lab.directory / "turned").symlink_to(broken_place(lab))
+        turned.rename(way)
+        if is_long:
+            promised(within(40, lambda: "a backup failed" in lab.log(0).read_text()))
 
 
 def test_a_backup_outlives_a_server_that_cannot_reach_its_place(lab):
     load_five(lab)
-    # A loop of links fails every read. Each partition still has a server that is sound.
-    (broken := lab.directory / "broken").mkdir()
-    (broken / "c").symlink_to("c")
-    lab.flags[-1] = f"--backups={broken}"
+    # Each partition still has a server that is sound.
+    lab.flags[-1] = f"--backups={broken_place(lab)}"
     for server in [3, 4]:
         lab.restart(server)
         lab.await_whole()

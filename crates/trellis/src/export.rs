@@ -72,17 +72,15 @@ pub async fn run(mut args: Args) -> Result<()> {
     std::fs::File::open(dir)?.sync_all()?;
     let rows = HumanCount(rows);
     let seconds = began.elapsed().as_secs_f64();
-    let caveat = match is_partial {
-        true => NOT_WHOLE,
-        false if is_read_only(&client, &args.collection).await => MAY_LACK_WRITES,
-        false => "",
-    };
+    let caveat = if is_partial { NOT_WHOLE } else { caveat_for(&client, &args.collection).await };
     print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.{caveat}", args.file.display()))
 }
 
-async fn is_read_only(client: &Client, name: &str) -> bool {
+/// What anyone who keeps a copy of this collection should know.
+pub async fn caveat_for(client: &Client, name: &str) -> &'static str {
     let partitions = client.cluster().await.map(|status| status.partitions).unwrap_or_default();
-    partitions.iter().any(|partition| partition.read_only && partition.collection == name)
+    let is_read_only = partitions.iter().any(|it| it.read_only && it.collection == name);
+    if is_read_only { MAY_LACK_WRITES } else { "" }
 }
 
 /// The file that `path` leads to, which need not exist. Renaming onto `path` itself would replace a
@@ -127,7 +125,7 @@ async fn copy(
     // rows came from the new one.
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
-    export.mark_part(args.part);
+    export.mark_part(args.part, collection);
     if is_partial.get() {
         export.mark_partial();
     }

@@ -167,7 +167,9 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     // Files are read on other threads, so that this one is free to see an interruption.
     let mut inputs = spawn_blocking(move || Inputs::open(listed, &reading)).await??;
     if let Some(part) = inputs.missing_part(sender).filter(|_| !allow_partial) {
-        bail!("part {part} of the export is missing; add its file, or give --allow-partial");
+        bail!(
+            "part {part} of the export is missing, or is another collection's; add its file, or give --allow-partial"
+        );
     }
     let has_ids = inputs.id_type.is_some() || first_id.is_some();
     ensure!(

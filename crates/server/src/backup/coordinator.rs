@@ -50,39 +50,66 @@ pub async fn run(
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
     let repository = place.open(name)?;
-    let reached = timeout(START_TIMEOUT, repository.reach()).await;
-    reached.ok().with_context(|| format!("{repository} does not answer"))??;
+    reach(&repository).await?;
     // Until it hears this, the caller may turn to another server.
     events.send(Ok(BackupEvent { event: Some(backup_event::Event::Rows(0)) })).await?;
-    let claim = Claim::new(&repository).await?;
-    let backup = claim.name;
-    let manifest = RefCell::new(Manifest {
-        format: metadata.format().0,
-        name: backup,
-        cluster: metadata.cluster.to_string(),
-        settings: settings_of(stored),
-        rows: 0,
-        new_bytes: 0,
-        parts: BTreeMap::new(),
-    });
-    let (failures, read_rows, unverified) = Default::default();
-    let coordinator =
-        Coordinator { handle, events, id, folder: name, manifest, failures, read_rows, unverified };
-
-    let work = async {
-        let manifest = while_wanted(events, coordinator.back_up(&repository, &request)).await?;
-        let until = Instant::now() + Duration::from_secs(request.patience_s.into());
-        while let Err(error) = claim.finish(&manifest).await {
-            ensure!(is_outage(&error) && Instant::now() < until, error);
-            sleep(RETRY_PAUSE).await;
-        }
-        Ok(manifest)
+    let patience = Duration::from_secs(request.patience_s.into());
+    let back_up = async {
+        let claim = Claim::new(&repository).await.map_err(own_fault)?;
+        let manifest = RefCell::new(Manifest {
+            format: metadata.format().0,
+            name: claim.name,
+            cluster: metadata.cluster.to_string(),
+            settings: settings_of(stored),
+            rows: 0,
+            new_bytes: 0,
+            parts: BTreeMap::new(),
+        });
+        let (folder, (failures, read_rows, unverified)) = (name, Default::default());
+        let coordinator =
+            Coordinator { handle, events, id, folder, manifest, failures, read_rows, unverified };
+        let work = async {
+            let manifest = while_wanted(events, coordinator.back_up(&repository, &request)).await?;
+            let until = Instant::now() + patience;
+            while let Err(error) = claim.finish(&manifest).await {
+                ensure!(is_outage(&error) && Instant::now() < until, own_fault(error));
+                sleep(RETRY_PAUSE).await;
+            }
+            Ok(manifest)
+        };
+        claim.hold_for(work).await
     };
-    let Manifest { rows, new_bytes, .. } = claim.hold_for(work).await?;
+    let Manifest { name: backup, rows, new_bytes, .. } = tokio::select! {
+        manifest = back_up => manifest?,
+        error = loss_of(&repository, patience.max(START_TIMEOUT)) => bail!(own_fault(error)),
+    };
     let done =
         BackedUp { name: backup.to_string(), place: repository.to_string(), rows, new_bytes };
     tracing::info!(done.place, done.name, rows, new_bytes, "finished a backup");
     Ok(events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await?)
+}
+
+async fn reach(repository: &Repository) -> Result<()> {
+    let reached = timeout(START_TIMEOUT, repository.reach()).await;
+    reached.ok().with_context(|| format!("{repository} does not answer"))?
+}
+
+/// Returns once this server has not reached the place for as long as `limit`.
+async fn loss_of(repository: &Repository, limit: Duration) -> anyhow::Error {
+    let mut reached_at = Instant::now();
+    loop {
+        sleep(PING_INTERVAL).await;
+        match reach(repository).await {
+            Ok(()) => reached_at = Instant::now(),
+            Err(error) if reached_at.elapsed() >= limit => return error,
+            Err(_) => {}
+        }
+    }
+}
+
+/// The error that makes a client ask another server.
+fn own_fault(error: anyhow::Error) -> Error {
+    Error::timed_out(format!("{error:#}"))
 }
 
 fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {

@@ -116,14 +116,16 @@ async fn prune(repository: &Repository, keep: NonZeroUsize, replaced: &[String])
 
 async fn create(access: Access, request: BackupRequest) -> Result<()> {
     let (client, began) = (Client::pinned(access.clone()).await?, Instant::now());
-    let progress = ProgressBar::new(client.collection(&request.collection).await?.count);
+    let collection = client.collection(&request.collection).await?;
+    let progress = ProgressBar::new(collection.count);
     let client = client.connect_another(access).await?;
     let done = client.back_up(request, |rows| progress.set_position(rows)).await?;
     progress.finish_and_clear();
     let (rows, bytes) = (HumanCount(done.rows), ByteSize(done.new_bytes));
     let (name, place, seconds) = (done.name, done.place, began.elapsed().as_secs_f64());
+    let caveat = crate::export::caveat_for(&client, &collection.name).await;
     print(&format!(
-        "{name} is in {place} after {seconds:.1} s (records: {rows}, written: {bytes})."
+        "{name} is in {place} after {seconds:.1} s (records: {rows}, written: {bytes}).{caveat}"
     ))
 }
 

@@ -11,7 +11,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::value::RawValue;
-use trellis_client::{CollectionSettings, IdType, Part, StoredPoint};
+use trellis_client::{Collection, CollectionSettings, IdType, Part, StoredPoint};
 
 use super::ReadOptions;
 use super::checksum::{self, ChecksumWriter};
@@ -31,6 +31,8 @@ const CHECKSUM_KEY: &str = "trellis.checksum";
 const PARTIAL_MARK: &str = "partial:";
 /// Comes between the part that a file is, such as `2/8`, and the settings. It too makes an older build refuse.
 const PART_MARK: &str = " of ";
+/// Says which collection a part is of. The parts that 54b9b63d wrote lack it.
+const SOURCE_KEY: &str = "trellis.source";
 /// A row group waits in RAM until it has this many bytes.
 const GROUP_BYTES: usize = 32 << 20;
 
@@ -85,9 +87,11 @@ impl Export {
         self.settings.insert_str(0, PARTIAL_MARK);
     }
 
-    /// Records that the file has only this part of the ids. Call it before [`Self::mark_partial`].
-    pub fn mark_part(&mut self, part: Part) {
+    /// Records that the file has only this part of a collection's ids. Call it before [`Self::mark_partial`].
+    pub fn mark_part(&mut self, part: Part, Collection { name, id, .. }: &Collection) {
         if part.count > 1 {
+            let source = KeyValue::new(SOURCE_KEY.to_owned(), format!("{name} {id}"));
+            self.writer.append_key_value_metadata(source);
             self.settings.insert_str(0, &format!("{part}{PART_MARK}"));
         }
     }
@@ -205,6 +209,11 @@ pub fn settings(footer: &FileMetaData) -> Result<Option<CollectionSettings>> {
 /// Which part of a collection a file is. Any file but one of `export --part` is the whole.
 pub fn part(footer: &FileMetaData) -> Part {
     part_and_settings(footer).unwrap_or_default().0
+}
+
+/// Which collection a part is of, if it says.
+pub fn source(footer: &FileMetaData) -> Option<String> {
+    value_of(footer, SOURCE_KEY).map(String::from)
 }
 
 fn part_and_settings(footer: &FileMetaData) -> Option<(Part, &str)> {

@@ -231,15 +231,17 @@ impl Inputs {
     /// A part of an export that is not among the files, though another is. Senders take the parts in turn.
     pub fn missing_part(&self, sender: Part) -> Option<Part> {
         let given = BTreeSet::from_iter(self.files.iter().filter_map(|file| match &file.format {
-            Format::Parquet(parquet) => Some(parquet.part),
+            Format::Parquet(parquet) => Some((parquet.part, parquet.source.as_deref())),
             Format::Matrix(_) => None,
         }));
-        let own = |&Part { count, .. }: &Part| {
-            (sender.index..count)
-                .step_by(sender.count as usize)
-                .map(move |index| Part { index, count })
+        let is_given = |part: Part, source: Option<&str>| {
+            let mut alike = given.range((part, None)..).take_while(|other| other.0 == part);
+            alike.any(|other| other.1.zip(source).is_none_or(|(theirs, own)| theirs == own))
         };
-        given.iter().flat_map(own).find(|part| !given.contains(part))
+        given.iter().find_map(|&(Part { count, .. }, source)| {
+            let own = (sender.index..count).step_by(sender.count as usize);
+            own.map(|index| Part { index, count }).find(|&part| !is_given(part, source))
+        })
     }
 
     /// Fails if a column of this name goes where a filter on it would not look.

@@ -36,6 +36,8 @@ pub struct Parquet {
     /// Other tools carry the settings over to the files that they make of an export.
     pub is_untouched_export: bool,
     pub part: Part,
+    /// The collection that it is a part of.
+    pub source: Option<String>,
     /// The rows of each row group.
     pub groups: Vec<Range<u64>>,
     /// `None` if no row has a vector.
@@ -82,6 +84,7 @@ impl Parquet {
                 && (!options.skip_checksum || export::verify(&file, footer).is_ok()),
             settings,
             part: export::part(footer),
+            source: export::source(footer),
             groups,
             dim: None,
             path: path.to_owned(),

@@ -339,6 +339,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-339-typed-columns-and-masks.md](bug-339-typed-columns-and-masks.md): the fixes of 332 and 333 broke maps, and let in frames and a column of masks.
 - [bug-340-async-client-waits-for-a-pool.md](bug-340-async-client-waits-for-a-pool.md): the asynchronous client waited for the application's threads.
 - [bug-341-spread-over-proxies.md](bug-341-spread-over-proxies.md): behind proxies, the Rust client also used one whose server was cut off.
+- [bug-342-pandas-array-removed-members.md](bug-342-pandas-array-removed-members.md): the nulls of a pandas array removed members.
+- [bug-343-python-programs-broke.md](bug-343-python-programs-broke.md): working Python programs raised errors.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.

@@ -1,5 +1,8 @@
 """What the Python client makes of other libraries' arrays, before anything is sent."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -67,3 +70,18 @@ def test_a_map_in_a_typed_column_is_a_list_of_pairs():
 def test_a_frame_is_no_column_of_payloads():
     with pytest.raises(ValueError, match="a dict for each id"):
         as_json(pd.DataFrame({"p": [1, 2]}, index=[7, 3]), 2)
+
+
+FLUSH_AT_EXIT = """
+import asyncio, atexit, sys, trellis
+async def flush():
+    async with trellis.AsyncClient(sys.argv[1]) as client:
+        await client.collection("at-exit").upsert([1], [[1]])
+atexit.register(lambda: asyncio.run(flush()))
+"""
+
+
+def test_an_async_client_writes_as_python_exits(cluster, client):
+    points = client.create("at-exit", dim=1)
+    subprocess.run([sys.executable, "-c", FLUSH_AT_EXIT, cluster.urls[0]], check=True)
+    assert points.get([1]).ids.tolist() == [1]

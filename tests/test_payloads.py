@@ -6,6 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -61,11 +62,21 @@ def test_the_nulls_with_which_arrow_fills_rows_remove_no_member(client):
     points = client.create("arrow-nulls", dim=1)
     points.upsert([1, 2], [[1], [2]], [{"a": 0, "b": 0}] * 2)
     changes = [{"a": 1}, {"b": 2}]
-    for column in [pa.array(changes), pa.chunked_array([changes]), pa.Table.from_pylist(changes)]:
+    columns = [pa.array(changes), pa.chunked_array([changes]), pa.Table.from_pylist(changes)]
+    of_pandas = pd.arrays.ArrowExtensionArray(columns[0])
+    for column in [*columns, of_pandas, pd.Series(of_pandas)]:
         with pytest.raises(ValueError, match="list of dicts"):
             points.set_payload([1, 2], column)
     points.set_payload([1, 2], pa.array([{"a": 1}, {"a": 2}]))
     assert points.get([1, 2]).payloads == [{"a": 1, "b": 0}, {"a": 2, "b": 0}]
+
+
+def test_arrows_encoded_and_extended_types_are_payloads(client):
+    points = client.create("arrow-encodings", dim=1)
+    table = pa.Table.from_pandas(pd.DataFrame({"span": pd.interval_range(0, 1)}))
+    sizes = pa.DictionaryArray.from_arrays([0], pa.array([[19.99]], pa.list_(pa.float32())))
+    points.upsert([1], [[1]], table.append_column("sizes", sizes))
+    assert points.get([1]).payloads == [{"span": {"left": 0, "right": 1}, "sizes": [19.99]}]
 
 
 def test_concurrent_changes_of_one_payload_are_all_kept(client):

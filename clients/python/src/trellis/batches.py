@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -99,7 +99,7 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
-    refuse_masks(vectors if axes == 2 and isinstance(vectors, list | tuple) else [vectors])
+    refuse_masks(vectors if axes == 2 and isinstance(vectors, Sequence) else [vectors])
     array = np.asarray(vectors)
     if axes == 2 and array.ndim == 1 and array.dtype == object and len(array):
         array = stacked(array)

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from contextvars import ContextVar, copy_context
+from threading import Thread
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
@@ -11,9 +12,20 @@ Result = TypeVar("Result")
 
 async def on_new_thread(work: Callable[[], Result]) -> Result:
     """Not in a pool, whose threads may all be busy, or be waiting for this very call."""
-    thread = ThreadPoolExecutor(1)
-    result = thread.submit(copy_context().run, work)
-    thread.shutdown(wait=False)
+    result: Future[Result] = Future()
+    result.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            result.set_result(work())
+        except BaseException as error:
+            result.set_exception(error)
+
+    try:
+        Thread(target=copy_context().run, args=[run]).start()
+    except RuntimeError:
+        # From 3.12, Python starts no thread as it exits.
+        run()
     return await asyncio.wrap_future(result)
 
 

@@ -1,6 +1,7 @@
 """Payloads on their way to a server."""
 
 import json
+import re
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -13,6 +14,8 @@ AnyPayload = Mapping[str, Any]
 
 MAX_PAYLOAD_BYTES = 64 << 10
 MAX_BATCH_BYTES = 1 << 20
+# How pandas and Polars name floats of under 64 bits.
+NARROW = re.compile("float(?!64)", re.IGNORECASE)
 
 
 def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
@@ -47,29 +50,37 @@ def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayloa
     return listed
 
 
-def is_typed(column: object) -> bool:
-    """Whether this is a column of Arrow, pandas or Polars whose rows all have the same members."""
+def is_typed(column: Any) -> bool:
+    """Whether this is a column of any library whose type gives all rows the same members."""
+    # A frame has no `dtype`, though one of its columns may have that name.
+    if hasattr(type(column), "dtype"):
+        return str(column.dtype).lower() != "object"
+    return hasattr(column, "to_pylist")
+
+
+def typed_rows(column: Any) -> list[Any]:
+    """Python's values have no float32, so those are told by the column's type, through Arrow."""
+    if hasattr(column, "__arrow_array__"):
+        column = column.__arrow_array__()
     is_arrow = hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_c_stream__")
-    # A frame has no `dtype`. Arrow would make a member of its index.
-    has_type = hasattr(column, "to_pylist") or str(getattr(column, "dtype", "object")) != "object"
-    return is_arrow and has_type
-
-
-def typed_rows(column: object) -> list[Any]:
-    """Python's values have no float32, so those are told by the column's type."""
+    if not is_arrow or not (hasattr(column, "to_pylist") or NARROW.search(str(column.dtype))):
+        return list(column)
     import pyarrow as pa  # type: ignore[import-untyped]
 
     def as_typed(value: Any, kind: Any) -> Any:
+        kind = getattr(kind, "storage_type", kind)
+        if pa.types.is_dictionary(kind) or pa.types.is_run_end_encoded(kind):
+            return as_typed(value, kind.value_type)
         if isinstance(value, float):
-            is_narrow = getattr(kind, "value_type", kind) in (pa.float16(), pa.float32())
-            return np.float32(value) if is_narrow else value
+            return np.float32(value) if kind in (pa.float16(), pa.float32()) else value
+        if not kind.num_fields:
+            return value
         if isinstance(value, dict):
             return {name: as_typed(member, kind.field(name).type) for name, member in value.items()}
         if isinstance(value, tuple):
             return [as_typed(member, kind.field(at).type) for at, member in enumerate(value)]
         if isinstance(value, list):
-            items = getattr(kind, "storage_type", kind).field(0).type
-            return [as_typed(item, items) for item in value]
+            return [as_typed(item, kind.field(0).type) for item in value]
         return value
 
     whole = pa.chunked_array(column)

@@ -77,6 +77,12 @@ fn bit(depth: usize) -> u64 {
 }
 
 impl Shapes {
+    pub fn join(&mut self, other: Self) {
+        self.lists |= other.lists;
+        self.others |= other.others;
+        self.has_null |= other.has_null;
+    }
+
     pub(crate) fn add(&mut self, object: &Value, path: &str, depth: usize) {
         let (name, rest) = path.split_once('.').unwrap_or((path, ""));
         let Some(member) = object.get(name) else { return };

@@ -12,6 +12,7 @@ use trellis_types::{Address, Grantors, Moment, PartitionId, PointKey, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
+use crate::columns::ColumnChanges;
 use crate::{
     Columns, DirectoryWrites, ForwardingPointers, Gate, InlineGrantors, Located, NoGate, Records,
     RevokedEdges,
@@ -23,8 +24,8 @@ pub struct VectorIndex {
     pub graph: Graph,
     pub records: Records,
     pub columns: Arc<Columns>,
-    /// While other columns are being built, the payloads that have changed since that began.
-    pub(crate) changes_since_build: Option<BTreeMap<Address, Arc<[u8]>>>,
+    /// While other columns are being built, what has changed since that began.
+    pub(crate) changes_since_build: Option<Arc<ColumnChanges>>,
     /// The newest generation for which vectors may have been reassigned out of this replica to
     /// their new home cells.
     pub generation: u32,

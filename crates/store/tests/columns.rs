@@ -283,3 +283,21 @@ fn keys_that_find_no_room_are_left_to_their_payloads_until_there_is_some() {
     index.reset_columns(&room);
     assert_eq!(verdicts(&index.with_columns(&tags())), [Verdict::Yes; 2]);
 }
+
+#[test]
+fn what_changes_during_a_build_is_kept_within_the_room() {
+    let room = ColumnRoom::default();
+    room.set_limit(100_000);
+    let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    index.reset_columns(&room);
+    let build = index.begin_columns(&tags());
+    let points = Vec::from_iter((0..100).map(|n| add_tagged(&mut index, n)));
+    assert!((1..50_000).contains(&room.free_bytes()), "{} are free", room.free_bytes());
+    index.install_columns(build.run());
+    let any = json!({"must": {"key": "tags", "range": {"gte": 0}}}).to_string();
+    let any = Filter::parse(&any, &|_| unreachable!()).unwrap();
+    let verdicts = [0, 99].map(|n| index.columns.verdict(&any, points[n]));
+    assert_eq!(verdicts, [Verdict::Yes, Verdict::Maybe]);
+    assert!(index.columns.lacking_bytes() > 0);
+    assert_eq!(index.columns.memory_bytes() + room.free_bytes(), 100_000);
+}

@@ -1,10 +1,11 @@
 //! Making a replica's columns from its payloads, while it goes on changing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trellis_filter::{Document, coarse_key};
-use trellis_graph::Graph;
-use trellis_types::Fields;
+use trellis_graph::{Graph, SlabId};
+use trellis_types::{Address, Fields};
 
 use super::column::Column;
 use super::room::KEY_BYTES;
@@ -19,6 +20,39 @@ pub struct ColumnBuild {
     records: Records,
 }
 
+/// The vertices whose payloads have changed since a build began. Only their keys are kept, in columns
+/// of their own, so they take no more than the room allows.
+#[derive(Clone)]
+pub(crate) struct ColumnChanges {
+    columns: Columns,
+    addresses: BTreeSet<Address>,
+}
+
+impl ColumnChanges {
+    pub fn note(&mut self, address: Address, stored: &[u8]) {
+        self.addresses.insert(address);
+        self.columns.set(address, stored);
+    }
+
+    fn move_to(mut self, built: &mut Columns) {
+        let Columns { fields, numbers, share, .. } = &mut self.columns;
+        share.resize(0);
+        built.share.refused_slots += share.refused_slots;
+        built.share.refused_keys += share.refused_keys;
+        built.fields.iter_mut().zip(&*fields).for_each(|(to, from)| to.shapes.join(from.shapes));
+        for address in self.addresses {
+            let (slab, slot) = SlabId::of(address);
+            let Some(&own_number) = numbers.get(&slab) else {
+                built.set(address, &[]);
+                continue;
+            };
+            let mut columns = fields.iter().map(|field| &field.columns[own_number as usize]);
+            let number = built.number(slab);
+            built.set_keys(number, slot, |_, keys| columns.next()?.keys_of(slot, keys));
+        }
+    }
+}
+
 impl VectorIndex {
     /// Drops the columns, and has any that are built from now on share this room.
     pub fn reset_columns(&mut self, room: &ColumnRoom) -> Arc<Columns> {
@@ -27,20 +61,16 @@ impl VectorIndex {
 
     /// Begins a build, in place of any that is under way. [`Self::install_columns`] ends it.
     pub fn begin_columns(&mut self, fields: &Fields) -> ColumnBuild {
-        self.changes_since_build = Some(Default::default());
-        let (graph, records) = (self.graph.clone(), self.records.clone());
-        ColumnBuild {
-            columns: Columns::new(fields, self.columns.share.room.clone()),
-            graph,
-            records,
-        }
+        let columns = Columns::new(fields, self.columns.share.room.clone());
+        let changes = ColumnChanges { columns: columns.clone(), addresses: BTreeSet::new() };
+        self.changes_since_build = Some(Arc::new(changes));
+        ColumnBuild { columns, graph: self.graph.clone(), records: self.records.clone() }
     }
 
     /// Returns the former columns, which take a while to free.
     pub fn install_columns(&mut self, mut columns: Columns) -> Arc<Columns> {
-        for (address, stored) in self.changes_since_build.take().expect("a build has begun") {
-            columns.set(address, &stored);
-        }
+        let changes = self.changes_since_build.take().expect("a build has begun");
+        Arc::unwrap_or_clone(changes).move_to(&mut columns);
         std::mem::replace(&mut self.columns, Arc::new(columns))
     }
 

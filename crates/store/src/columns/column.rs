@@ -93,6 +93,21 @@ impl Column {
         }
     }
 
+    /// Puts a slot's keys in `keys`, in order. `None` if it is odd.
+    pub fn keys_of<'k>(&self, slot: usize, keys: &'k mut Vec<u64>) -> Option<&'k [u64]> {
+        keys.clear();
+        match self.rank(slot) {
+            NONE => {}
+            ODD => return None,
+            SEVERAL => {
+                let listed = self.listed.keys.iter().zip(&self.listed.slots);
+                keys.extend(listed.filter(|&(_, &owner)| owner == slot as u16).map(|(key, _)| key));
+            }
+            rank => keys.push(self.keys[usize::from(rank)]),
+        }
+        Some(keys)
+    }
+
     /// Empties a slot, and appends the keys that the slab may thereby have lost. Returns how many it had.
     pub fn clear(&mut self, slot: usize, lost: &mut Vec<u64>) -> usize {
         let Some(rank) = self.ranks.get_mut(slot) else { return 0 };

@@ -23,6 +23,7 @@ use trellis_graph::SlabId;
 use trellis_types::{Address, FieldType, Fields};
 
 pub use self::build::ColumnBuild;
+pub(crate) use self::build::ColumnChanges;
 use self::column::Column;
 pub use self::mask::SlotMask;
 pub use self::matching::Verdict;
@@ -118,12 +119,25 @@ impl Columns {
         columns().for_each(|column| column.prefetch_rank(slot));
         let document = Document::parse(stored);
         columns().for_each(|column| column.prefetch_key(slot));
+        self.set_keys(number, slot, |Field { path, kind, shapes, .. }, keys| {
+            document.add_shape(path, shapes);
+            document.keys(path, *kind, keys)
+        });
+    }
+
+    /// `keys_of` is given each field in turn, and a buffer for its keys. `None` makes the slot odd.
+    fn set_keys(
+        &mut self,
+        number: u32,
+        slot: usize,
+        mut keys_of: impl for<'k> FnMut(&mut Field, &'k mut Vec<u64>) -> Option<&'k [u64]>,
+    ) {
         let other_bytes = self.share.bytes() - self.bytes_with(number);
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
-        for Field { path, kind, shapes, columns, holders, odd_slabs } in &mut self.fields {
-            document.add_shape(path, shapes);
-            let (column, keys) =
-                (&mut columns[number as usize], document.keys(path, *kind, &mut keys));
+        for field in &mut self.fields {
+            let keys = keys_of(field, &mut keys);
+            let Field { kind, columns, holders, odd_slabs, .. } = field;
+            let column = &mut columns[number as usize];
             if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {
                 continue;
             }
@@ -156,7 +170,7 @@ impl VectorIndex {
             Arc::make_mut(&mut self.columns).set(address, stored);
         }
         if let Some(changes) = &mut self.changes_since_build {
-            changes.insert(address, stored.into());
+            Arc::make_mut(changes).note(address, stored);
         }
     }
 }

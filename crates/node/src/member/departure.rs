@@ -14,6 +14,7 @@ use trellis_types::timing::{ROUTES_PERIOD, ticks};
 
 use super::gossip::Gossip;
 use super::{MemberContext, MemberEnding};
+use crate::{Operation, Request};
 
 /// How long a leaving server stays at least, so that every client has refreshed its routes. A
 /// client that had not might send a write just as the connection closed, and could not learn its
@@ -64,6 +65,17 @@ impl Departure {
 
     pub fn has_begun(&self) -> bool {
         self.since.is_some()
+    }
+
+    /// A leaving server takes reads only while an open write keeps it anyway, so that they cannot.
+    pub fn refuses(&self, request: &Request) -> bool {
+        let is_read = matches!(
+            request,
+            Request::Operate(_, Operation::Get(_) | Operation::Read { .. } | Operation::List(_), _)
+                | Request::Lookup { .. }
+                | Request::Status
+        );
+        self.has_begun() && !(is_read && self.is_answering)
     }
 
     /// Whether the server is leaving, and may go now.

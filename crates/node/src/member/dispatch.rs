@@ -49,7 +49,7 @@ impl Member {
     fn handle_request(&mut self, id: RequestId, request: Request) {
         let cx = &mut self.cx;
         match request {
-            _ if self.departure.has_begun() => cx.fail(id, Error::not_a_member()),
+            _ if self.departure.refuses(&request) => cx.fail(id, Error::not_a_member()),
             Request::Operate(collection, operation, timeout) => {
                 cx.partitions.handle_request(id, collection, operation, timeout, cx.now)
             }

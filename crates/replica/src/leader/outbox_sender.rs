@@ -307,7 +307,8 @@ impl SendState {
     fn report_stalled(&mut self, cx: &mut WriteContext, state: &PartitionState, outbox: &Outbox) {
         let unreported = outbox.messages_from(self.stalled_end.max(self.acked));
         for id in unreported.filter_map(OutboxMessage::id) {
-            cx.respond(state.protocol.intents[&id].ticket, ItemResponse::Stalled);
+            let tickets = state.protocol.intents[&id].tickets();
+            tickets.for_each(|ticket| cx.respond(ticket, ItemResponse::Stalled));
         }
         self.stalled_end = outbox.end();
     }

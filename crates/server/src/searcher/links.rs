@@ -214,8 +214,11 @@ impl BatonLink {
             format::append(message, &mut unsent);
             let checksum = frame::checksum(&unsent[start + 4..]);
             unsent.extend(checksum);
-            let length = (unsent.len() - start - 4) as u32;
-            unsent[start..][..4].copy_from_slice(&length.to_be_bytes());
+            match unsent.len() - start - 4 {
+                // Its receiver would hang up, and lose other searches' batons too.
+                length if length > MAX_MESSAGE_BYTES => unsent.truncate(start),
+                length => unsent[start..][..4].copy_from_slice(&(length as u32).to_be_bytes()),
+            }
         }
     }
 
@@ -335,6 +338,21 @@ mod tests {
         assert_eq!(feed_later(&[0, 1, 0, 2, 7, 7]), Some(false));
         assert_eq!(feed_later(&[0, 0, 0, 2, 7, 7]), Some(false));
         assert_eq!(feed_later(&[0, 0, 0, 2, 7, 7]), None);
+    }
+
+    #[test]
+    fn a_message_that_would_end_the_connection_is_left_out() {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        struct Text(String);
+
+        impl Format for Text {
+            const NAME: &'static str = "text";
+        }
+
+        let link = BatonLink::default();
+        [1, MAX_MESSAGE_BYTES, 1].into_iter().for_each(|len| link.push(&Text("x".repeat(len))));
+        let (mut frames, mut sent) = (Frames::new(Instant::now), link.unsent.take()[..].into());
+        assert_eq!(std::iter::from_fn(|| frames.decode(&mut sent).unwrap()).count(), 2);
     }
 
     #[test]

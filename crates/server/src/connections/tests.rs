@@ -415,7 +415,17 @@ fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() 
 
 #[test]
 fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
-    let connections = with_keys(400, 100);
+    let [(whole_pool, beside_it), (hoard, others)] = [0, 100].map(mib_of_one_key_and_of_the_rest);
+    // Floors come out of the first key's part, and add nothing to what the others may have.
+    assert!(hoard <= whole_pool && whole_pool <= 1024 / 6 * 5 / 4, "{hoard}, of {whole_pool} MiB");
+    for granted in [beside_it, others] {
+        assert!(granted <= whole_pool / 8, "{granted} MiB more were granted");
+    }
+}
+
+/// Has one key fill a pool, and then 98 others, on a server that keeps so many keys' `floors`.
+fn mib_of_one_key_and_of_the_rest(floors: usize) -> (usize, usize) {
+    let connections = with_keys(400, floors);
     let with_key = |key| {
         let permit = stranger(&connections, 1, Stage::Secured);
         connections.recognize(&permit.connection, Some(key));
@@ -435,9 +445,7 @@ fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
         assert!(charge(&with_key(0), Side::Reads, 10 * MIB).is_some());
     }
     let others: Vec<_> = (2..100).flat_map(fill).collect();
-    // A sixth of the memory, with the overdraft and the reserve.
-    let granted = hoard.len() + others.len();
-    assert!(granted <= 1024 * 11 / (6 * 8), "{granted} MiB were granted");
+    (hoard.len(), others.len())
 }
 
 /// Whether a key can have 1 MiB of a pool, once 48 others have tried to `take` all they can, in

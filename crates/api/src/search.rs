@@ -125,6 +125,13 @@ impl proto::TaggedSearch {
     }
 }
 
+impl SearchReply {
+    /// The size of the hits' string ids and payloads.
+    pub fn text_bytes(&self) -> usize {
+        self.hits.iter().map(|hit| hit.string_id().len() + hit.payload().len()).sum()
+    }
+}
+
 impl proto::TaggedAnswer {
     pub fn new(tag: u64, result: Result<SearchReply>) -> Self {
         let outcome = match result {
@@ -137,7 +144,7 @@ impl proto::TaggedAnswer {
     /// The size of the hits' string ids and payloads.
     pub fn text_bytes(&self) -> usize {
         let Some(tagged_answer::Outcome::Reply(reply)) = &self.outcome else { return 0 };
-        reply.hits.iter().map(|hit| hit.string_id().len() + hit.payload().len()).sum()
+        reply.text_bytes()
     }
 
     pub fn into_result(self) -> Result<SearchReply> {

@@ -58,12 +58,12 @@ impl BatchSearchRequest {
 }
 
 impl BatchSearchReply {
-    pub fn hit_count(&self) -> usize {
-        let hits = |result: &SearchResult| match result {
-            SearchResult::Reply(reply) => reply.hits.len(),
-            SearchResult::Error(_) => 0,
-        };
-        self.results.iter().map(hits).sum()
+    /// The replies of the searches that did not fail.
+    pub fn replies(&self) -> impl Iterator<Item = &SearchReply> {
+        self.results.iter().filter_map(|result| match result {
+            SearchResult::Reply(reply) => Some(reply),
+            SearchResult::Error(_) => None,
+        })
     }
 }
 

@@ -214,6 +214,9 @@ impl Engine {
                 }
                 self.scheduler.put(label.number, State::Walking(walk), began);
             }
+            Outcome::Lost(coordinator) => {
+                self.tell(view, coordinator, label.ticket, News::Abandoned(self.me.server), now)
+            }
             Outcome::Orphaned(baton) => {
                 self.reject(view, &baton, SearchError::UnknownCollection, now)
             }

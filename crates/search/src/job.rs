@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
+use crate::ThreadId;
 use crate::baton::Baton;
 use crate::fair_queue::{Class, Flow};
 use crate::io::WorkCounts;
@@ -55,6 +56,8 @@ pub(crate) enum Outcome {
     Reranked(Box<Reranking>, Need),
     /// Its collection has left the view.
     Orphaned(Box<Baton>),
+    /// It panicked, and its baton is gone. This is its coordinator.
+    Lost(ThreadId),
 }
 
 /// How soon a job should run.
@@ -74,6 +77,18 @@ impl Job {
             class if class.is_long() => Urgency::Long,
             _ => Urgency::Usual,
         }
+    }
+
+    /// What its engine is to be given if running it panics.
+    pub fn if_lost(&self, began: Moment) -> FinishedJob {
+        let baton = match &self.task {
+            Task::Begin(baton, _) => baton,
+            Task::Resume(walk, _) => walk.baton(),
+            Task::Rerank(reranking) => reranking.baton(),
+        };
+        let (outcome, (work, took, time_left)) =
+            (Outcome::Lost(baton.query.coordinator), Default::default());
+        FinishedJob { label: self.label, outcome, work, began, took, time_left }
     }
 
     /// `view` is the one with which the job was made.
@@ -138,6 +153,7 @@ impl FinishedJob {
             Outcome::Suspended(walk) => walk.baton_mut(),
             Outcome::Reranked(reranking, _) => reranking.baton_mut(),
             Outcome::Orphaned(baton) => baton,
+            Outcome::Lost(_) => return self,
         };
         baton.progress.results.trace.charge(self.took);
         baton.progress.time_left = self.time_left.unwrap_or(baton.progress.time_left);

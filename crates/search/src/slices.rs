@@ -83,6 +83,11 @@ pub(crate) enum Sliced {
 }
 
 impl Walker {
+    /// Forgets what a job that panicked has left half done.
+    pub fn reset(&mut self) {
+        *self = Self { slice_edges: self.slice_edges, ..Self::new(self.me, self.cache.take()) };
+    }
+
     /// Records that are in `cache` are measured at once, and never asked of the host.
     pub fn new(me: ServerId, cache: Option<Arc<BlockCache>>) -> Self {
         let (scratch, record, work) = Default::default();

@@ -28,6 +28,7 @@ mod jobs;
 mod listener;
 mod memory;
 mod pacer;
+mod panics;
 mod peers;
 mod permits;
 #[allow(unsafe_code)]
@@ -169,16 +170,7 @@ fn descriptors() -> u64 {
 }
 
 fn prepare_process() {
-    // Abort on any panic. A server that had lost only one thread would still look alive to its
-    // peers, which is worse than a crash. The exception is a committed entry that does not fit its
-    // replica, which halts that replica alone.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        if !trellis_types::misfit::is_contained() {
-            std::process::abort();
-        }
-    }));
+    panics::abort_unless_contained();
     // Raise the limit on descriptors. A large cluster's connections alone exceed the usual soft
     // limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -122,16 +122,12 @@ impl Memory {
 
     /// Takes `bytes` from the cache, or returns how few there are to spare.
     pub fn claim(self: &Arc<Self>, bytes: u64) -> Result<Claim, u64> {
-        let room_bytes = self.ceiling_bytes().saturating_sub(self.uncached_bytes());
-        let fitting = |claimed| Some(claimed + bytes).filter(|&all| all <= room_bytes);
-        let taken = self.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fitting);
-        if let Err(claimed_bytes) = taken {
-            self.is_wanted.store(true, Ordering::Relaxed);
-            return Err(room_bytes.saturating_sub(claimed_bytes));
-        }
-        self.add_lent(bytes);
-        self.fit_cache();
-        Ok(Claim { memory: self.clone(), bytes })
+        let mut claim = self.empty_claim();
+        claim.grow_to(bytes).map(|()| claim)
+    }
+
+    pub fn empty_claim(self: &Arc<Self>) -> Claim {
+        Claim { memory: self.clone(), bytes: 0 }
     }
 
     /// The memory thread's loop. It resizes, ages and preloads the block cache, and returns free
@@ -158,6 +154,27 @@ impl Memory {
             while began.elapsed() < PRELOAD_FOR && self.cache.preload() {}
             std::thread::sleep(MEASURE_EVERY.saturating_sub(began.elapsed()));
         }
+    }
+}
+
+impl Claim {
+    /// Takes from the cache until this has `bytes`, or returns how few it could have.
+    pub fn grow_to(&mut self, bytes: u64) -> Result<(), u64> {
+        let (memory, more @ 1..) = (&self.memory, bytes.saturating_sub(self.bytes)) else {
+            return Ok(());
+        };
+        let room_bytes = memory.ceiling_bytes().saturating_sub(memory.uncached_bytes());
+        let fitting = |claimed| Some(claimed + more).filter(|&all| all <= room_bytes);
+        let taken =
+            memory.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fitting);
+        if let Err(claimed_bytes) = taken {
+            memory.is_wanted.store(true, Ordering::Relaxed);
+            return Err(room_bytes.saturating_sub(claimed_bytes - self.bytes));
+        }
+        memory.add_lent(more);
+        memory.fit_cache();
+        self.bytes = bytes;
+        Ok(())
     }
 }
 

@@ -17,6 +17,7 @@ use trellis_api::{Error, Result, limits};
 
 use super::call::{Call, CallShape, Terms, UNCLAIMED_BYTES};
 use crate::connections::{Charge, ClientTransfer, Direction};
+use crate::panics::contain;
 
 /// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
 /// which can be twice as large, and for the copy that a write makes of those.
@@ -277,7 +278,8 @@ impl HttpBody for ReplyBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let polled = contain(|| Pin::new(&mut self.body).poll_frame(context));
+        let frame = ready!(polled.map_err(axum::Error::new)?);
         Poll::Ready(frame.map(|frame| match frame?.into_data() {
             Ok(bytes) => self.charge_for(bytes).map(Frame::data).map_err(axum::Error::new),
             Err(trailers) => Ok(trailers),

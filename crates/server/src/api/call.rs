@@ -15,6 +15,7 @@ use trellis_types::{CollectionId, IdType};
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, OpenWrite, OpenWrites, Side, WorkGuard};
 use crate::memory::Claim;
+use crate::panics::{contain, contained};
 use crate::permits::offload_permit;
 use crate::searcher::Searcher;
 use crate::transport::Trust;
@@ -64,6 +65,7 @@ pub struct Terms {
     side: Side,
     base_bytes: usize,
     may_hold_status: bool,
+    is_batch: bool,
 }
 
 impl Terms {
@@ -77,6 +79,7 @@ impl Terms {
         // A collection or an alias may be named like a call.
         let last = if matches!(parent, "/v1/collections" | "/v1/aliases") { "" } else { last };
         let last = Route::of(method.as_str(), path).map_or(last, |route| route.limited_like());
+        let is_batch = matches!(last, "batch" | "BatchSearch");
         let (shape, max_bytes, base_bytes) = match (parent, last) {
             ("/trellis.v1.Trellis", "SearchStream") => {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
@@ -94,9 +97,7 @@ impl Terms {
             {
                 (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES)
             }
-            (_, "batch" | "BatchSearch") => {
-                (CallShape::Unary, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES)
-            }
+            _ if is_batch => (CallShape::Unary, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES),
             (_, "search" | "Search" | "get" | "Get" | "delete" | "Delete") => {
                 (CallShape::Unary, MAX_QUERY_BYTES, CALL_BYTES)
             }
@@ -104,7 +105,7 @@ impl Terms {
         };
         let may_hold_status = base_bytes == REPORT_BYTES
             && !matches!(last, "healthz" | "readyz" | "ids" | "ListIds" | "GetRoutes" | "GetUsage");
-        Self { shape, max_bytes, side, base_bytes, may_hold_status }
+        Self { shape, max_bytes, side, base_bytes, may_hold_status, is_batch }
     }
 }
 
@@ -116,6 +117,7 @@ pub struct Call(Arc<CallState>);
 
 struct CallState {
     searcher: Searcher,
+    is_batch: bool,
     base: Charge,
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
@@ -142,7 +144,17 @@ impl Call {
         let _write =
             (terms.side == Side::Writes && terms.shape == CallShape::Unary).then(|| writes.begin());
         let (data, claim, target) = Default::default();
-        Ok(Self(Arc::new(CallState { searcher, base, data, claim, target, _work, _call, _write })))
+        Ok(Self(Arc::new(CallState {
+            searcher,
+            is_batch: terms.is_batch,
+            base,
+            data,
+            claim,
+            target,
+            _work,
+            _call,
+            _write,
+        })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
@@ -191,6 +203,11 @@ impl Call {
     /// The search thread that serves this call's connection.
     pub fn searcher(&self) -> &Searcher {
         &self.0.searcher
+    }
+
+    /// Whether this is a batch of searches.
+    pub fn is_batch(&self) -> bool {
+        self.0.is_batch
     }
 
     /// An empty charge on this call's connection and pool.
@@ -253,13 +270,12 @@ impl Call {
                 Err(spare_bytes) => return Err(no_room(bytes, spare_bytes)),
             }
         };
-        *self.0.claim.lock() = Some(claim);
+        self.keep_claim(claim);
         Ok(())
     }
 
-    /// A claim of any size that is the caller's to keep. It fails without waiting.
-    pub fn claim_apart(&self, bytes: usize) -> Result<Claim> {
-        self.0.base.memory().claim(bytes as u64).map_err(|spare_bytes| no_room(bytes, spare_bytes))
+    pub fn keep_claim(&self, claim: Claim) {
+        *self.0.claim.lock() = Some(claim);
     }
 
     /// Runs `work` on another thread.
@@ -270,9 +286,9 @@ impl Call {
         let held = (self.clone(), offload_permit(self.searcher().key()).await);
         let done = tokio::task::spawn_blocking(move || {
             let _held = held;
-            work()
+            contain(work)
         });
-        done.await.map_err(Error::internal)
+        done.await.map_err(Error::internal)?
     }
 
     /// Runs `work` to its end even if the client leaves, and keeps the call's memory charged until
@@ -281,11 +297,11 @@ impl Call {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T> {
-        tokio::spawn(self.scope(work)).await.map_err(Error::internal)
+        tokio::spawn(self.scope(contained(work))).await.map_err(Error::internal)?
     }
 }
 
-fn no_room(bytes: usize, spare_bytes: u64) -> Error {
+pub fn no_room(bytes: usize, spare_bytes: u64) -> Error {
     let (mib, spare_mib) = (bytes.div_ceil(1 << 20), spare_bytes >> 20);
     let message = format!(
         "this request needs {mib} MiB more of memory, and the server has {spare_mib} to spare; \

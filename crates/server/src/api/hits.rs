@@ -21,7 +21,7 @@ use super::collector::Collector;
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::presumption::Presumption;
-use super::reads::{BYTES_PER_ID, POINTS_PER_READ, bytes_to_read, unpack};
+use super::reads::{BYTES_PER_ID, PAYLOAD_COPIES, POINTS_PER_READ, bytes_to_read, unpack};
 use super::refinements::Refinements;
 use super::search::{refusal, reply, submit};
 use super::service::Service;
@@ -163,12 +163,20 @@ impl Finder<'_> {
             Box::pin(self.find_among(&ids, &request, &space)).await?
         } else {
             let deadline = (self.ends_at - began).mul_f64(1.0 - READING_SHARE);
-            let answer = submit(self.reads.call, EngineRequest { deadline, ..request })?;
-            (answer.await.map_err(refusal)?, false)
+            let answer = submit(self.reads.call, EngineRequest { deadline, ..request });
+            (answer.await?.map_err(refusal)?, false)
         };
         let near = answer.hits.partition_point(|hit| hit.distance <= self.collector.max_distance);
         let may_have_more = near == answer.hits.len() && (near == asked || is_cut);
         answer.hits.retain(|hit| self.collector.wants(hit));
+        if self.reads.call.is_batch() {
+            // It waits for all at once, since searches that each held a part would wait for each other.
+            let carried_bytes: usize =
+                answer.payloads.iter().map(|(.., stored)| stored.len()).sum();
+            let bytes = self.collector.memory_bytes() + PAYLOAD_COPIES * carried_bytes;
+            let patience = self.ends_at.saturating_duration_since(Instant::now());
+            self.charge.resize_waiting(bytes.max(self.charge.bytes()), patience).await?;
+        }
         let carried = answer.payloads.drain(..).map(|(id, _, stored)| (id, stored));
         let mut payloads = BTreeMap::from_iter(carried);
         let mut filter = PacedFilter::new(filter.as_deref(), self.ends_at);

@@ -26,6 +26,7 @@ mod presumption;
 mod reads;
 mod refinements;
 mod replica_scan;
+mod reply_memory;
 mod reports;
 mod search;
 mod service;
@@ -71,6 +72,7 @@ use crate::connections::{
     Connection, ConnectionPermit, Connections, HEAD_BYTES, Intake, MAX_CALLS, Turnstiles,
     WINDOW_BYTES, Watched,
 };
+use crate::panics::{contain, contained};
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
 
@@ -232,10 +234,10 @@ impl ApiSession {
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };
         let refuse = http::refuser(&request);
-        let admitted = self.admit(request, trust, &call, terms);
+        let admitted = contain(|| self.admit(request, trust, &call, terms));
         Box::pin(async move {
-            let (response, shape) = match async { self.answer(admitted?, &call, terms).await }.await
-            {
+            let answer = contained(async { self.answer(admitted??, &call, terms).await });
+            let (response, shape) = match answer.await.and_then(|answered| answered) {
                 Ok(response) => (response, terms.shape),
                 Err(refusal) => (refuse(refusal), CallShape::Unary),
             };

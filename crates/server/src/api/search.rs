@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, Error, ErrorCode, GivenFilter, Hit, Result, SearchReply,
@@ -21,7 +22,9 @@ use super::call::Call;
 use super::counts::Traffic;
 use super::hits::ReplyShape;
 use super::presumption::{AliasCopy, Presumption};
+use super::reads::PAYLOAD_COPIES;
 use super::refinements::Refinements;
+use super::reply_memory::ReplyMemory;
 use super::service::Service;
 use super::target::note_target;
 use crate::connections::Charge;
@@ -108,6 +111,17 @@ pub fn memory_bytes(request: &EngineRequest) -> usize {
     2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam + 2 * filter
 }
 
+/// What a batch holds for a search until its end, apart from its hits' text.
+fn batched_bytes(search: &SearchRequest) -> usize {
+    let hits = if search.validate().is_ok() { search.k as usize } else { 0 };
+    let id = search.id.as_ref().map(ToString::to_string);
+    let texts = [&search.filter, &search.group_by, &id].into_iter().flatten();
+    RESULT_BYTES
+        + HIT_BYTES * hits
+        + size_of_val(&search.vector[..])
+        + texts.map(String::len).sum::<usize>()
+}
+
 /// What the searches of one unary call have in common.
 struct CallSearches<'a> {
     service: &'a Service,
@@ -157,7 +171,7 @@ impl<'a> CallSearches<'a> {
         };
         note_target(request.collection, shape.id_type);
         if shape.is_plain() {
-            let (collection, answer) = (request.collection, submit(call, request)?.await);
+            let (collection, answer) = (request.collection, submit(call, request).await?);
             let Some(unproved) = shape.presumption.filter(|it| !it.allows(&answer)) else {
                 return service.conclude(collection, answer, shape.trace, began);
             };
@@ -169,19 +183,24 @@ impl<'a> CallSearches<'a> {
     }
 }
 
-/// Gives a search to the engine, if there is the memory for it.
-pub fn submit(
+/// Has the engine make a search, if there is the memory for it. One of a batch waits for that, since
+/// the others may be what holds it. Any other is refused at once, and can go to another server.
+pub async fn submit(
     call: &Call,
-    request: EngineRequest,
-) -> Result<impl Future<Output = Result<Answer, SearchError>>> {
-    let mut charge = call.new_charge();
-    charge.resize(memory_bytes(&request))?;
+    mut request: EngineRequest,
+) -> Result<Result<Answer, SearchError>> {
+    let (mut charge, bytes) = (call.new_charge(), memory_bytes(&request));
+    if let Err(refusal) = charge.resize(bytes) {
+        let began = call.is_batch().then(Instant::now).ok_or(refusal)?;
+        Box::pin(charge.resize_waiting(bytes, request.deadline)).await?;
+        request.deadline = request.deadline.saturating_sub(began.elapsed());
+    }
     // A search runs to its end even if its client leaves, so the callback keeps the memory
     // charged until then.
     let (reply, answer) = oneshot::channel();
     let held = (call.clone(), charge);
     call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
-    Ok(async { answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer) })
+    Ok(answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer))
 }
 
 impl Service {
@@ -220,14 +239,26 @@ impl Service {
         let searches = batch.into_searches()?;
         let longest_ms = searches.iter().map(|search| search.deadline_ms).max().unwrap_or(0);
         let shared = &CallSearches::new(self, call, name, longest_ms);
-        let hits = searches.iter().filter(|search| search.validate().is_ok()).map(|s| s.k as usize);
-        call.reserve_now(RESULT_BYTES * searches.len() + HIT_BYTES * hits.sum::<usize>())?;
-        let run = |(position, search)| async move { (position, shared.run(search).await) };
+        let mut memory = ReplyMemory::of(call);
+        // The body's charge is given up only once there is room for what replaces it.
+        let bytes = searches.iter().map(batched_bytes).sum();
+        call.claim(bytes).await?;
+        drop(call.take_charge());
+        memory.grow(bytes)?;
+        let memory = Mutex::new(memory);
+        let run = async |search| {
+            let mut charge = call.new_charge();
+            let reply = shared.run_charging(search, None, None, &mut charge).await?;
+            drop(charge);
+            memory.lock().grow(PAYLOAD_COPIES * reply.text_bytes()).map(|()| reply)
+        };
+        let run = |(position, search)| run(search).map(move |reply| (position, reply));
         let running = stream::iter(searches).enumerate().map(run).buffer_unordered(BATCH_WINDOW);
         let mut results: Vec<_> = running.collect().await;
         if let (None, Some(Err(error))) = (&shared.known, shared.looked_up.peek()) {
             return Err(error.clone());
         }
+        memory.into_inner().leave_with(call);
         results.sort_unstable_by_key(|&(position, _)| position);
         Ok(BatchSearchReply { results: results.into_iter().map(|(_, one)| one.into()).collect() })
     }

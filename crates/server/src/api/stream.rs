@@ -28,6 +28,7 @@ use super::counts::Traffic;
 use super::search::{self, SearchTarget};
 use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
+use crate::panics::contained;
 
 /// With this many searches unanswered the stream is not read, and HTTP/2's flow control holds the
 /// client back.
@@ -297,10 +298,14 @@ impl Starter {
         let starter = self.clone();
         if !shape.is_plain() {
             tokio::spawn(self.call.scope(async move {
-                let reply = starter
-                    .service
-                    .search_and_read(&starter.call, request, shape, began, &mut charge)
-                    .await;
+                let reply = starter.service.search_and_read(
+                    &starter.call,
+                    request,
+                    shape,
+                    began,
+                    &mut charge,
+                );
+                let reply = contained(reply).await.and_then(|reply| reply);
                 starter.answer(tag, reply, charge);
             }));
             return Ok(());
@@ -313,7 +318,8 @@ impl Starter {
             };
             tokio::spawn(starter.call.clone().scope(async move {
                 let Self { service, call, .. } = &*starter;
-                let reply = service.search_again(call, *unproved, None, began, &mut charge).await;
+                let reply = service.search_again(call, *unproved, None, began, &mut charge);
+                let reply = contained(reply).await.and_then(|reply| reply);
                 starter.answer(tag, reply, charge);
             }));
         });

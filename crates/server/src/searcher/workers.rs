@@ -11,6 +11,7 @@ use trellis_types::Moment;
 use super::{SearcherEvent, Shared};
 use crate::clock::now;
 use crate::gate::Pass;
+use crate::panics::contain;
 
 /// A job in the pool, the view that its baton was checked against, and the driver that lent it.
 pub(super) struct Lent {
@@ -27,7 +28,10 @@ pub(super) struct Returned {
 
 pub(super) fn run(job: Job, walker: &mut Walker, view: &View, pass: Pass) -> Returned {
     let gated = (pass.waited, pass.waited_for);
-    let job = job.run_with(pass, walker, view, now());
+    let began = now();
+    let lost = job.if_lost(began);
+    let job = contain(|| job.run_with(pass, walker, view, began));
+    let job = job.inspect_err(|_| walker.reset()).unwrap_or(lost);
     Returned { job: job.ended_at(now()), gated }
 }
 

@@ -261,7 +261,8 @@ async fn search_batch(
 ) -> Result<Response, Failed> {
     let reply = service.search_batch(&call, &name.collection, batch).await?;
     // A hit is two numbers.
-    let is_small = 2 * reply.hit_count() <= MAX_INLINE_FLOATS;
+    let floats = |one: &SearchReply| 2 * one.hits.len() + one.text_bytes() / size_of::<f32>();
+    let is_small = reply.replies().map(floats).sum::<usize>() <= MAX_INLINE_FLOATS;
     let print = move || Json(reply).into_response();
     Ok(if is_small { print() } else { call.offload(print).await? })
 }

@@ -29,15 +29,13 @@ use crate::api::call::Call;
 use crate::api::counts::Traffic;
 use crate::api::pieces::MAX_INLINE_FLOATS;
 use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, POINTS_PER_READ, cursor_at};
+use crate::api::reply_memory::ReplyMemory;
 use crate::api::service::Service;
 use crate::connections::Charge;
 use crate::handle::from_node;
-use crate::memory::Claim;
 
 /// What a point in a reply takes, with its JSON, apart from its vector and its payload.
 const POINT_BYTES: usize = 256;
-/// Points that take more than this are claimed, and not charged.
-const MAX_CHARGED_BYTES: usize = 1 << 20;
 /// A body up to this size is kept, so that its call can be made again.
 const MAX_KEPT_BYTES: usize = 128 << 10;
 
@@ -52,16 +50,7 @@ struct OwnCalls<'a> {
     has_counted_failure: AtomicBool,
     /// For all the points that have been read. One request may make many calls, each of which replaces
     /// the charge of the one before.
-    points: Mutex<Held>,
-}
-
-/// The memory of the points for a reply, and of their JSON.
-#[derive(Default)]
-struct Held {
-    bytes: usize,
-    charge: Option<Charge>,
-    /// In place of the charge, once that is large. A pool would count only a part of it.
-    claim: Option<Claim>,
+    points: Mutex<ReplyMemory>,
 }
 
 pub async fn serve(
@@ -80,7 +69,7 @@ pub async fn serve(
         body_charge: is_kept.then_some(charge),
         began: Instant::now(),
         has_counted_failure: false.into(),
-        points: Mutex::default(),
+        points: Mutex::new(ReplyMemory::of(call)),
     };
     let result = match trellis_qdrant::answer(&own, route, query).await {
         Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
@@ -89,12 +78,13 @@ pub async fn serve(
             return refuse(error);
         }
     };
-    let Held { bytes, charge, claim } = own.points.into_inner();
-    charge.into_iter().for_each(|charge| call.keep(charge));
+    let points = own.points.into_inner();
+    let bytes = points.bytes();
+    points.leave_with(call);
     let is_small = bytes <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
     let print = move || {
         // A buffer that grew would be held twice while it moved.
-        let (mut json, _claim) = (Vec::with_capacity(bytes), claim);
+        let mut json = Vec::with_capacity(bytes);
         match serde_json::to_writer(&mut json, &result) {
             Ok(()) => ([(CONTENT_TYPE, "application/json")], json).into_response(),
             Err(error) => refuse(Error::internal(error)),
@@ -144,15 +134,7 @@ impl OwnCalls<'_> {
         let bytes = |(floats, json): (usize, &str)| {
             POINT_BYTES + BYTES_PER_FLOAT * floats + PAYLOAD_COPIES * json.len()
         };
-        let mut held = self.points.lock();
-        held.bytes += points.map(bytes).sum::<usize>();
-        let Held { bytes, charge, claim } = &mut *held;
-        if *bytes <= MAX_CHARGED_BYTES {
-            return charge.get_or_insert_with(|| self.call.new_charge()).resize(*bytes);
-        }
-        (*charge, *claim) = (None, None);
-        *claim = Some(self.call.claim_apart(*bytes)?);
-        Ok(())
+        self.points.lock().grow(points.map(bytes).sum())
     }
 
     /// Keeps and charges for only what is selected of the points.
@@ -385,6 +367,6 @@ impl Backend for OwnCalls<'_> {
     }
 
     fn release_points(&self) {
-        *self.points.lock() = Held::default();
+        *self.points.lock() = ReplyMemory::of(self.call);
     }
 }

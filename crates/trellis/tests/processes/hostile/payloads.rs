@@ -186,3 +186,23 @@ fn fields_that_do_not_fit_in_memory_are_filtered_by_their_payloads() {
     is_within_bounds(&target);
     is_within_bounds(&target.restart(&[&format!("--memory={MEMORY_MIB}MiB")]));
 }
+
+/// Each batch takes more than the pool for reads: by its body and its hits, or by the searches that run at once.
+#[test]
+fn no_search_of_a_lone_batch_is_refused_while_the_server_has_room_for_the_reply() {
+    let payloads = (0..100).map(|_| json!({"text": "x".repeat(780)}));
+    let target = Target::start(&["--memory=128MiB"]);
+    let target = target.with_payloads(json!({"dim": 2}), Value::from, payloads);
+    let with_payloads = json!({"vector": [0, 0], "with_payload": true, "deadline_ms": PATIENT_MS});
+    let wide = json!({"vector": [0, 0], "k": 1000, "beam": 4096, "deadline_ms": PATIENT_MS});
+    for (searches, hits) in [(vec![with_payloads; 1000], 10), (vec![wide; 100], 100)] {
+        let body = json!({"searches": searches}).to_string() + &" ".repeat(3 << 20);
+        let reply = target.http().send("POST", "/v1/collections/p/search/batch", &body).ok();
+        assert_eq!(count(&reply["results"]), searches.len());
+        for result in reply["results"].as_array().unwrap() {
+            assert_eq!(result["error"], Value::Null);
+            assert_eq!(count(&result["hits"]), hits);
+        }
+    }
+    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+}

@@ -104,10 +104,17 @@ pub fn collection_bytes(dim: usize, router_bytes: u64) -> u64 {
     (4 << 10) + 316 * dim as u64 + 2 * loaded_bytes + router_bytes.min(CLIENT_ROUTER_BYTES as u64)
 }
 
+/// What declaring these fields takes on every server. Their paths are in the layout, in the columns, and
+/// in each copy of the metadata that is published, saved or sent.
+pub fn field_bytes<'a>(paths: impl Iterator<Item = &'a String>) -> u64 {
+    paths.map(|path| 12 * (48 + path.len() as u64)).sum()
+}
+
 pub fn all_collections_bytes(metadata: &Metadata) -> u64 {
     let bytes = |collection: &crate::CollectionMetadata| {
         let router = collection.layout.as_ref().and_then(|layout| layout.router);
         collection_bytes(collection.schema.dim, router.map_or(0, |blob| blob.len))
+            + field_bytes(collection.point_schema.fields.keys())
     };
     metadata.collections.values().map(bytes).sum()
 }

@@ -80,9 +80,17 @@ impl MetadataChanges {
         }
     }
 
-    pub fn drain(&mut self, cx: &mut MemberContext, id: RequestId, server: ServerId) {
-        match sizes::admit_drain(cx, server) {
-            Ok(()) => self.propose(cx, Some(id), MetadataCommand::Drain(server)),
+    /// Proposes a change, unless the servers lack the memory for it.
+    pub fn change(&mut self, cx: &mut MemberContext, id: RequestId, command: MetadataCommand) {
+        let admitted = match &command {
+            MetadataCommand::Drain(server) => sizes::admit_drain(cx, *server),
+            MetadataCommand::Alter(of, _, fields) | MetadataCommand::Declare(of, _, fields) => {
+                sizes::admit_fields(cx, *of, fields)
+            }
+            _ => Ok(()),
+        };
+        match admitted {
+            Ok(()) => self.propose(cx, Some(id), command),
             Err(error) => cx.fail(id, error),
         }
     }

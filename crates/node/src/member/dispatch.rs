@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::MetadataCommand;
 use trellis_cluster::memory::Room;
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{GroupEvent, Output as Event};
@@ -66,8 +65,7 @@ impl Member {
                 let start = cx.partitions.upkeep().charge(chore, cost, cx.now);
                 cx.reply(id, Reply::Booked(start.max(cx.now) - cx.now))
             }
-            Request::Change(MetadataCommand::Drain(server)) => self.changes.drain(cx, id, server),
-            Request::Change(command) => self.changes.propose(cx, Some(id), command),
+            Request::Change(command) => self.changes.change(cx, id, command),
         }
     }
 

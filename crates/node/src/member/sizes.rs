@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use trellis_cluster::memory::{
-    REPLICA_BYTES, Room, all_collections_bytes, collection_bytes, exhausted_at_bytes,
+    REPLICA_BYTES, Room, all_collections_bytes, collection_bytes, exhausted_at_bytes, field_bytes,
+    full_at_bytes,
 };
 use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{Metadata, Settings};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{CollectionId, FieldChanges, PartitionId, ServerId};
 
 use super::MemberContext;
 use crate::Error;
@@ -52,6 +53,35 @@ pub fn takes_overwrites(cx: &MemberContext, server: ServerId) -> bool {
     })
 }
 
+fn empty_bytes(settings: &Settings) -> u64 {
+    collection_bytes(settings.schema.dim, 0) + field_bytes(settings.point_schema.fields.keys())
+}
+
+/// Refuses more fields only if the collections would fill a server even with no vectors, since columns
+/// take only the room that there is.
+pub fn admit_fields(
+    cx: &MemberContext,
+    id: CollectionId,
+    changes: &FieldChanges,
+) -> Result<(), Error> {
+    let Some(collection) = cx.metadata.collections.get(&id) else { return Ok(()) };
+    let is_new = |path: &&String| {
+        changes[*path].is_some() && !collection.point_schema.fields.contains_key(*path)
+    };
+    let more_bytes @ 1.. = field_bytes(changes.keys().filter(is_new)) else { return Ok(()) };
+    let shared_bytes = all_collections_bytes(&cx.metadata) + more_bytes;
+    for (&server, entry) in &cx.metadata.servers {
+        let own_bytes = REPLICA_BYTES * cx.metadata.replicas_on(server) as u64;
+        if shared_bytes + own_bytes > full_at_bytes(entry.memory_bytes) {
+            return Err(Error::Unavailable(format!(
+                "server {server} has no memory for more fields; raise its --memory, or delete \
+                 fields or collections"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a new collection that would not fit beside those that are `pending`. Every server keeps
 /// its router, whether or not it is in `placement`.
 pub fn admit_collection<'a>(
@@ -67,8 +97,7 @@ pub fn admit_collection<'a>(
     let room = Room::of(&cx.metadata, cx);
     for server in cx.liveness.live_servers() {
         let bytes = |(settings, placement): &(&Settings, &[ServerId])| {
-            collection_bytes(settings.schema.dim, 0)
-                + u64::from(placement.contains(&server)) * REPLICA_BYTES
+            empty_bytes(settings) + u64::from(placement.contains(&server)) * REPLICA_BYTES
         };
         if all.iter().map(bytes).sum::<u64>() as i64 > room.free_bytes(server) {
             return Err(Error::Unavailable(format!(
@@ -87,7 +116,7 @@ pub fn must_wait<'a>(
     new: &'a Settings,
     under_way: impl Iterator<Item = &'a Settings>,
 ) -> bool {
-    let bytes = |settings: &Settings| collection_bytes(settings.schema.dim, 0) + REPLICA_BYTES;
+    let bytes = |settings: &Settings| empty_bytes(settings) + REPLICA_BYTES;
     let servers = &cx.metadata.servers;
     let least_bytes = servers.values().map(|server| server.memory_bytes).min().unwrap_or(0);
     let share_bytes = least_bytes / CREATING_DIVISOR / servers.len().max(1) as u64;

@@ -277,6 +277,26 @@ fn a_collection_that_does_not_fit_is_refused_until_another_is_dropped() {
 }
 
 #[test]
+fn the_paths_of_declared_fields_count_against_memory() {
+    let (mut cluster, _) = loaded(&[MIB; 3], 0);
+    let made = Vec::from_iter((0..100).map_while(|number| create(&mut cluster, number).ok()));
+    let mut is_accepted = |collection, kind| {
+        let fields = (0..32).map(|number| (format!("{number:0128}"), kind)).collect();
+        match cluster.ask("a", Request::Change(MetadataCommand::Alter(collection, None, fields))) {
+            Reply::Failed(error) if error.to_string().contains("no memory for more fields") => {
+                false
+            }
+            Reply::Changed { .. } => true,
+            other => panic!("{other:?}"),
+        }
+    };
+    let keyword = Some(trellis_types::FieldType::Keyword);
+    let refused = *made.iter().find(|&&one| !is_accepted(one, keyword)).expect("all were accepted");
+    assert!(is_accepted(made[0], keyword), "a repeat needs no memory");
+    assert!(is_accepted(made[0], None) && is_accepted(refused, keyword));
+}
+
+#[test]
 fn creates_that_reach_all_servers_at_once_take_little_more_than_there_is_room_for() {
     const SERVERS: [&str; 3] = ["a", "b", "c"];
     const EACH: usize = 60;

@@ -15,7 +15,7 @@ use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload, split_row};
 use crate::error::{Error, Result, expect};
 use crate::link::Edges;
 use crate::payloads;
-use crate::seal::SealedSlot;
+use crate::seal::{SealedSlot, SpooledDirectory};
 use crate::spool::Spool;
 
 /// How many of its own edges a vertex keeps, however many back-edges it is offered.
@@ -26,11 +26,11 @@ const DUPLICATE_EDGES: usize = 4;
 const MIN_BYTES_PER_CELL: usize = 4 << 20;
 
 /// All that a partition's first checkpoint is made from.
-pub struct Assembled {
+pub struct Assembled<Directory = Vec<(PointKey, Address)>> {
     pub graph: Graph,
     pub segment: SegmentEntry,
     /// The ids that this partition's directory lists, ascending.
-    pub directory: Vec<(PointKey, Address)>,
+    pub directory: Directory,
 }
 
 /// A cell that is being assembled. Its rows are read a *piece* of consecutive slots at a time, because
@@ -54,17 +54,19 @@ impl Builder {
     /// Builds one partition's graph, records and directory. Call this for each of
     /// [`Self::partitions`], once every builder has linked.
     pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
-        self.assemble_within(partition, blobs, self.memory_bytes)
+        let Assembled { graph, segment, directory } =
+            self.assemble_within(partition, blobs, self.memory_bytes)?;
+        Ok(Assembled { graph, segment, directory: directory.read()? })
     }
 
     /// As [`Self::assemble`], on a server where only `spare_bytes` will be left once it has loaded its
-    /// replicas.
+    /// replicas. There may be no room for the directory until the graph has been saved and dropped.
     pub fn assemble_within(
         &self,
         partition: u32,
         blobs: &Blobs,
         spare_bytes: usize,
-    ) -> Result<Assembled> {
+    ) -> Result<Assembled<SpooledDirectory>> {
         // The codes are dropped now, and this partition's spools on return, to free disk and memory
         // for the results.
         let build = self.partition_build(partition)?;
@@ -96,7 +98,11 @@ impl Builder {
         let adopted = graph.adopt_orphans().len();
         let rows: usize = cells.iter().map(|cell| cell.rows).sum();
         tracing::debug!(partition, rows, adopted, "assembled a partition");
-        Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&build)? })
+        Ok(Assembled {
+            graph,
+            segment: writer.finish()?,
+            directory: SpooledDirectory(build.clone()),
+        })
     }
 
     /// Writes a cell's records, and puts their payloads in `ordered` until all records are written.

@@ -35,4 +35,4 @@ pub use error::{Error, Result};
 pub use link::MAX_ROWS;
 pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
 pub use plan::{AdvancePlan, Plan, Shape, Tolerance, graph_bytes};
-pub use seal::Sealed;
+pub use seal::{Sealed, SpooledDirectory};

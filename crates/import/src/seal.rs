@@ -1,6 +1,8 @@
 //! Sealing, the stage after every row has reached its builder: gives each row a slot, and makes
 //! each cell's codes.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
@@ -61,6 +63,25 @@ pub(crate) struct SealedSlot {
     pub original: U32<LE>,
 }
 
+/// A partition's directory, which is complete once all builders have sealed.
+pub struct SpooledDirectory(pub(crate) Arc<PartitionBuild>);
+
+impl SpooledDirectory {
+    /// The ids that it lists, ascending.
+    pub fn read(self) -> Result<Vec<(PointKey, Address)>> {
+        let entry = |&DirectoryRow { key, cell, slot }: &DirectoryRow| {
+            (PointKey::from_bits(key.get()), Address { cell: CellId(cell.get()), slot: slot.get() })
+        };
+        let read = |bytes: &[u8]| records(bytes).iter().map(entry).collect();
+        let mut entries: Vec<_> = self.0.directory.with(0, read)?;
+        entries.par_sort_unstable_by_key(|&(id, _)| id);
+        match entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            Some(pair) => Err(Error::RepeatedId(pair[0].0)),
+            None => Ok(entries),
+        }
+    }
+}
+
 impl Builder {
     /// Seals this builder's cells. Call this once every [`Self::route`], on every builder, has
     /// returned.
@@ -101,20 +122,6 @@ impl Builder {
                 .try_for_each(|some| self.send_dir_entries(some, peers))?;
         }
         Ok(Sealed { rows: rows as u64, sizes, digest })
-    }
-
-    /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
-    pub(crate) fn directory(&self, build: &PartitionBuild) -> Result<Vec<(PointKey, Address)>> {
-        let entry = |&DirectoryRow { key, cell, slot }: &DirectoryRow| {
-            (PointKey::from_bits(key.get()), Address { cell: CellId(cell.get()), slot: slot.get() })
-        };
-        let read = |bytes: &[u8]| records(bytes).iter().map(entry).collect();
-        let mut entries: Vec<_> = build.directory.with(0, read)?;
-        entries.par_sort_unstable_by_key(|&(id, _)| id);
-        match entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(Error::RepeatedId(pair[0].0)),
-            None => Ok(entries),
-        }
     }
 
     /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.

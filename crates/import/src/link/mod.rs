@@ -33,7 +33,7 @@ use crate::builder::{
 };
 use crate::codes::code_bytes;
 use crate::error::{Result, expect};
-use crate::seal::Sealed;
+use crate::seal::{Sealed, SpooledDirectory};
 
 /// The size of a wave. Each ends with a wait for its slowest task, so they should not be many.
 const WAVE_BYTES: usize = 32 << 20;
@@ -75,7 +75,7 @@ impl Builder {
         let builds: Vec<_> = self.builds.lock().values().cloned().collect();
         // Checks the directories now, so that a repeated id ends the import before its longest
         // stage rather than after.
-        builds.iter().try_for_each(|build| self.directory(build).map(drop))?;
+        builds.iter().try_for_each(|build| SpooledDirectory(build.clone()).read().map(drop))?;
 
         let vertex_bytes =
             Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());

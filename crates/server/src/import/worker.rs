@@ -255,7 +255,10 @@ impl Worker {
                 let assembled = builder.assemble_within(position, &blobs, spare_bytes as usize)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 let bytes = assembled.graph.memory_bytes() as u64;
-                Ok((complete_first_checkpoint(&blobs, manifest, assembled.directory)?, bytes))
+                drop(assembled.graph);
+                trellis_allocator::release_holes(0);
+                let directory = assembled.directory.read()?;
+                Ok((complete_first_checkpoint(&blobs, manifest, directory)?, bytes))
             });
             // Its size was only estimated until now, and its servers load it once it is attached.
             let (manifest, bytes) = written.await?;

@@ -2,6 +2,7 @@
 //! job.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -87,10 +88,7 @@ pub(super) fn inventory(
         return Ok(CheckResult::Inventoried { digest, census: None });
     };
     let mut census = census(&graph, directory);
-    let places = Vec::from_iter(graph.all_slabs().map(|slab| {
-        let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
-        Box::<[_]>::from_iter(live.map(|index| (index as u32, slab.place(index))))
-    }));
+    let places = Vec::from_iter(graph.all_slabs().map(|slab| live_places(slab)));
     // While the clone lives, a write copies each slab that it changes.
     drop(graph);
     for (slab, places) in census.slabs.iter_mut().zip(places) {
@@ -106,7 +104,9 @@ pub(super) fn inventory(
                 DirectorySummary::checksum_of(id, DirectoryEntry { address, version });
         };
         let mut on_disk = Vec::new();
-        for (index, place) in places {
+        for (index, place) in
+            places.into_iter().flat_map(|(slots, first)| slots.map(u32::from).zip(first..=u32::MAX))
+        {
             match records.locate(place) {
                 Some(Located::Memory(record)) => add(&index, record),
                 Some(Located::Disk(handle)) => on_disk.push((index, handle)),
@@ -116,6 +116,24 @@ pub(super) fn inventory(
         RecordHandle::read_all(on_disk, &mut add)?;
     }
     Ok(CheckResult::Inventoried { digest, census: Some(census) })
+}
+
+/// Each run of live slots whose records follow one another, with the place of its first. Most do, so this
+/// is far smaller than a list of places, for which a full server has no room.
+fn live_places(slab: &Slab) -> Box<[(Range<u16>, u32)]> {
+    let mut runs = Vec::<(Range<u16>, u32)>::new();
+    for index in (0..slab.slots()).filter(|&index| slab.state(index).is_live()) {
+        let (slot, place) = (index as u16, slab.place(index));
+        match runs.last_mut() {
+            Some((slots, first))
+                if slots.end == slot && first.checked_add(slots.len() as u32) == Some(place) =>
+            {
+                slots.end += 1
+            }
+            _ => runs.push((slot..slot + 1, place)),
+        }
+    }
+    runs.into()
 }
 
 fn census(graph: &Graph, directory: DirectorySummary) -> Census {

@@ -119,8 +119,9 @@ pub async fn parse_body<T: DeserializeOwned + Send + 'static>(
     if bytes.len() <= MAX_INLINE_BYTES {
         return parse(&bytes, advice);
     }
+    // Text is copied, and a number that took two bytes with its comma takes two more.
     let numbers = memchr_iter(b',', &bytes).count();
-    call.claim(numbers * size_of::<f32>()).await?;
+    call.claim(bytes.len() + 2 * numbers).await?;
     call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes, advice))).await?
 }
 

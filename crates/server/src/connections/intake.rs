@@ -14,7 +14,9 @@ use super::framing::Arrivals;
 use super::{Charge, Connection, MAX_CALLS, Side};
 use crate::clock::now;
 
-/// A turn ends after this many frames, or bytes of headers.
+/// A turn ends after this many bytes, frames, or bytes of headers. A body is charged only when its
+/// call takes it, and every other connection may have a turn before that.
+const TURN_BYTES: usize = 64 << 10;
 const TURN_FRAMES: usize = 256;
 const TURN_HEAD_BYTES: usize = 4 << 10;
 /// What a byte of headers may take once it is decoded, since it may name a whole header. Those of
@@ -32,6 +34,7 @@ const MAX_DATA_FRAMES: usize = 6144;
 
 pub struct Intake {
     /// What has been read in this turn.
+    bytes: usize,
     frames: usize,
     head_bytes: usize,
     heads: Charge,
@@ -45,6 +48,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(connection: &Arc<Connection>) -> Self {
         Self {
+            bytes: 0,
             frames: 0,
             head_bytes: 0,
             heads: Charge::new(connection.clone(), Side::Reads),
@@ -57,7 +61,7 @@ impl Intake {
 
     /// Call this when the connection's task yields, and so has handed over all that it has read.
     pub fn begin_turn(&mut self) {
-        self.frames = 0;
+        (self.bytes, self.frames) = (0, 0);
         if std::mem::take(&mut self.head_bytes) > FREE_HEAD_BYTES {
             self.heads = self.heads.sibling();
         }
@@ -68,13 +72,14 @@ impl Intake {
     }
 
     pub(super) fn is_turn_over(&self) -> bool {
-        self.frames >= TURN_FRAMES || self.head_bytes >= TURN_HEAD_BYTES
+        self.bytes >= TURN_BYTES || self.frames >= TURN_FRAMES || self.head_bytes >= TURN_HEAD_BYTES
     }
 
     /// Charges for what a read has brought, or closes the connection. `unread_since` is when the
     /// oldest reply was made that the client has yet to read.
     pub(super) fn charge(
         &mut self,
+        bytes: usize,
         arrivals: &Arrivals,
         streams: usize,
         unread_since: Option<Moment>,
@@ -83,6 +88,7 @@ impl Intake {
         if self.frames == 0 && unread_since.is_none_or(|since| since > self.waiting.1) {
             self.waiting = (0, now());
         }
+        self.bytes += bytes;
         self.frames += arrivals.frames;
         self.head_bytes += arrivals.head_bytes;
         self.waiting.0 += arrivals.data_frames;

@@ -241,7 +241,7 @@ fn frames_that_have_waited_at_once_stay_charged_and_those_that_were_taken_in_tur
         let mut intake = Intake::new(&permit.connection);
         let arrivals = framing::Arrivals { frames, data_frames: frames, ..Default::default() };
         for _ in 0..turns {
-            intake.charge(&arrivals, 1, unread_since).unwrap();
+            intake.charge(0, &arrivals, 1, unread_since).unwrap();
             intake.begin_turn();
         }
         let held = permit.connection.pools_used[Side::Reads as usize].load(Relaxed);

@@ -118,7 +118,7 @@ impl Watched {
         if self.framing.is_http2() {
             let open = self.connection.calls() + self.blocked.unwrap_or(0) + arrivals.streams;
             self.blocked = self.blocked.map(|streams| streams + arrivals.streams);
-            self.intake.lock().charge(&arrivals, open, unread_since)?;
+            self.intake.lock().charge(bytes.len(), &arrivals, open, unread_since)?;
         }
         let total = if unread_since.is_some() { self.buffered.bytes() + bytes.len() } else { 0 };
         self.buffered.resize_or_close(total.min(WINDOW_BYTES as usize))

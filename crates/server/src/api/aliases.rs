@@ -8,28 +8,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use trellis_api::{Alias, AliasList, Error, ErrorCode, Result, limits, validate_name};
 use trellis_cluster::{AliasChanges, Metadata, MetadataCommand};
 use trellis_node::rejected;
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
+use super::rounds::Rounds;
 use super::service::Service;
 use crate::Handle;
 use crate::handle::from_node;
 
-/// After a lookup that this many requests shared, the next gathers them for a while.
-const CROWD: usize = 4;
-const GATHERING_TIME: Duration = Duration::from_millis(1);
-
-type Waiter = oneshot::Sender<Result<Arc<Metadata>>>;
-
-/// For each alias that is being looked up, the requests that wait for its next lookup.
-#[derive(Clone, Default)]
-pub struct AliasLookups(Arc<Mutex<BTreeMap<String, Vec<Waiter>>>>);
+#[derive(Default)]
+pub struct AliasLookups(Rounds<String, Arc<Metadata>>);
 
 impl AliasLookups {
     pub async fn join(
@@ -38,41 +30,15 @@ impl AliasLookups {
         alias: &str,
         patience: Duration,
     ) -> Result<Arc<Metadata>> {
-        let (waiter, answer) = oneshot::channel();
-        let start = || {
-            tokio::spawn(self.clone().serve(handle.clone(), alias.to_owned()));
-            Vec::new()
-        };
-        self.0.lock().entry(alias.to_owned()).or_insert_with(start).push(waiter);
+        let (handle, name) = (handle.clone(), alias.to_owned());
+        let lookup = move || async move { handle.look_up(Some(&name), LOOKUP_TIMEOUT).await };
         // The lookup that this request waits for begins only when the one under way has ended.
         let late = |_| {
             Error::unavailable(
                 "the alias could not be looked up in time; try again, or try another server",
             )
         };
-        timeout(patience, answer)
-            .await
-            .map_err(late)?
-            .map_err(|_| Error::unavailable("this server is stopping; try another"))?
-    }
-
-    async fn serve(self, handle: Arc<Handle>, alias: String) {
-        while let Some(waiters) = self.take_waiters(&alias) {
-            let (found, count) =
-                (handle.look_up(Some(&alias), LOOKUP_TIMEOUT).await, waiters.len());
-            waiters.into_iter().for_each(|waiter| _ = waiter.send(found.clone()));
-            if count >= CROWD {
-                sleep(GATHERING_TIME).await;
-            }
-        }
-    }
-
-    fn take_waiters(&self, alias: &str) -> Option<Vec<Waiter>> {
-        let mut all = self.0.lock();
-        let (alias, waiters) =
-            all.remove_entry(alias).filter(|(_, waiters)| !waiters.is_empty())?;
-        all.insert(alias, Vec::new());
-        Some(waiters)
+        timeout(patience, self.0.join(alias.to_owned(), lookup)).await.map_err(late)?
     }
 }
 

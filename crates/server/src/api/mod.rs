@@ -28,6 +28,7 @@ mod refinements;
 mod replica_scan;
 mod reply_memory;
 mod reports;
+mod rounds;
 mod search;
 mod service;
 mod stream;

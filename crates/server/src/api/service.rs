@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use trellis_api::{CheckReport, Error, ErrorCode, Result};
 use trellis_node::{Operation, WritePathReply};
+use trellis_replica::CheckSummary;
+use trellis_types::CollectionId;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::aliases::AliasLookups;
 use super::counts::Metrics;
 use super::maps::Maps;
 use super::paid_reads::UsualPayloads;
+use super::rounds::Rounds;
 use super::usage::UsageClients;
 use crate::Handle;
 
@@ -20,6 +23,7 @@ pub struct Service {
     pub maps: Maps,
     pub alias_lookups: AliasLookups,
     pub usual_payloads: UsualPayloads,
+    checks: Rounds<CollectionId, CheckSummary>,
 }
 
 impl Service {
@@ -31,13 +35,19 @@ impl Service {
             maps: Maps::default(),
             alias_lookups: AliasLookups::default(),
             usual_payloads: UsualPayloads::default(),
+            checks: Rounds::default(),
         }
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {
         let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let checked = self.handle.operate(id, Operation::Check).await;
-        let WritePathReply::Report(report) = checked.map_err(about(name))? else { unreachable!() };
+        let handle = self.handle.clone();
+        let check = move || async move {
+            let checked = handle.operate(id, Operation::Check).await?;
+            let WritePathReply::Report(report) = checked else { unreachable!() };
+            Ok(report)
+        };
+        let report = self.checks.join(id, check).await.map_err(about(name))?;
         Ok(CheckReport {
             live: report.live,
             edges: report.edges,

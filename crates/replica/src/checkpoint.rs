@@ -182,6 +182,8 @@ pub(crate) struct Saver {
     must_erase: bool,
     /// The totals at the last such checkpoint.
     erased: Option<Totals>,
+    /// How many records had been replaced when one was last made due.
+    erased_replacements: u64,
 }
 
 enum SaveStep {
@@ -200,6 +202,7 @@ impl Saver {
             is_salvaged: false,
             must_erase: false,
             erased: None,
+            erased_replacements: 0,
         }
     }
 
@@ -258,15 +261,21 @@ impl Saver {
     /// under way, which may be from before a delete.
     pub fn begin_erasure(&mut self, state: &PartitionState, why: ErasureReason) -> bool {
         let Totals { deletes, entries, .. } = state.protocol.totals;
+        let replacements = state.index.read().records.replacements;
         let may_have_garbage = match why {
             // A change of payload leaves the old one behind too.
             ErasureReason::Due => {
                 (deletes > 0 || state.index.read().records.are_extended())
                     && self.erased.is_none_or(|then| then.entries != entries)
             }
-            ErasureReason::FullDisk => deletes > self.erased.map_or(0, |then| then.deletes),
+            ErasureReason::FullDisk => {
+                deletes > self.erased.map_or(0, |then| then.deletes)
+                    || replacements > self.erased_replacements
+            }
         };
-        self.must_erase |= may_have_garbage && self.is_idle();
+        if may_have_garbage && self.is_idle() {
+            (self.must_erase, self.erased_replacements) = (true, replacements);
+        }
         self.is_idle()
     }
 

@@ -149,10 +149,6 @@ fn a_blob_whose_removal_has_failed_is_found_and_removed() {
 #[test]
 fn deletes_free_a_full_disk_long_before_they_are_due_to_be_erased() {
     let (mut cluster, collection) = loaded(config);
-    let blob_bytes = |disk: &MemoryDisk| -> usize {
-        let blobs = disk.files().into_iter().filter(|(name, _)| name.starts_with("blob-"));
-        blobs.map(|(_, contents)| contents.len()).sum()
-    };
     let before = blob_bytes(&cluster.hosts["a"].disk);
     let short =
         Faults { free_bytes: Some(config("a").reserved_disk_bytes * 3 / 4), ..Faults::default() };
@@ -161,6 +157,37 @@ fn deletes_free_a_full_disk_long_before_they_are_due_to_be_erased() {
     (0..40).for_each(|id| delete(&mut cluster, collection, id));
     cluster.run_for(10);
     assert!(blob_bytes(&cluster.hosts["a"].disk) < before);
+}
+
+#[test]
+fn a_full_disk_is_freed_of_payloads_that_were_replaced_before_it_filled() {
+    let (mut cluster, collection) = loaded(config);
+    let set = |cluster: &mut Cluster, text: &str| {
+        for id in 0..40u64 {
+            let change = format!(r#"{{"text":"{text}"}}"#).into();
+            let write = Write::SetPayload { id: id.into(), change };
+            assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
+        }
+    };
+    let run_with = |cluster: &mut Cluster, free_bytes| {
+        let faults = Faults { free_bytes, ..Faults::default() };
+        cluster.hosts.values().for_each(|host| host.disk.set_faults(faults));
+        cluster.run_for(10);
+        blob_bytes(&cluster.hosts["a"].disk)
+    };
+    let short = Some(config("a").reserved_disk_bytes * 3 / 4);
+    // The overwrite has the first full disk take a checkpoint.
+    cluster.write("a", collection, Write::upsert(0.into(), vector(100)));
+    set(&mut cluster, &"x".repeat(20_000));
+    assert!(run_with(&mut cluster, short) > 800_000);
+    run_with(&mut cluster, None);
+    set(&mut cluster, "");
+    assert!(run_with(&mut cluster, short) < 400_000);
+}
+
+fn blob_bytes(disk: &MemoryDisk) -> usize {
+    let blobs = disk.files().into_iter().filter(|(name, _)| name.starts_with("blob-"));
+    blobs.map(|(_, contents)| contents.len()).sum()
 }
 
 /// The bytes of every anchor.

@@ -88,6 +88,8 @@ pub struct Records {
     tail: RecordTail,
     /// The vertices whose records were replaced, each after its row of the tail, in that order.
     replaced: Vec<(u64, Address)>,
+    /// How many records have been replaced since these were loaded.
+    pub replacements: u64,
     /// Segments that have bad blocks, none of which holds a live record any more.
     abandoned: Vec<BlobId>,
     /// Whether a segment that is written from these records gets [digests].
@@ -105,6 +107,7 @@ impl Records {
             segments,
             tail,
             replaced: Vec::new(),
+            replacements: 0,
             abandoned,
             writes_digests: false,
             lengths,
@@ -191,6 +194,7 @@ impl VectorIndex {
     pub fn replace_record(&mut self, address: Address, record: Record<'_>) {
         assert!(self.graph.state(address).is_live(), "only a live vertex has a record");
         self.records.replaced.push((self.records.tail.end_row(), address));
+        self.records.replacements += 1;
         let place = self.records.push(record);
         self.records.set_last_address(address);
         self.graph.set_place(address, place);

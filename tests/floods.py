@@ -2,7 +2,7 @@
 
     python tests/floods.py --memory 128 256 2048
 
-Each route gets servers of its own, restarted on a copy of the same data. It prints the peak resident
+For each route the server is restarted on a copy of the same data. It prints the peak resident
 size, the other key's longest waits and the callers' outcomes, and exits with 1 if a server died,
 passed `--memory`, or kept the other key waiting for a second. It needs `grpcio`.
 """
@@ -22,13 +22,15 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.sharedctypes import SynchronizedArray
+from multiprocessing.synchronize import Event
 
 import grpc
 
 from flood_requests import SETTINGS, Request, requests, stored_points
 from harness import PATIENCE_S, TRELLIS, claim_ports, eventually
-
 
 # A server's address, its authority's certificate, and an API key.
 Caller = tuple[str, str, str]
@@ -91,7 +93,7 @@ class Server:
         eventually(lambda: call(self.flooder, request) == 200)
 
     @contextlib.contextmanager
-    def running(self):
+    def running(self) -> Iterator[subprocess.Popen]:
         command = [TRELLIS, "serve", "--alone", "--data=data", "--keys=keys", "--threads=4"]
         command += [f"--listen={self.address}", f"--memory={self.memory_mib}MiB"]
         command += ["--tls=certs/127.0.0.1"]
@@ -137,8 +139,8 @@ class Server:
         return is_kept, f"{peak_mib:4} MiB, {waited}, {dict(seen)}"
 
 
-def watch(caller: Caller, waits, is_over) -> None:
-    """Records the longest waits for a search and for `/healthz`, and then how many of them failed."""
+def watch(caller: Caller, waits: SynchronizedArray, is_over: Event) -> None:
+    """Records the longest waits for a search and for `/healthz`, and then how many failed."""
     search = json.dumps({"vector": [0, 0], "deadline_ms": 1000}).encode()
     asked = [("POST", "/v1/collections/other/search", search), ("GET", "/healthz", None)]
     while not is_over.wait(0.02):

@@ -3,6 +3,8 @@
 //! None of it is freed before the last of those has ended, so they must not have to wait for it. Once
 //! it is large it therefore leaves the pool, and is claimed from what the process has to spare.
 
+use std::time::Duration;
+
 use trellis_api::Result;
 
 use super::call::{Call, UNCLAIMED_BYTES, no_room};
@@ -43,9 +45,11 @@ impl ReplyMemory {
         self.charge.resize(charged_bytes).map(|()| self.bytes = bytes)
     }
 
-    /// Keeps it until the reply has been encoded.
-    pub fn leave_with(self, call: &Call) {
+    /// Waits until the pool has room for the encoded reply, which would otherwise cost its connection.
+    pub async fn leave_with(mut self, call: &Call, patience: Duration) -> Result<()> {
+        self.charge.resize_waiting(self.bytes, patience).await?;
         call.keep(self.charge);
         call.keep_claim(self.claim);
+        Ok(())
     }
 }

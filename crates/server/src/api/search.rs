@@ -258,7 +258,9 @@ impl Service {
         if let (None, Some(Err(error))) = (&shared.known, shared.looked_up.peek()) {
             return Err(error.clone());
         }
-        memory.into_inner().leave_with(call);
+        let time_left =
+            Duration::from_millis(longest_ms.into()).saturating_sub(shared.began.elapsed());
+        memory.into_inner().leave_with(call, time_left).await?;
         results.sort_unstable_by_key(|&(position, _)| position);
         Ok(BatchSearchReply { results: results.into_iter().map(|(_, one)| one.into()).collect() })
     }

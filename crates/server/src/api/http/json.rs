@@ -119,10 +119,13 @@ pub async fn parse_body<T: DeserializeOwned + Send + 'static>(
     if bytes.len() <= MAX_INLINE_BYTES {
         return parse(&bytes, advice);
     }
-    // Text is copied, and a number that took two bytes with its comma takes two more.
-    let numbers = memchr_iter(b',', &bytes).count();
-    call.claim(bytes.len() + 2 * numbers).await?;
+    call.claim(parsed_bytes(&bytes)).await?;
     call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes, advice))).await?
+}
+
+/// Text is copied, and a number that took two bytes with its comma takes two more.
+fn parsed_bytes(json: &[u8]) -> usize {
+    json.len() + 2 * memchr_iter(b',', json).count()
 }
 
 fn check_strings(json: &[u8]) -> Result<()> {
@@ -194,6 +197,17 @@ mod tests {
         assert!(check_strings(quoted(r#"", ""#).as_bytes()).is_ok());
         let unfinished = format!(r#"{{"points": [{}"#, "[0, [0]],".repeat(10_001));
         assert!(message(&unfinished).contains("at most 10000"));
+    }
+
+    #[test]
+    fn parsing_claims_the_memory_of_both_vectors_and_payloads() {
+        for (floats, letters) in [(1, 60_000), (4096, 1), (4096, 8000)] {
+            let payload = serde_json::json!({"text": "x".repeat(letters)});
+            let point = serde_json::json!({"id": 1, "vector": vec![0; floats], "payload": payload});
+            let body = serde_json::json!({"points": [point]}).to_string();
+            let point = &parse::<UpsertRequest>(body.as_bytes(), OWN_ADVICE).unwrap().points[0];
+            assert!(parsed_bytes(body.as_bytes()) >= 4 * floats + point.payload().len());
+        }
     }
 
     #[test]

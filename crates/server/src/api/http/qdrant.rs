@@ -25,7 +25,7 @@ use trellis_types::CollectionId;
 use trellis_types::payload::Payload;
 
 use super::json::parse_body;
-use crate::api::call::Call;
+use crate::api::call::{Call, REPLY_PATIENCE};
 use crate::api::counts::Traffic;
 use crate::api::pieces::MAX_INLINE_FLOATS;
 use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, POINTS_PER_READ, cursor_at};
@@ -80,7 +80,11 @@ pub async fn serve(
     };
     let points = own.points.into_inner();
     let bytes = points.bytes();
-    points.leave_with(call);
+    if route.changes_nothing()
+        && let Err(error) = points.leave_with(call, REPLY_PATIENCE).await
+    {
+        return refuse(error);
+    }
     let is_small = bytes <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
     let print = move || {
         // A buffer that grew would be held twice while it moved.

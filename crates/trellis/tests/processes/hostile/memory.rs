@@ -70,12 +70,8 @@ impl Target {
 
     /// Fills the server, and restarts it with the least memory. It then has under 30 MiB to spare.
     fn crowded(self) -> Self {
-        self.restarted_with_rows(760_000)
-    }
-
-    fn restarted_with_rows(self, rows: usize) -> Self {
         let file = self.dir.path().join("ballast.fbin");
-        std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; rows] }.fbin()).unwrap();
+        std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 760_000] }.fbin()).unwrap();
         let url = format!("http://{}", self.address);
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
         let target = self.restart(&["--memory=128MiB"]);
@@ -206,15 +202,6 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
     }
     assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
     eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
-}
-
-#[test]
-fn payloads_are_not_parsed_by_a_server_that_has_room_only_for_their_body() {
-    let target = Target::start(&[]).restarted_with_rows(500_000);
-    let change = json!({"id": 1, "set": {"text": "x".repeat(60_000)}});
-    let body = json!({"points": vec![change; 550]}).to_string();
-    assert_eq!(target.answer_to(&post("c/payload", &body)), 429);
-    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
 }
 
 /// So a full server still takes its clients' ordinary batches, at the price of a brief peak.

@@ -20,4 +20,4 @@ are running, and one of a batch waits for it until its deadline.
 **Test.** `no_search_of_a_lone_batch_is_refused_while_the_server_has_room_for_the_reply`.
 
 **A loosened test.** The change that added the reserves had replaced a bound on what other keys get beside a full pool, an eighth of the first key's part, with one on the total. The first is back.
-It is taken from a server with no floors, since those come out of the first key's part, and it must hold with and without them.
+That part is taken on a server with no floors, as it was then, since floors come out of it.

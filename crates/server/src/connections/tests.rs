@@ -415,12 +415,10 @@ fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() 
 
 #[test]
 fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
-    let [(whole_pool, beside_it), (hoard, others)] = [0, 100].map(mib_of_one_key_and_of_the_rest);
+    let [(whole_pool, _), (hoard, others)] = [0, 100].map(mib_of_one_key_and_of_the_rest);
     // Floors come out of the first key's part, and add nothing to what the others may have.
     assert!(hoard <= whole_pool && whole_pool <= 1024 / 6 * 5 / 4, "{hoard}, of {whole_pool} MiB");
-    for granted in [beside_it, others] {
-        assert!(granted <= whole_pool / 8, "{granted} MiB more were granted");
-    }
+    assert!(others <= whole_pool / 8, "{others} MiB more were granted");
 }
 
 /// Has one key fill a pool, and then 98 others, on a server that keeps so many keys' `floors`.

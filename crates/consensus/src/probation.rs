@@ -1,7 +1,7 @@
 //! A restarted server's wait to hear that its disk is not old.
 //!
-//! A read quorum of each logged committee must vouch for the disk, however long that takes. A notary
-//! that has been removed or has lost its disk does not count. If that leaves too few, or the log names
+//! A server of every write quorum of each logged committee must vouch for the disk, however long that takes.
+//! One that has been removed or has lost its disk does not count. If that leaves too few, or the log names
 //! no committee, then every server of the cluster must vouch.
 //!
 //! So must they if the disk has a group's only vote. Any other old replica needs a second voter, which knows
@@ -60,7 +60,7 @@ impl Jury<'_> {
     /// The incarnation in which a server was a notary of the disk. It is a surer guide than the claims
     /// that the disk has saved, since a disk goes on hearing of others while it waits.
     fn logged(&self, server: ServerId) -> Option<Incarnation> {
-        let logged = self.committees?.current.members.get(&server).copied();
+        let logged = self.committees?.current.incarnation_of(server);
         logged.filter(|&logged| logged != Incarnation::default())
     }
 }
@@ -113,9 +113,10 @@ impl Probation {
         self.boots.insert(witness, claim.boot_id);
     }
 
-    /// The claim with which a member of a committee has vouched, if it still has what it saved as one.
+    /// The claim with which a notary or a deputy has vouched, if it still has what it saved as one.
     fn word_of(&self, notary: ServerId, committee: &Committee) -> Option<Claim> {
-        self.vouched.get(&notary)?.filter(|claim| claim.incarnation == committee.members[&notary])
+        let logged = committee.incarnation_of(notary)?;
+        self.vouched.get(&notary)?.filter(|claim| claim.incarnation == logged)
     }
 
     pub fn is_stand_in(&self, server: ServerId, jury: &Jury) -> bool {
@@ -138,13 +139,13 @@ impl Probation {
             && !(jury.is_removed)(server)
     }
 
-    /// How many more of a committee's members must vouch.
-    fn shortfall(&self, committee: &Committee, jury: &Jury) -> usize {
-        let counts =
-            |notary| self.word_of(notary, committee).is_some() && !(jury.is_removed)(notary);
-        let is_excused = |notary| jury.required.waived.contains(&notary);
-        let unexcused = committee.count(|notary| !counts(notary) && !is_excused(notary));
-        committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
+    /// The notaries and deputies of which more must vouch, even if the `assumed` ones do.
+    fn lacking(&self, jury: &Jury, assumed: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+        let lacking_in = |committee: &Committee| {
+            let counts = |id| self.word_of(id, committee).is_some() && !(jury.is_removed)(id);
+            committee.lacking(|id| counts(id) || assumed(id), |id| jury.required.waived.contains(&id))
+        };
+        jury.committees.into_iter().flat_map(Committees::both).flat_map(lacking_in).collect()
     }
 
     /// The notaries that were up when the disk last ran, unless their word so far would stand even if one
@@ -162,24 +163,20 @@ impl Probation {
     /// Whether the disk is sure to have all that was notarised, without any word from an operator.
     pub fn is_proven(&self, jury: Jury) -> bool {
         let jury = Jury { required: &RequiredWitnesses::default(), ..jury };
-        jury.committees.is_some_and(|all| all.both().all(|one| self.shortfall(one, &jury) == 0))
+        jury.committees.is_some() && self.lacking(&jury, |_| false).is_empty()
     }
 
     fn waits_for_all(&self, jury: &Jury) -> bool {
-        let is_out_of_reach = |committee: &Committee| {
-            committee.count(|notary| self.is_silent(notary, jury)) < self.shortfall(committee, jury)
-        };
         jury.has_only_vote
             || self.is_forgotten(jury)
-            || jury.committees.is_none_or(|committees| committees.both().any(is_out_of_reach))
+            || jury.committees.is_none()
+            || !self.lacking(jury, |server| self.is_silent(server, jury)).is_empty()
     }
 
     /// The servers of which some or all must still vouch for the disk, with no time-out.
     pub fn awaited(&self, jury: &Jury) -> BTreeSet<ServerId> {
-        let committees = jury.committees.into_iter().flat_map(Committees::both);
-        let short = committees.filter(|committee| self.shortfall(committee, jury) > 0);
         let mut needed = &self.partners_of_copy | &jury.required.servers;
-        needed.extend(short.flat_map(Committee::servers));
+        needed.extend(self.lacking(jury, |_| false));
         needed.extend(jury.committees.into_iter().flat_map(|all| self.unconfirmed_notaries(all)));
         if self.waits_for_all(jury) {
             needed.extend(jury.peers.listed());

@@ -18,7 +18,7 @@ pub(crate) struct WitnessList {
 impl WitnessList {
     /// Such a list is a committee with a write quorum of one, so a restart waits for all of it.
     pub fn into_committees(self) -> Committees {
-        let committee = |members| Committee { members, write_quorum: 1 };
+        let committee = |members| Committee { members, write_quorum: 1, ..Committee::default() };
         let next = (!self.pending.is_empty()).then(|| committee(self.pending));
         Committees::new(committee(self.confirmed), next)
     }

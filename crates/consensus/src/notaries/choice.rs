@@ -17,7 +17,8 @@ const MAX_NOTARIES: usize = 5;
 const MAX_LOST_TOGETHER: usize = 2;
 /// A notary that is down gives way to a running server after this long.
 const BRIEF_TICKS: u32 = 2;
-/// It is logged as absent after this long, which is more than a power cut takes to reach every server.
+/// It is logged as absent after this long, and a deputy is dropped. That is more than a power cut takes to
+/// reach every server.
 const AWAY_TICKS: u32 = 5;
 /// With nobody to take its place it is kept for this long, since it may return as another fails.
 const LONG_TICKS: u32 = 100;
@@ -62,7 +63,8 @@ impl Choice {
                 Outage { down_ticks, unable_ticks: next(peers.can_save(server), unable_ticks) },
             )
         };
-        self.outages = current.servers().map(count).collect();
+        let ailing = current.everyone().filter(|&server| !peers.can_save(server));
+        self.outages = ailing.map(count).collect();
     }
 
     /// The best committee to follow `current`.
@@ -82,9 +84,17 @@ impl Choice {
         }
         let incarnation = |server| match peers.status(server) {
             Some(peer) => (server, peer.incarnation),
-            None => (server, current.members.get(&server).copied().unwrap_or_default()),
+            None => (server, current.incarnation_of(server).unwrap_or_default()),
         };
-        Committee::of(chosen.into_iter().map(incarnation).collect())
+        let mut best = Committee::of(chosen.iter().copied().map(incarnation).collect());
+        if chosen.len() == MAX_NOTARIES && candidates.format >= FormatVersion::PRECONDITIONS {
+            let running = peers.listed().filter(|&server| peers.is_up(server));
+            let others = running.chain(current.everyone().filter(|&server| !self.is_away(server)));
+            let deputies = others.filter(|id| !chosen.contains(id) && !(candidates.is_gone)(*id));
+            best.deputies = deputies.map(incarnation).collect();
+            best.large_zone = large_zone(&best, peers);
+        }
+        best
     }
 
     pub fn is_away(&self, server: ServerId) -> bool {
@@ -165,6 +175,19 @@ impl Choice {
             _ => down_ticks >= LONG_TICKS,
         }
     }
+}
+
+/// The servers of a zone that a restart could do without, were it not a write quorum with deputies.
+fn large_zone(committee: &Committee, peers: &Peers) -> BTreeSet<ServerId> {
+    let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+    for (zone, server) in committee.everyone().filter_map(|id| Some((peers.zones.get(&id)?, id))) {
+        zones.entry(zone).or_default().insert(server);
+    }
+    let is_large = |zone: &BTreeSet<ServerId>| {
+        let is_inside = |server| zone.contains(&server);
+        committee.has_quorum_with_deputies(is_inside) && !committee.has_quorum_of_members(is_inside)
+    };
+    zones.into_values().find(is_large).unwrap_or_default()
 }
 
 fn count_among(servers: &[ServerId], set: &BTreeSet<ServerId>) -> usize {

@@ -8,23 +8,39 @@ use trellis_types::format::Since;
 
 use crate::witness::Incarnation;
 
-/// Any [write quorum](Self::write_quorum) of a committee shares a member with any
-/// [read quorum](Self::read_quorum).
+/// A write quorum is half of the members, or half of the members and deputies together. A restart
+/// [hears from](Self::lacking) a server of every write quorum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Committee {
     /// Each with the incarnation in which it was last heard. A later one has forgotten what it saved.
     pub members: BTreeMap<ServerId, Incarnation>,
     /// How many members must save a position.
     pub write_quorum: u8,
+    /// The other running servers, each with its incarnation likewise.
+    #[serde(with = "Since::<8>")]
+    pub deputies: BTreeMap<ServerId, Incarnation>,
+    /// These are no write quorum by themselves, although they are half of all. They share a zone, which a
+    /// restart must be able to do without.
+    #[serde(with = "Since::<8>")]
+    pub large_zone: BTreeSet<ServerId>,
 }
 
 impl Committee {
     pub fn of(members: BTreeMap<ServerId, Incarnation>) -> Self {
-        Self { write_quorum: members.len().div_ceil(2) as u8, members }
+        Self { write_quorum: members.len().div_ceil(2) as u8, members, ..Self::default() }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + Clone {
         self.members.keys().copied()
+    }
+
+    /// The members and the deputies.
+    pub fn everyone(&self) -> impl Iterator<Item = ServerId> + Clone {
+        self.servers().chain(self.deputies.keys().copied())
+    }
+
+    pub fn incarnation_of(&self, server: ServerId) -> Option<Incarnation> {
+        self.members.get(&server).or(self.deputies.get(&server)).copied()
     }
 
     pub fn count(&self, test: impl Fn(ServerId) -> bool) -> usize {
@@ -32,12 +48,40 @@ impl Committee {
     }
 
     /// How many members must vouch for the disk after a restart.
-    pub fn read_quorum(&self) -> usize {
+    fn read_quorum(&self) -> usize {
         self.members.len().saturating_sub(self.write_quorum.into()) + 1
     }
 
     pub fn has_write_quorum(&self, has_saved: impl Fn(ServerId) -> bool) -> bool {
+        self.has_quorum_of_members(&has_saved) || self.has_quorum_with_deputies(has_saved)
+    }
+
+    pub fn has_quorum_of_members(&self, has_saved: impl Fn(ServerId) -> bool) -> bool {
         self.count(has_saved) >= self.write_quorum.max(1).into()
+    }
+
+    pub fn has_quorum_with_deputies(&self, has_saved: impl Fn(ServerId) -> bool) -> bool {
+        let savers = || self.everyone().filter(|&server| has_saved(server));
+        !self.deputies.is_empty()
+            && 2 * savers().count() >= self.members.len() + self.deputies.len()
+            && savers().any(|server| !self.large_zone.contains(&server))
+    }
+
+    /// The servers of which more must vouch for the disk after a restart. If the excused ones leave too few,
+    /// all of the rest must.
+    pub fn lacking(
+        &self,
+        has_vouched: impl Fn(ServerId) -> bool,
+        is_excused: impl Fn(ServerId) -> bool,
+    ) -> Vec<ServerId> {
+        let owes = |&server: &ServerId| !has_vouched(server) && !is_excused(server);
+        if self.has_quorum_with_deputies(|server| !has_vouched(server)) {
+            self.everyone().filter(owes).collect()
+        } else if self.count(&has_vouched) < self.read_quorum() {
+            self.servers().filter(owes).collect()
+        } else {
+            Vec::new()
+        }
     }
 
     /// Whether enough members have saved the record that names this committee's successor. If too few
@@ -53,8 +97,12 @@ impl Committee {
 
     /// Whether every write quorum of `next` is one of this committee too.
     pub fn covers(&self, next: &Self) -> bool {
+        let has_same_deputies = next.deputies.keys().eq(self.deputies.keys())
+            && next.members.len() == self.members.len()
+            && next.large_zone == self.large_zone;
         next.write_quorum >= self.write_quorum
             && next.servers().all(|server| self.members.contains_key(&server))
+            && (next.deputies.is_empty() || has_same_deputies)
     }
 }
 

@@ -4,6 +4,9 @@
 //! once a write quorum of them has saved it. After a restart a read quorum must vouch for the disk
 //! (see `probation`), so a disk from before a notarised position is always found to be old.
 //!
+//! All other running servers are logged as **deputies**. If too few notaries answer, half of the notaries
+//! and deputies together are a write quorum too. So over half of them must also vouch after a restart.
+//!
 //! A committee is replaced in two steps. The log first names both, and once both have saved that
 //! record's position it names only the new one. So whichever committee an old disk names, that one
 //! either has every later notarised position, or knows of the record that replaced it.
@@ -28,6 +31,8 @@ use crate::witness::BootId;
 
 /// After this long without a quorum, even the notaries that seem unable to save are asked.
 const OVERDUE_TICKS: u32 = 2;
+/// After this long, so are the deputies.
+const DEPUTIES_TICKS: u32 = 10;
 /// After this long, the wait is reported.
 const STUCK_TICKS: u32 = 20;
 
@@ -180,9 +185,12 @@ impl Notaries {
         }
         // Every sync takes some room, which a nearly full disk may need in order to catch up.
         let can_save = |notary| peers.can_save(notary);
-        let asks_all = self.waited_ticks >= OVERDUE_TICKS
-            || !committees.both().all(|committee| committee.has_write_quorum(can_save));
-        let mut notaries = Vec::from_iter(committees.servers());
+        let are_too_few = !committees.both().all(|one| one.has_quorum_of_members(can_save));
+        let asks_all = are_too_few || self.waited_ticks >= OVERDUE_TICKS;
+        let mut notaries = committees.servers();
+        if are_too_few || self.waited_ticks >= DEPUTIES_TICKS {
+            notaries.extend(committees.both().flat_map(Committee::everyone));
+        }
         notaries.retain(|&notary| {
             let progress = self.progress.entry(notary).or_default();
             let is_due = progress.asked < wanted && (asks_all || can_save(notary));
@@ -191,7 +199,7 @@ impl Notaries {
             }
             is_due
         });
-        notaries
+        Vec::from_iter(notaries)
     }
 
     pub fn handle_receipt(&mut self, notary: ServerId, position: u64) {
@@ -210,10 +218,10 @@ impl Notaries {
         }
     }
 
-    /// If messages have long been waiting, the notaries of which more must answer.
+    /// If messages have long been waiting, the notaries and deputies of which more must answer.
     pub fn awaited(&self) -> Vec<ServerId> {
         let stuck = self.committees.iter().filter(|_| self.waited_ticks >= STUCK_TICKS);
-        let notaries = stuck.flat_map(|committees| committees.current.servers());
+        let notaries = stuck.flat_map(|committees| committees.current.everyone());
         notaries.filter(|&notary| self.saved_by(notary) <= self.notarised).collect()
     }
 }

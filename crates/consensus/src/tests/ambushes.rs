@@ -82,9 +82,18 @@ fn ambush(trial: &mut Trial) {
 
 #[test]
 fn a_volume_that_goes_back_and_meets_only_the_third_replica_never_loses_a_write() {
+    ambush_clusters_of(&[3, 4, 5, 6, 9]);
+}
+
+#[test]
+fn a_volume_that_goes_back_among_deputies_never_loses_a_write() {
+    ambush_clusters_of(&[7, 8, 9, 11]);
+}
+
+fn ambush_clusters_of(sizes: &[usize]) {
     for seed in seeds() {
         println!("seed {seed}");
-        let mut cluster = Cluster::new([3, 4, 5, 6, 9][seed as usize % 5], seed);
+        let mut cluster = Cluster::new(sizes[seed as usize % sizes.len()], seed);
         cluster.create(GROUPS[0], &[0, 1, 2]);
         let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2])]);
         let has_read_replicas = cluster.servers.len() == SERVERS && seed % 2 == 0;

@@ -8,9 +8,19 @@ use trellis_types::PartitionId;
 use super::cluster::{Cluster, GROUP, ids, ms};
 use crate::RequiredWitnesses;
 
-const RESUMES_WITHIN: Duration = ms(3000);
+pub const RESUMES_WITHIN: Duration = ms(3000);
 /// Longer than a silent notary is kept in these tests.
 const LONG: Duration = ms(14_000);
+
+/// A cluster whose first three servers have the group, and in which all have chosen their notaries.
+pub fn at_rest(size: usize, zones: Option<usize>, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(size, seed);
+    cluster.zones = zones;
+    cluster.cut_power(|_| false);
+    let mut cluster = cluster.and_group(&[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    cluster
+}
 
 /// Strikes clusters of each size with `fault`, which is given two servers and a pause, and checks that a
 /// write is saved if two voters can still save.
@@ -19,11 +29,7 @@ fn assert_serves(sizes: &[usize], fault: fn(&mut Cluster, usize, usize, Duration
         let pairs = (0..size).flat_map(|a| (0..size).map(move |b| (a, b))).filter(|(a, b)| a != b);
         let cases = pairs.flat_map(|pair| [ms(0), ms(600), LONG].map(|pause| (pair, pause)));
         for (seed, ((a, b), pause)) in cases.enumerate() {
-            let mut cluster = Cluster::new(size, seed as u64);
-            cluster.zones = Some(3);
-            cluster.cut_power(|_| false);
-            let mut cluster = cluster.and_group(&[0, 1, 2]);
-            cluster.run_for(ms(1000));
+            let mut cluster = at_rest(size, Some(3), seed as u64);
             fault(&mut cluster, a, b, pause);
             let can_save =
                 |&s: &usize| cluster.is_running(s) && cluster.servers[s].sync_time < LONG;
@@ -37,7 +43,7 @@ fn assert_serves(sizes: &[usize], fault: fn(&mut Cluster, usize, usize, Duration
 
 impl Cluster {
     /// Restarts the running servers together, apart from those that go missing.
-    fn cut_power(&mut self, is_missing: impl Fn(usize) -> bool) {
+    pub fn cut_power(&mut self, is_missing: impl Fn(usize) -> bool) {
         let running = Vec::from_iter((0..self.servers.len()).filter(|&s| self.is_running(s)));
         running.iter().for_each(|&server| self.kill(server));
         running.into_iter().filter(|&server| !is_missing(server)).for_each(|s| self.start(s));
@@ -127,7 +133,7 @@ fn it_serves_after_two_power_cuts_from_which_a_server_does_not_return() {
 
 #[test]
 fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
-    assert_serves(&[6, 9], |cluster, a, _, pause| {
+    assert_serves(&[6, 7, 8, 9], |cluster, a, _, pause| {
         cluster.cut_power(|server| server % 3 == a % 3);
         cluster.run_for(pause);
         cluster.cut_power(|_| false);
@@ -136,7 +142,7 @@ fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
 
 #[test]
 fn it_serves_after_a_power_cut_from_which_two_servers_do_not_return() {
-    assert_serves(&[6, 9], |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server)));
+    assert_serves(&[6, 7, 9], |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server)));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod ambushes;
 mod cluster;
+mod deputies;
 mod disks;
 mod failover;
 mod garbage;

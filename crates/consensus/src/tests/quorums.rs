@@ -97,7 +97,8 @@ fn a_new_committee_counts_only_once_the_old_one_knows_of_it() {
         (0..2).for_each(|at| cluster.act(at, |p| p.groups.require_witnesses(required.clone())));
         cluster.run_for(ms(300));
     };
-    let mut cluster = Cluster::with_group(9, &[0, 1, 2]);
+    // Five of nine would be a quorum with deputies, and would need no word of the old committee.
+    let mut cluster = Cluster::with_group(10, &[0, 1, 2]);
     drain(&mut cluster, &[6, 7, 8]);
     cluster.run_for(ms(2000));
     let old = cluster.servers[1].disk.clone();

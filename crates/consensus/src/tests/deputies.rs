@@ -1,0 +1,88 @@
+//! Half of all servers stand in for a server's notaries, and a restart asks over half.
+
+use trellis_types::format::FormatVersion;
+
+use super::cluster::{Cluster, GROUP, ids, ms};
+use super::host::Disk;
+use super::majorities::{RESUMES_WITHIN, at_rest};
+
+/// Every way to choose `count` of `size` servers that takes server 2, and spares servers 0 and 1.
+fn choices(size: usize, count: usize) -> impl Iterator<Item = Vec<usize>> {
+    let masks = (0..1_usize << size).filter(move |m| m & 7 == 4 && m.count_ones() == count as u32);
+    masks.map(move |mask| (0..size).filter(|server| mask >> server & 1 == 1).collect())
+}
+
+#[test]
+fn two_replicas_serve_after_any_minority_dies_and_after_a_power_cut_that_follows() {
+    for (size, zones) in [(7, None), (8, Some(3)), (9, None), (9, Some(3)), (11, Some(3))] {
+        for (seed, dead) in (3..=(size - 1) / 2).flat_map(|count| choices(size, count)).enumerate() {
+            let mut cluster = at_rest(size, zones, seed as u64);
+            dead.iter().for_each(|&server| cluster.kill(server));
+            assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");
+            cluster.run_for(ms(3000));
+            cluster.cut_power(|_| false);
+            assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");
+        }
+    }
+}
+
+#[test]
+fn two_replicas_serve_while_three_notaries_have_hung_disks() {
+    let mut cluster = at_rest(9, None, 1);
+    (2..5).for_each(|server| cluster.servers[server].sync_time = ms(1_000_000));
+    cluster.write();
+}
+
+/// Server 1 saves a write while three of its notaries and one deputy are down. The power then fails, and it
+/// goes back to before that, beside those four.
+fn roll_back_beside_the_ignorant() -> Cluster {
+    let mut cluster = at_rest(9, None, 1);
+    assert_eq!(Vec::from_iter(cluster.groups(1).notaries()), ids(&[0, 2, 3, 4, 5]));
+    let old = cluster.servers[1].disk.clone();
+    [2, 3, 4, 8].into_iter().for_each(|server| cluster.kill(server));
+    cluster.write();
+    (0..9).for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    cluster.restart_with(1, old);
+    [2, 3, 4, 8].into_iter().for_each(|server| cluster.start(server));
+    cluster
+}
+
+#[test]
+fn a_disk_from_before_deputies_stood_in_waits_although_most_of_its_notaries_vouch() {
+    let mut cluster = roll_back_beside_the_ignorant();
+    let incarnation = cluster.groups(1).incarnation();
+    cluster.assert_waits(1, &[0, 5, 6, 7]);
+    cluster.start(7);
+    cluster.wait_until("it is found old", |c| c.groups(1).incarnation() != incarnation);
+    [0, 5, 6].into_iter().for_each(|server| cluster.start(server));
+    cluster.write();
+}
+
+#[test]
+fn a_deputy_without_its_disk_vouches_for_nothing() {
+    for (volume, awaited) in [(0, &[0, 5, 6][..]), (1, &[0, 5, 6, 7])] {
+        let mut cluster = roll_back_beside_the_ignorant();
+        cluster.servers[7].volume = volume;
+        cluster.restart_with(7, Disk::new());
+        cluster.assert_waits(1, awaited);
+    }
+}
+
+/// A restart must do without that zone, which is half of server 1's peers.
+#[test]
+fn one_zone_alone_stands_in_for_no_notaries() {
+    let mut cluster = at_rest(7, Some(3), 1);
+    [2, 4, 5].into_iter().for_each(|server| cluster.kill(server));
+    assert_eq!(cluster.try_write(GROUP, ms(15_000)), None);
+    assert_eq!(cluster.groups(1).awaited_witnesses(), ids(&[2, 4, 5]));
+}
+
+#[test]
+fn format_7_has_no_deputies() {
+    let mut cluster = at_rest(9, None, 1);
+    (0..9).for_each(|at| cluster.act(at, |p| p.groups.set_format(FormatVersion::FLOOR)));
+    cluster.run_for(ms(1000));
+    (2..5).for_each(|server| cluster.kill(server));
+    assert_eq!(cluster.try_write(GROUP, ms(5000)), None);
+}

@@ -69,10 +69,12 @@ impl Groups {
         }
 
         let Some(member) = envelope.addressee() else { return };
-        // The sender may be about to revive the group, and too far behind to know of the replica here.
+        // The sender may be about to revive the group, and too far behind to know of the replica here. A
+        // member hears from that anyway, and would take this for its leader's resignation.
         if let (Some(later), GroupMessage::Heartbeat(beat)) =
             (self.groups.get(&id), &envelope.message)
             && hosted_serial > Some(to.serial)
+            && later.membership().get(from).is_none()
             && self.predates_loss(id)
             && matches!(beat.sender_role, SenderRole::Neither)
         {

@@ -174,3 +174,17 @@ fn servers_that_were_rebuilt_on_new_volumes_vouch_for_one_that_was_away() {
     cluster.start(3);
     cluster.wait_until("it takes part", |c| c.groups(3).is_admitted());
 }
+
+/// The last replica starts from the first checkpoint, so it greets members that its leader has replaced. The
+/// seeds vary when in the leader's tick that happens.
+#[test]
+fn a_replica_that_knows_only_its_leaders_predecessor_catches_up() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::new(3, seed).and_group(&[0, 1, 2]);
+        cluster.servers.iter_mut().for_each(|server| server.link_delay = ms(10));
+        for server in 0..3 {
+            cluster.restart_with(server, Disk::new());
+            wait_for_three_voters(&mut cluster);
+        }
+    }
+}

@@ -22,6 +22,7 @@ mod lease;
 mod log;
 mod membership;
 mod notaries;
+mod outages;
 mod output;
 mod peer_distance;
 mod peer_latency;

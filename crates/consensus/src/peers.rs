@@ -339,6 +339,13 @@ impl Peers {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))
     }
 
+    /// For how many ticks each live peer that reports an outage of `server` has found it down.
+    pub fn reported_outages(&self, server: ServerId) -> impl Iterator<Item = u32> {
+        let heartbeats = self.peers.values().filter_map(Peer::live_heartbeat);
+        let outages = heartbeats.flat_map(|heartbeat| &heartbeat.outages);
+        outages.filter(move |(id, _)| *id == server).map(|&(_, ticks)| ticks)
+    }
+
     pub fn suspect(&mut self, server: ServerId) {
         self.peers.entry(server).and_modify(|peer| peer.has_hung_up = true);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
@@ -500,6 +507,7 @@ impl Peers {
                 spiking_peers: self.spiking_peers.clone(),
                 verdict: peer.verdict,
                 hearsay: None,
+                outages: Vec::new(),
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Since;
 
 use crate::GroupId;
 use crate::lease::{Grant, LeaseReport, Stamp};
@@ -104,6 +105,9 @@ pub(crate) struct ServerHeartbeat {
     /// The last claim that the sender knows of a server that is down. If it names the addressee, it is of
     /// another incarnation, which the sender heard of before the present one.
     pub hearsay: Option<Box<(ServerId, Claim)>>,
+    /// The servers that are down, each with for how many ticks. See [`crate::outages`].
+    #[serde(with = "Since::<8>")]
+    pub outages: Vec<(ServerId, u32)>,
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat

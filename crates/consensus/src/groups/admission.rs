@@ -212,7 +212,7 @@ impl Groups {
     }
 
     pub(super) fn revise_notaries(&mut self, is_leaving: bool) {
-        let Self { config, peers, required, is_removed, .. } = self;
+        let Self { config, peers, outages, required, is_removed, .. } = self;
         let voters = self.groups.values().flat_map(|group| group.membership().voters());
         let candidates = Candidates {
             me: config.server,
@@ -221,6 +221,7 @@ impl Groups {
             required,
             is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
             dead_ticks: config.dead_after.div_duration_f32(TICK) as u32,
+            outages,
             is_leaving,
             format: self.format,
         };
@@ -239,8 +240,8 @@ impl Groups {
         };
         tracing::warn!(
             ?servers,
-            "{what}; if one is gone for good, restart this server with --without-witness ID; see \
-             \"Requiring a witness\" in docs/operations.md"
+            "{what}; only if one is gone for good, and this server's volume has not been restored, \
+             restart this server with --without-witness ID; see \"Requiring a witness\" in docs/operations.md"
         );
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{TICK, TICKS_PER_SECOND};
 use trellis_types::{Moment, ServerId};
 
@@ -144,6 +145,7 @@ impl Groups {
         let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
         self.peers.tick(self.ticks, &neighbours);
         self.peers.judge_steadiness(now);
+        self.outages.tick(self.ticks, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) && !self.is_disk_full {
             self.save_witness();
@@ -327,6 +329,9 @@ impl Groups {
             let other =
                 beat.verdict.and_then(|on| self.witness.first_known_instead(to, on.boot_id));
             beat.hearsay = other.map(|claim| Box::new((to, claim))).or(beat.hearsay.take());
+            if self.format >= FormatVersion::PRECONDITIONS {
+                beat.outages = self.outages.report();
+            }
         }
         if matches!(self.admission, Admission::Left) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
+use trellis_types::timing::ticks;
 use trellis_types::{ClockReading, Moment, ServerId};
 
 use self::admission::Admission;
@@ -18,6 +19,7 @@ use crate::group::{Group, LogTip};
 use crate::log::{BadLog, Doubt, LogRecord, Recovery};
 use crate::membership::{GroupMember, Membership, Refounded};
 use crate::notaries::{Notaries, Receipt};
+use crate::outages::Outages;
 use crate::output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
@@ -49,6 +51,7 @@ pub struct Groups {
     /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
+    outages: Outages,
     effects: Effects,
     /// This server's receipts as a notary, each with the batch that must be synced first.
     owed_receipts: VecDeque<(u64, ServerId, Receipt)>,
@@ -105,6 +108,7 @@ impl Groups {
             groups,
             retired,
             peers,
+            outages: Outages::default(),
             effects: Effects::new(log),
             owed_receipts: VecDeque::new(),
             is_disk_full: false,
@@ -626,6 +630,11 @@ impl Groups {
     /// A peer's status, or `None` if nothing has been heard from it in this boot.
     pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         self.peers.status(server)
+    }
+
+    /// For how long a server has been down, even if that began before this server restarted.
+    pub fn down_for(&self, server: ServerId) -> Duration {
+        ticks(self.outages.down_ticks(server))
     }
 
     /// A peer's incarnation when it was last heard of, even if that was before this server restarted.

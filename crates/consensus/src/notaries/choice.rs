@@ -8,6 +8,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::timing::SILENCE_TICKS;
 
 use super::Committee;
+use crate::outages::Outages;
 use crate::peers::Peers;
 use crate::probation::RequiredWitnesses;
 
@@ -35,12 +36,13 @@ pub(crate) struct Candidates<'a> {
     pub is_gone: &'a dyn Fn(ServerId) -> bool,
     /// After this long, the cluster gives up on a server that is down.
     pub dead_ticks: u32,
+    pub outages: &'a Outages,
     /// This server is about to stop.
     pub is_leaving: bool,
     pub format: FormatVersion,
 }
 
-/// For how many ticks a notary has been down, and for how many it has been unable to save.
+/// For how many ticks a notary has been down, and unable to save, while this server has taken part.
 #[derive(Clone, Copy, Debug, Default)]
 struct Outage {
     down_ticks: u32,
@@ -112,7 +114,11 @@ impl Choice {
         // The first committee takes silent servers too, lest all depend on the first that is heard.
         let others = peers.listed().filter(|&id| peers.is_up(id) || current.members.is_empty());
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
-        pool.retain(|id| !is_gone(*id) && (!draining.contains(id) || partners.contains(id)));
+        // A draining notary is a spare for as long as it runs. Its removal must leave a quorum, though.
+        let has_spares =
+            current.has_write_quorum(|id| peers.can_save(id) && !draining.contains(&id));
+        let stays = |id| partners.contains(&id) || has_spares && current.members.contains_key(&id);
+        pool.retain(|&id| !is_gone(id) && (!draining.contains(&id) || stays(id)));
 
         // Partners give way to other servers only if that lets the dispensable ones be lost.
         let spared = pool.difference(dispensable).count();
@@ -171,7 +177,7 @@ impl Choice {
             2 | 4 if candidates.is_leaving => !peers.is_heard(server),
             2 | 4 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
             // Three are the fewest of which a restart can do without any one.
-            3 => down_ticks >= candidates.dead_ticks.max(LONG_TICKS),
+            3 => candidates.outages.down_ticks(server) >= candidates.dead_ticks.max(LONG_TICKS),
             _ => down_ticks >= LONG_TICKS,
         }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use trellis_types::PartitionId;
+use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use crate::RequiredWitnesses;
@@ -275,4 +275,40 @@ fn two_replicas_with_too_few_notaries_say_whom_they_wait_for_and_resume_with_any
     cluster.start(3);
     assert!(cluster.write() < RESUMES_WITHIN);
     assert_eq!(cluster.groups(0).awaited_witnesses(), []);
+}
+
+#[test]
+fn it_serves_after_two_of_five_die_while_a_third_is_being_drained() {
+    let mut cluster = at_rest(5, None, 1);
+    let required = RequiredWitnesses { draining: [ServerId(4)].into(), ..Default::default() };
+    (0..5).for_each(|at| cluster.act(at, |p| p.groups.require_witnesses(required.clone())));
+    cluster.run_for(ms(1000));
+    [2, 3].into_iter().for_each(|server| cluster.hang_up(server));
+    assert!(cluster.write() < RESUMES_WITHIN);
+}
+
+#[test]
+fn a_server_that_could_not_go_on_without_a_draining_notary_drops_it_in_time() {
+    let mut cluster = at_rest(4, None, 1);
+    let required = RequiredWitnesses { draining: [ServerId(3)].into(), ..Default::default() };
+    (0..4).for_each(|at| cluster.act(at, |p| p.groups.require_witnesses(required.clone())));
+    for server in [2, 3] {
+        cluster.run_for(ms(1000));
+        cluster.hang_up(server);
+    }
+    assert!(cluster.write() < RESUMES_WITHIN);
+}
+
+#[test]
+fn it_serves_after_two_die_long_apart_although_all_others_restarted_in_between() {
+    let mut cluster = at_rest(4, None, 1);
+    cluster.kill(3);
+    for server in 0..3 {
+        cluster.run_for(LONG / 4);
+        cluster.hang_up(server);
+        cluster.start(server);
+    }
+    cluster.run_for(LONG / 4);
+    cluster.kill(2);
+    assert!(cluster.write() < RESUMES_WITHIN);
 }

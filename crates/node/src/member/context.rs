@@ -177,7 +177,7 @@ impl MemberContext {
 
 impl ClusterHealth for MemberContext {
     fn down_for(&self, server: ServerId) -> Option<Duration> {
-        let never_heard = self.now - self.liveness.started();
+        let never_heard = (self.now - self.liveness.started()).max(self.groups.down_for(server));
         let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
         let down = || self.now - self.liveness.down_since(server).unwrap_or(self.now);
         (!self.liveness.is_up(server)).then(|| silence().max(down()))

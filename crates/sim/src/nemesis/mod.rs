@@ -160,7 +160,11 @@ fn placements(world: &World) -> Vec<(PartitionId, Vec<usize>)> {
 /// Whether more servers are down than the guarantees cover, and over half of a machine's notaries are
 /// among them.
 fn may_lack_notaries(world: &World, machine: usize, down: &[usize]) -> bool {
-    let covered = if world.scenario.servers >= 5 { 2 } else { 1 };
+    let covered = match world.scenario.servers {
+        ..5 => 1,
+        servers @ 8.. if !world.scenario.upgrades => (servers - 1) / 2,
+        _ => 2,
+    };
     let node = world.machines[machine].process.as_ref().and_then(|process| process.node.inspect());
     let (Some((groups, _)), Some(view)) = (node, world.api_view(machine)) else { return false };
     let is_down = |id: &&ServerId| {

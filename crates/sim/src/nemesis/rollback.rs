@@ -48,7 +48,10 @@ mod tests {
 
     use super::*;
     use crate::checks::Rule;
+    use crate::nemesis::Fault;
+    use crate::rng::SeededRng;
     use crate::run::run_world;
+    use crate::scenario::Scenario;
 
     /// The rule that each of a few seeds breaks, if any, when its run begins with the roll-back.
     fn rules_broken(require_witness: bool) -> Vec<Option<Rule>> {
@@ -67,6 +70,23 @@ mod tests {
     #[test]
     fn an_unwitnessed_rollback_loses_nothing_by_default() {
         assert_eq!(rules_broken(false), [None; 6]);
+    }
+
+    /// No seed draws so many servers by itself.
+    #[test]
+    fn outages_and_bad_disks_lose_nothing_among_servers_that_have_deputies() {
+        let run = |seed| {
+            let mut rng = SeededRng::new(seed);
+            let drawn = Scenario::draw(seed, &mut rng);
+            let mut fault_kinds = vec![Fault::Outage, Fault::OldDisk, Fault::EmptyDisk];
+            if !drawn.gentle {
+                fault_kinds.extend([Fault::Split, Fault::Blackout]);
+            }
+            let scenario = Scenario { servers: 7 + seed as usize % 3, fault_kinds, ..drawn };
+            run_world(World::of(scenario, rng)).err().map(|breach| format!("seed {seed}: {breach}"))
+        };
+        let breaches: Vec<_> = (0..150).into_par_iter().filter_map(run).collect();
+        assert!(breaches.is_empty(), "{breaches:#?}");
     }
 
     #[test]

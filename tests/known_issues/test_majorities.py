@@ -23,7 +23,6 @@ def test_a_server_that_was_away_while_the_cluster_grew_waits_for_no_dead_one(lab
     promised(within(20, lambda: lab.saves("upsert", points([1]))))
 
 
-@known_issue(607)
 def test_a_partition_with_two_replicas_saves_though_three_of_nine_servers_are_dead(lab):
     lab.up(9, memory="256MiB")
     lab.create()

@@ -62,30 +62,41 @@ pub fn status(
                  {partition} than its peers; see \"Two histories\" in docs/operations.md"
             )
         }));
-        warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
-            let wait = match heartbeat.condition.is_admitted {
-                true => format!(
-                    "saves no write that a replica lacks until server {witness}, or another of its \
-                     notaries, answers"
-                ),
-                false if cx.liveness.is_up(*witness) => format!(
-                    "takes no part until server {witness}, or enough others, can confirm that its \
-                     disk is not old; server {witness} is up, so check that it can be reached and \
-                     has its own volume mounted, without which it counts as gone"
-                ),
-                false => format!(
-                    "takes no part until server {witness}, or enough others, can confirm that its \
-                     disk is not old"
-                ),
-            };
-            format!(
-                "server {server} {wait}; if server {witness} is gone for good, restart server \
-                 {server} with --without-witness {witness}; see \"Requiring a witness\" in \
-                 docs/operations.md"
-            )
-        }));
+        let awaited = heartbeat.condition.awaited_witnesses.iter();
+        let is_admitted = heartbeat.condition.is_admitted;
+        warnings.extend(awaited.map(|&witness| wait_for_witness(cx, server, is_admitted, witness)));
     }
     Status { metadata: cx.metadata.clone(), servers, partitions, warnings }
+}
+
+/// Says what a server waits for, and how to end the wait, the safest way first.
+fn wait_for_witness(
+    cx: &MemberContext,
+    server: ServerId,
+    is_admitted: bool,
+    witness: ServerId,
+) -> String {
+    let (wait, until) = match is_admitted {
+        true => ("saves no write that a replica lacks", "can save how far its log has got"),
+        false => ("takes no part", "can confirm that its disk is not old"),
+    };
+    let remedy = match (cx.liveness.is_up(witness), is_admitted) {
+        (false, _) => format!("start server {witness}, or mend its network"),
+        (true, true) => format!("server {witness} is up, so check whether its disk is hung or full"),
+        (true, false) => format!(
+            "server {witness} is up, so check that it can be reached and has its own volume \
+             mounted, without which it counts as gone"
+        ),
+    };
+    let proviso = match is_admitted {
+        true => "it has been stopped".into(),
+        false => format!("server {server} has not been restored from a snapshot or a copy"),
+    };
+    format!(
+        "server {server} {wait} until server {witness}, or enough others, {until}; {remedy}; only \
+         if server {witness} is gone for good, and {proviso}, restart server {server} with \
+         --without-witness {witness}; see \"Requiring a witness\" in docs/operations.md"
+    )
 }
 
 /// Whether a server is down, and the metadata has already given its place in a partition to another.

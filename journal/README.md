@@ -395,6 +395,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-605-log-on-a-hung-disk.md](bug-605-log-on-a-hung-disk.md): A log that could not be written stopped the server.
 - [bug-608-lone-server-and-names.md](bug-608-lone-server-and-names.md): A lone server never grew if its list had host names.
 - [bug-609-rebuilds-that-never-end.md](bug-609-rebuilds-that-never-end.md): A rebuild stayed on a hung disk, or never began.
+- [bug-606-five-waits.md](bug-606-five-waits.md): five waits for notaries, of which three cannot be removed.
+- [bug-607-dead-notaries.md](bug-607-dead-notaries.md): three dead servers of nine stopped partitions that had their majority.
 - [bug-610-creates-beside-a-dead-server.md](bug-610-creates-beside-a-dead-server.md): Imports and creates were refused beside one dead server of three.
 - [bug-611-hidden-format-mismatch.md](bug-611-hidden-format-mismatch.md): An empty server hid a mismatch of formats.
 - [bug-613-stopped-in-turn.md](bug-613-stopped-in-turn.md): servers that stopped in turn waited for the last.
@@ -403,6 +405,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-616-finalized-on-return.md](bug-616-finalized-on-return.md): An upgrade was finalized as soon as a crashed server returned.
 - [bug-617-votes-for-a-dead-candidate.md](bug-617-votes-for-a-dead-candidate.md): Voters waited four seconds for a candidate that had died.
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
+- [bug-622-leader-taken-for-resigned.md](bug-622-leader-taken-for-resigned.md): a rebuilt replica never followed its leader.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority (open).
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower (open).
 - [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone (open).

@@ -54,7 +54,7 @@ At first those voters only came last among partners, and [the audit](audit-of-no
 each other's partners, even within a zone, where no partition makes any. Now a third gives way to a server that is no partner, but only if that brings the committee down to two, which takes nine servers.
 In smaller clusters it would cost the slack against a second bad disk, and gain nothing.
 Only the test in virtual time shows that gain. The audit had in fact been killing [any three servers that stopped the metadata](audit-of-aliases-and-backups.md), and with true voters it passes either way.
-Three notaries of one server that die together still stop its partitions that have lost a replica.
+If three notaries of one server die together, [deputies](bug-607-dead-notaries.md) stand in.
 A notary that is down gives way to a running server at once. With nobody to replace it:
 
 | Committee | It is dropped after | Why |

@@ -10,7 +10,7 @@ use crate::RequiredWitnesses;
 
 pub const RESUMES_WITHIN: Duration = ms(3000);
 /// Longer than a silent notary is kept in these tests.
-const LONG: Duration = ms(14_000);
+pub const LONG: Duration = ms(14_000);
 
 /// A cluster whose first three servers have the group, and in which all have chosen their notaries.
 pub fn at_rest(size: usize, zones: Option<usize>, seed: u64) -> Cluster {
@@ -119,6 +119,17 @@ fn it_serves_after_a_restart_and_a_cut_beside_a_hung_disk() {
         cluster.isolate(b);
         cluster.run_for(LONG);
         cluster.cuts.clear();
+    });
+}
+
+#[test]
+fn it_serves_after_a_disk_hangs_while_another_server_is_down() {
+    assert_serves(&[4, 5, 6], |cluster, a, b, pause| {
+        cluster.hang_up(b);
+        cluster.run_for(pause);
+        cluster.servers[a].sync_time = 100 * LONG;
+        cluster.start(b);
+        cluster.write();
     });
 }
 

@@ -3,6 +3,7 @@
 mod ambushes;
 mod cluster;
 mod deputies;
+mod dilemmas;
 mod disks;
 mod failover;
 mod garbage;

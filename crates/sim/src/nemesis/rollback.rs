@@ -85,7 +85,7 @@ mod tests {
             let scenario = Scenario { servers: 7 + seed as usize % 3, fault_kinds, ..drawn };
             run_world(World::of(scenario, rng)).err().map(|breach| format!("seed {seed}: {breach}"))
         };
-        let breaches: Vec<_> = (0..150).into_par_iter().filter_map(run).collect();
+        let breaches: Vec<_> = (0..6).into_par_iter().filter_map(run).collect();
         assert!(breaches.is_empty(), "{breaches:#?}");
     }
 

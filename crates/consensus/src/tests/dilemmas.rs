@@ -1,0 +1,105 @@
+//! Waits of a live majority that no rule could end. Each test stages a harmless run and a harmful one, which
+//! the live servers cannot tell apart. journal/bug-606-five-waits.md has the arguments.
+
+use super::cluster::{Cluster, GROUP, ms};
+use super::host::Disk;
+use super::majorities::{LONG, at_rest};
+
+/// Whether these two would lose a saved write by going on.
+fn lack_a_write(cluster: &Cluster, replicas: [usize; 2]) -> bool {
+    let last_index = |server| cluster.groups(server).log_span(GROUP).unwrap().1;
+    replicas.into_iter().all(|server| last_index(server) < cluster.settled(GROUP))
+}
+
+/// So whatever servers 0 and 1 had saved beside the hung disk would be lost.
+#[test]
+fn a_hung_disk_keeps_no_trace_of_a_server_that_returned_beside_it() {
+    for has_returned in [false, true] {
+        let mut cluster = at_rest(3, None, 1);
+        cluster.hang_up(1);
+        cluster.run_for(ms(3000));
+        let disks = [0, 2].map(|server| (server, cluster.servers[server].disk.clone()));
+        if has_returned {
+            let quick = std::mem::replace(&mut cluster.servers[2].sync_time, 100 * LONG);
+            cluster.start(1);
+            assert_eq!(cluster.try_write(GROUP, LONG), None);
+            cluster.servers[2].sync_time = quick;
+        }
+        (0..3).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        disks.into_iter().for_each(|(server, disk)| cluster.restart_with(server, disk));
+        cluster.write();
+    }
+}
+
+#[test]
+fn beside_an_emptied_notary_a_server_that_was_given_up_may_be_alone_in_knowing() {
+    for is_harmful in [false, true] {
+        let mut cluster = at_rest(4, None, 1);
+        cluster.kill(3);
+        cluster.run_for(LONG);
+        let old = cluster.servers[0].disk.clone();
+        cluster.kill(1);
+        if is_harmful {
+            cluster.start(3);
+            cluster.wait_until("the replica has moved", |c| {
+                c.set_replicas(GROUP, &[0, 1, 3]);
+                c.status(2).is_none()
+            });
+            cluster.write();
+        }
+        (0..4).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.restart_with(0, old);
+        cluster.start(1);
+        cluster.restart_with(2, Disk::new());
+        cluster.assert_waits(0, &[3]);
+        assert_eq!(lack_a_write(&cluster, [0, 1]), is_harmful);
+    }
+}
+
+#[test]
+fn servers_that_joined_while_one_was_away_do_not_know_what_it_saved() {
+    for is_harmful in [false, true] {
+        // Servers that were given up one by one are as good as not yet joined.
+        let mut cluster = at_rest(6, None, 1);
+        for server in 3..6 {
+            cluster.hang_up(server);
+            cluster.run_for(LONG);
+        }
+        let old = cluster.servers[2].disk.clone();
+        cluster.isolate(2);
+        (3..6).for_each(|server| cluster.restart_with(server, Disk::new()));
+        cluster.run_for(LONG);
+        if is_harmful {
+            cluster.cuts.retain(|link| ![(1, 2), (2, 1)].contains(link));
+            cluster.cuts.extend([(0, 1), (1, 0)]);
+            cluster.write();
+        }
+        [1, 2].into_iter().for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.cuts.clear();
+        cluster.restart_with(2, old);
+        cluster.assert_waits(2, &[1]);
+        assert_eq!(cluster.status(0).unwrap().applied < cluster.settled(GROUP), is_harmful);
+    }
+}
+
+#[test]
+fn three_notaries_that_do_not_return_from_a_power_cut_may_be_alone_in_knowing() {
+    for is_harmful in [false, true] {
+        let mut cluster = at_rest(9, None, 1);
+        let old = cluster.servers[0].disk.clone();
+        let ignorant = [2, 5, 6, 7, 8];
+        ignorant.into_iter().for_each(|server| cluster.kill(server));
+        if is_harmful {
+            cluster.write();
+        }
+        (0..9).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.restart_with(0, old);
+        ignorant.into_iter().for_each(|server| cluster.start(server));
+        cluster.assert_waits(0, &[1, 3, 4]);
+        assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful);
+    }
+}

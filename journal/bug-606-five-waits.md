@@ -1,0 +1,27 @@
+# 606: five waits for notaries, where the guarantees said "serves"
+
+**Found by** an independent test of replication and membership.
+
+## Removed
+
+**A restart made a long-dead server count again.** Outages were counted from each boot. So of four servers, a second death stopped writes although the first was over `rebuild_after_s` old, and
+a restarted leader of the metadata rebuilt late. In format 8 heartbeats carry the counts, and a server that starts takes over the least (`consensus/src/outages.rs`). A power cut to all still resets them.
+Test: `it_serves_after_two_die_long_apart_although_all_others_restarted_in_between`, seen to fail.
+
+**A drain took a notary away early,** so five servers bore two deaths no better than four. A draining notary that nobody can replace now stays until it is removed, or until the others are no quorum without it.
+Test: `it_serves_after_two_of_five_die_while_a_third_is_being_drained`, seen to fail.
+
+## Kept, because going on can lose a saved write
+
+`consensus/src/tests/dilemmas.rs` stages the runs. No partition in them has two bad disks.
+
+**Of three servers, B stops, C's disk then hangs, and B returns.** A had dropped B, and only C can save that it takes B back. Suppose that A and B went on. The power fails, A goes back to before B's return, and B stays away.
+A and C then have just the disks that they would have if B had stopped for good and the power had failed. They must serve in that run. To keep B for longer would swap this wait for that one, which takes one fault fewer.
+
+**Of four servers, D has long been down, and after a power cut C returns empty.** A's notaries are B and C. In the harmful run, B was cut off and D returned. The partition moved from C to D, and A and D saved writes. Then A went back,
+and C, which had no replica by then, was emptied. A, B and C have the same disks in both runs, and only D knows. A drain of D rules the second run out, so `status` urges one.
+
+**C is away while three servers become six, B dies, and C returns.** C's disk names A and B, of which either could notarise alone. In the harmful run C was only cut off. It reached B for a moment in which A did not, they saved a write,
+B died, and C went back. The newcomers saved B's position, but that does not tell them what B wrote, or with whom. C could have been spared the wait only if each receipt waited for the notary's own notaries.
+
+The guarantees' table now states these three, and `status` gives the safe remedy before `--without-witness`, with what the operator then vouches for.

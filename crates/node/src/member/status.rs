@@ -188,7 +188,11 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
         warnings.push(NO_METADATA_LEADER.into());
     }
     for (&id, ServerMetadata { endpoint, .. }) in &cx.metadata.servers {
+        let is_given_up = cx.down_for(id) >= Some(cx.config.rebuild_after);
         let trouble = match cx.liveness.condition(id) {
+            None if is_given_up && cx.metadata.servers.len() > REPLICAS => {
+                "is down; drain it if it is gone for good, or a restart may have to wait for it"
+            }
             None => "is down",
             Some(condition) if condition.disk_full => "has a full disk",
             Some(condition) if condition.memory_full => {

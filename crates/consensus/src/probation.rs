@@ -143,7 +143,8 @@ impl Probation {
     fn lacking(&self, jury: &Jury, assumed: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         let lacking_in = |committee: &Committee| {
             let counts = |id| self.word_of(id, committee).is_some() && !(jury.is_removed)(id);
-            committee.lacking(|id| counts(id) || assumed(id), |id| jury.required.waived.contains(&id))
+            committee
+                .lacking(|id| counts(id) || assumed(id), |id| jury.required.waived.contains(&id))
         };
         jury.committees.into_iter().flat_map(Committees::both).flat_map(lacking_in).collect()
     }

@@ -15,7 +15,8 @@ fn choices(size: usize, count: usize) -> impl Iterator<Item = Vec<usize>> {
 #[test]
 fn two_replicas_serve_after_any_minority_dies_and_after_a_power_cut_that_follows() {
     for (size, zones) in [(7, None), (8, Some(3)), (9, None), (9, Some(3)), (11, Some(3))] {
-        for (seed, dead) in (3..=(size - 1) / 2).flat_map(|count| choices(size, count)).enumerate() {
+        for (seed, dead) in (3..=(size - 1) / 2).flat_map(|count| choices(size, count)).enumerate()
+        {
             let mut cluster = at_rest(size, zones, seed as u64);
             dead.iter().for_each(|&server| cluster.kill(server));
             assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");

@@ -153,7 +153,9 @@ fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
 
 #[test]
 fn it_serves_after_a_power_cut_from_which_two_servers_do_not_return() {
-    assert_serves(&[6, 7, 9], |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server)));
+    assert_serves(&[6, 7, 9], |cluster, a, b, _| {
+        cluster.cut_power(|server| [a, b].contains(&server))
+    });
 }
 
 #[test]

@@ -82,7 +82,9 @@ fn wait_for_witness(
     };
     let remedy = match (cx.liveness.is_up(witness), is_admitted) {
         (false, _) => format!("start server {witness}, or mend its network"),
-        (true, true) => format!("server {witness} is up, so check whether its disk is hung or full"),
+        (true, true) => {
+            format!("server {witness} is up, so check whether its disk is hung or full")
+        }
         (true, false) => format!(
             "server {witness} is up, so check that it can be reached and has its own volume \
              mounted, without which it counts as gone"

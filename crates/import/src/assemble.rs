@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Radius, SLAB_SLOTS, Slab, SlabId, build_slab};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
 use trellis_types::{Address, PointKey};
+use zerocopy::IntoBytes;
 
 use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload, split_row};
 use crate::error::{Error, Result, expect};
@@ -37,7 +38,8 @@ pub struct Assembled<Directory = Vec<(PointKey, Address)>> {
 /// a cell of long or equal rows may be far larger than memory.
 struct LinkedCell<'a> {
     cell: CellBuild<'a>,
-    slots: Vec<SealedSlot>,
+    /// The slot at which each distinct vertex's duplicates begin, and then that at which the last ones end.
+    duplicates: Vec<usize>,
     /// The final edges of the distinct vertices, without those to duplicates, and their radii.
     neighbours: Vec<(Vec<Address>, Radius)>,
     rows: Pieces,
@@ -46,8 +48,9 @@ struct LinkedCell<'a> {
 enum Pieces {
     /// The rows of a cell that is one piece, in the order of its slots.
     One(Vec<u8>),
-    /// A bucket for each piece. Its `slots` are a power of two, so a slab is whole pieces.
-    Several { spool: Spool, slots: usize },
+    /// A bucket for each piece. Its `slots` are a power of two, so a slab is whole pieces. `order` has
+    /// each piece's [`SealedSlot`]s, for which there may be no room beside the graph.
+    Several { spool: Spool, order: Spool, slots: usize },
 }
 
 impl Builder {
@@ -83,7 +86,7 @@ impl Builder {
         for cells in cells.chunks(at_once) {
             let assemble = |&cell| {
                 let linked = self.open_cell(cell, memory_bytes / at_once)?;
-                let slabs = 0..linked.slots.len().div_ceil(SLAB_SLOTS);
+                let slabs = 0..cell.rows.div_ceil(SLAB_SLOTS);
                 let slabs = slabs.map(|number| self.assemble_slab(&linked, number));
                 Ok((slabs.collect::<Result<Vec<_>>>()?, linked))
             };
@@ -145,7 +148,17 @@ impl Builder {
             true => Pieces::One(self.read_piece(&cell.build.rows, cell.position, &slots)?),
             false => self.divide_rows(cell, &slots, 1 << fitting.ilog2(), memory_bytes)?,
         };
-        Ok(LinkedCell { cell, slots, neighbours: self.neighbours(cell)?, rows })
+        let neighbours = self.neighbours(cell)?;
+        let distinct = neighbours.len();
+        let start_of = |original| {
+            distinct + slots[distinct..].partition_point(|other| other.original.get() < original)
+        };
+        Ok(LinkedCell {
+            cell,
+            duplicates: (0..=distinct as u32).map(start_of).collect(),
+            neighbours,
+            rows,
+        })
     }
 
     /// Copies a cell's rows to a bucket for each piece, where they stay in their order of arrival.
@@ -156,18 +169,20 @@ impl Builder {
         piece_slots: usize,
         memory_bytes: usize,
     ) -> Result<Pieces> {
+        let pieces = slots.len().div_ceil(piece_slots);
+        let order = Spool::new(&self.disk, pieces)?;
         let mut piece_of_row = vec![0; slots.len()];
         for (number, slots) in (0u32..).zip(slots.chunks(piece_slots)) {
             slots.iter().for_each(|slot| piece_of_row[slot.arrival.get() as usize] = number);
+            order.append(number as usize, slots.as_bytes(), 0)?;
         }
-        let pieces = slots.len().div_ceil(piece_slots);
         let (spool, mut numbers) = (Spool::new(&self.disk, pieces)?, piece_of_row.into_iter());
         let buffer_bytes = (memory_bytes / 4 / pieces).clamp(8 << 10, 256 << 10);
         cell.build.rows.for_each(cell.position, |some| {
             let mut rows = some.chunks_exact(self.record_bytes(Payload::Rows)).zip(&mut numbers);
             rows.try_for_each(|(row, number)| spool.append(number as usize, row, buffer_bytes))
         })?;
-        Ok(Pieces::Several { spool, slots: piece_slots })
+        Ok(Pieces::Several { spool, order, slots: piece_slots })
     }
 
     /// Reads a bucket that holds just the rows of `slots`, into the order of those.
@@ -197,9 +212,9 @@ impl Builder {
         };
         slots.step_by(step).map(move |first| match &linked.rows {
             Pieces::One(rows) => Ok(rows.into()),
-            Pieces::Several { spool, .. } => {
+            Pieces::Several { spool, order, .. } => {
                 self.carry_on()?;
-                let slots = &linked.slots[first..linked.slots.len().min(first + step)];
+                let slots = &order.read(first / step)?;
                 self.read_piece(spool, first / step, slots).map(Cow::Owned)
             }
         })
@@ -208,7 +223,7 @@ impl Builder {
     fn assemble_slab(&self, linked: &LinkedCell, number: usize) -> Result<Arc<Slab>> {
         let CellBuild { cell, first_row, .. } = linked.cell;
         let first = number * SLAB_SLOTS;
-        let slots = first..linked.slots.len().min(first + SLAB_SLOTS);
+        let slots = first..linked.cell.rows.min(first + SLAB_SLOTS);
         let neighbours: Vec<_> = slots.clone().map(|slot| linked.edges(slot)).collect();
         let places =
             slots.clone().map(|slot| SegmentWriter::place_of_row((first_row + slot) as u32));
@@ -231,8 +246,8 @@ impl Builder {
             build_slab(id, dim, DEFAULT_MAX_DEGREE, &vertices, points)
         };
         failure.into_inner().map_or(Ok(()), Err)?;
-        for (index, slot) in linked.slots[slots].iter().enumerate() {
-            slab.set_radius(index, linked.neighbours[slot.original.get() as usize].1);
+        for (index, slot) in slots.enumerate() {
+            slab.set_radius(index, linked.neighbours[linked.original(slot)].1);
         }
         self.advance(slab.slots())?;
         Ok(Arc::new(slab))
@@ -262,17 +277,19 @@ impl Builder {
 }
 
 impl LinkedCell<'_> {
+    fn original(&self, slot: usize) -> usize {
+        self.duplicates.partition_point(|&start| start <= slot).checked_sub(1).unwrap_or(slot)
+    }
+
     /// An original and its duplicates form a ring, so any of them leads to all. Each also gets the
     /// original's edges, which lead out of the group.
     fn edges(&self, slot: usize) -> Vec<Address> {
-        let (original, distinct) = (self.slots[slot].original.get(), self.neighbours.len());
-        let [start, end] = [original, original + 1].map(|bound| {
-            distinct + self.slots[distinct..].partition_point(|other| other.original.get() < bound)
-        });
-        let ring = (start.max(slot + 1)..end).chain([original as usize]).chain(start..end);
+        let original = self.original(slot);
+        let (start, end) = (self.duplicates[original], self.duplicates[original + 1]);
+        let ring = (start.max(slot + 1)..end).chain([original]).chain(start..end);
         let ring = ring.take_while(|&other| other != slot).take(DUPLICATE_EDGES);
         let ring = ring.map(|slot| Address { cell: self.cell.cell, slot: slot as u32 });
-        let outside = self.neighbours[original as usize].0.iter().copied();
+        let outside = self.neighbours[original].0.iter().copied();
         ring.chain(outside).take(DEFAULT_MAX_DEGREE).collect()
     }
 }

@@ -6,6 +6,8 @@
 //! is spliced into one of the parent's edges. So whatever was reachable stays reachable, and one
 //! pass leaves no orphans.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId};
@@ -17,6 +19,8 @@ use crate::slab::{SLAB_SLOTS, SlabId, SlotState};
 /// The cost of scanning a slab for an orphan or its parent, in steps. A step follows one vertex's
 /// edges.
 const STEPS_PER_SCAN: usize = 32;
+/// Most of a partition's vertices can wait to be followed at once. Beyond this many, each takes only a bit.
+const MAX_PENDING: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption {
@@ -153,18 +157,27 @@ impl Graph {
     }
 }
 
+type SlotBits = Box<[u64; SLAB_SLOTS / 64]>;
+
+fn is_set(bits: &SlotBits, index: usize) -> bool {
+    bits[index / 64] >> (index % 64) & 1 == 1
+}
+
 /// The vertices that are known to be reachable from the cells' entries.
 struct Reached {
     /// A bit for each slot of the partition.
-    bits: FxHashMap<SlabId, Box<[u64; SLAB_SLOTS / 64]>>,
+    bits: FxHashMap<SlabId, SlotBits>,
     /// Reached vertices whose edges have yet to be followed.
     pending: Vec<Address>,
+    /// More of those.
+    deferred: BTreeMap<SlabId, SlotBits>,
 }
 
 impl Reached {
     fn at_entries(graph: &Graph) -> Self {
         let empty = graph.all_slabs().map(|slab| (slab.id(), Box::new([0; _])));
-        let mut reached = Self { bits: empty.collect(), pending: Vec::new() };
+        let mut reached =
+            Self { bits: empty.collect(), pending: Vec::new(), deferred: BTreeMap::new() };
         for entry in graph.cells().into_iter().filter_map(|cell| graph.entry(cell)) {
             reached.reach(entry);
         }
@@ -173,7 +186,7 @@ impl Reached {
 
     fn contains(&self, address: Address) -> bool {
         let (slab, index) = SlabId::of(address);
-        self.bits.get(&slab).is_some_and(|bits| bits[index / 64] >> (index % 64) & 1 == 1)
+        self.bits.get(&slab).is_some_and(|bits| is_set(bits, index))
     }
 
     /// Marks an address as reached. Returns whether it is in the partition and was not yet marked.
@@ -186,17 +199,53 @@ impl Reached {
     }
 
     fn reach(&mut self, address: Address) {
-        if self.mark(address) {
-            self.pending.push(address);
+        if !self.mark(address) {
+            return;
         }
+        if self.pending.len() < MAX_PENDING {
+            return self.pending.push(address);
+        }
+        let (slab, index) = SlabId::of(address);
+        self.deferred.entry(slab).or_insert_with(|| Box::new([0; _]))[index / 64] |=
+            1 << (index % 64);
+    }
+
+    fn next_pending(&mut self) -> Option<Address> {
+        if self.pending.is_empty() {
+            let (slab, bits) = self.deferred.pop_first()?;
+            let deferred = (0..SLAB_SLOTS).filter(|&index| is_set(&bits, index));
+            self.pending.extend(deferred.map(|index| slab.address(index)));
+        }
+        self.pending.pop()
     }
 
     /// Follows the edges of up to `steps` vertices, and returns how many steps are left.
     fn spread(&mut self, graph: &Graph, mut steps: usize) -> usize {
-        while let Some(address) = self.pending.pop_if(|_| steps > 0) {
+        while steps > 0
+            && let Some(address) = self.next_pending()
+        {
             graph.neighbours(address).for_each(|target| self.reach(target));
             steps -= 1;
         }
         steps
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_reached_vertex_is_followed_once_though_few_are_listed_at_a_time() {
+        let slabs = (0..40).map(|cell| SlabId { cell: CellId(cell), number: 0 });
+        let mut reached = Reached::at_entries(&Graph::new(2, 4));
+        reached.bits.extend(slabs.clone().map(|slab| (slab, Box::new([0; _]))));
+        let all =
+            Vec::from_iter(slabs.flat_map(|slab| (1..SLAB_SLOTS).map(move |at| slab.address(at))));
+        all.iter().chain(&all).for_each(|&address| reached.reach(address));
+        assert_eq!(reached.pending.len(), MAX_PENDING);
+        let mut followed = Vec::from_iter(std::iter::from_fn(|| reached.next_pending()));
+        followed.sort();
+        assert!(followed == all);
     }
 }

@@ -107,6 +107,9 @@ pub trait Backend: Sync {
     ) -> impl Pending<SearchReply>;
     /// Charges for one more copy of a point that has been read.
     fn hold_copy(&self, point: &StoredPoint) -> Result<()>;
+
+    /// Charges for a batch's parsed queries, of which so many are `running` at a time.
+    fn hold_batch(&self, bytes: usize, running: usize) -> Result<()>;
     /// Says that the points read so far have been dropped, so that their memory no longer counts.
     fn release_points(&self);
 }

@@ -137,6 +137,7 @@ impl Request {
 impl<B: Backend> Points<'_, B> {
     pub async fn query_batch(&self, form: Form) -> Result<Answer> {
         let Batch { searches } = self.backend.body().await?;
+        self.backend.hold_batch(size_of_val(&searches.0[..]), searches.0.len().min(AT_ONCE))?;
         let answers = stream::iter(searches.0).map(|request| self.query(request, form));
         answers.buffered(AT_ONCE).try_collect().await.map(Answer::Each)
     }

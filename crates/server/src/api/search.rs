@@ -36,6 +36,8 @@ const BATCH_WINDOW: usize = 32;
 /// The memory that a batch holds for each result and for each hit, with their JSON.
 const RESULT_BYTES: usize = 512;
 const HIT_BYTES: usize = 96;
+/// What the futures of a search in a batch take from when it begins, even while it waits for memory.
+pub const RUNNING_BYTES: usize = 6 << 10;
 
 /// The collection that a search is for.
 #[derive(Clone)]
@@ -241,7 +243,8 @@ impl Service {
         let shared = &CallSearches::new(self, call, name, longest_ms);
         let mut memory = ReplyMemory::of(call);
         // The body's charge is given up only once there is room for what replaces it.
-        let bytes = searches.iter().map(batched_bytes).sum();
+        let bytes = searches.iter().map(batched_bytes).sum::<usize>()
+            + RUNNING_BYTES * searches.len().min(BATCH_WINDOW);
         call.claim(bytes).await?;
         drop(call.take_charge());
         memory.grow(bytes)?;

@@ -30,6 +30,7 @@ use crate::api::counts::Traffic;
 use crate::api::pieces::MAX_INLINE_FLOATS;
 use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, POINTS_PER_READ, cursor_at};
 use crate::api::reply_memory::ReplyMemory;
+use crate::api::search::RUNNING_BYTES;
 use crate::api::service::Service;
 use crate::connections::Charge;
 use crate::handle::from_node;
@@ -368,6 +369,10 @@ impl Backend for OwnCalls<'_> {
 
     fn hold_copy(&self, point: &StoredPoint) -> Result<()> {
         self.hold([(point.vector.len(), point.payload())].into_iter())
+    }
+
+    fn hold_batch(&self, bytes: usize, running: usize) -> Result<()> {
+        self.points.lock().grow(bytes + running * RUNNING_BYTES)
     }
 
     fn release_points(&self) {

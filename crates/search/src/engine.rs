@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
+use trellis_types::misfit::contain_request;
 use trellis_types::{Moment, ServerId};
 
 use self::load::Load;
@@ -225,7 +226,10 @@ impl Engine {
 
     /// Goes on with a reranking whose reads have ended, or are too late.
     fn rerank(&mut self, view: &View, number: u64, mut reranking: Box<Reranking>, now: Moment) {
-        let need = reranking.advance(&mut self.walker, now);
+        let Some(need) = contain_request(|| reranking.advance(&mut self.walker, now)) else {
+            self.walker.reset();
+            return self.abandon(view, reranking.baton(), now);
+        };
         self.work += take(&mut self.walker.work);
         self.supply(view, number, reranking, need, now);
     }
@@ -269,9 +273,13 @@ impl Engine {
         self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
         // The reranking may have run out of time.
         let Some(State::Reading(reranking)) = self.scheduler.get_mut(id.visit) else { return };
-        if reranking.handle_read(read)
+        let is_last = contain_request(|| reranking.handle_read(read));
+        if is_last != Some(false)
             && let State::Reading(mut reranking) = self.scheduler.take(id.visit).state
         {
+            if is_last.is_none() {
+                return self.abandon(view, reranking.baton(), now);
+            }
             if reranking.is_long() {
                 self.report_progress(view, reranking.baton(), now);
             }

@@ -5,12 +5,14 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use trellis_api::{Error, Result};
 use trellis_types::misfit;
 
 pub fn abort_unless_contained() {
+    misfit::CONTAINS_REQUESTS.store(true, Ordering::Relaxed);
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -22,8 +24,8 @@ pub fn abort_unless_contained() {
 
 /// Turns a panic in one request's work into an error.
 pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T> {
-    misfit::contain("request", work)
-        .map_err(|_| Error::internal("this request met a bug, which is in the server's log"))
+    misfit::contain_request(work)
+        .ok_or_else(|| Error::internal("this request met a bug, which is in the server's log"))
 }
 
 /// The same for a future.

@@ -7,8 +7,13 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::format::Unreadable;
+
+/// Whether [`contain_request`] catches panics. Only a server sets it, so that tests and the simulator fail at one.
+pub static CONTAINS_REQUESTS: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
@@ -25,6 +30,11 @@ pub fn contain<T>(name: &'static str, apply: impl FnOnce() -> T) -> Result<T, Un
         let text = text.or_else(|| panic.downcast_ref::<&str>().copied());
         Unreadable::misfit(name, text.unwrap_or("an assertion failed"))
     })
+}
+
+/// Does work that changes nothing but one request's own state. `None` if it panicked.
+pub fn contain_request<T>(work: impl FnOnce() -> T) -> Option<T> {
+    if CONTAINS_REQUESTS.load(Relaxed) { contain("request", work).ok() } else { Some(work()) }
 }
 
 /// Whether a panic on this thread would be caught by [`contain`]. A panic hook must not abort then.

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::{Result, WholeRecord};
+use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::rewrites::Rewrites;
@@ -382,8 +383,11 @@ impl DirectoryOwner {
         if let Action::Edit(_, only_if) = &action {
             let queue = self.queues.entry(id).or_default();
             queue.clear_marks();
+            let Some(checked) = contain_request(|| queue.check(only_if, old)) else {
+                return turn.cx.respond(ticket, ItemResponse::Stalled);
+            };
             // This refusal is a read of the id, so it waits for the leadership to be confirmed.
-            if let Err(why) = queue.check(only_if, old) {
+            if let Err(why) = checked {
                 return self.unconfirmed.push((ticket, ItemResponse::Refused(why)));
             }
         }

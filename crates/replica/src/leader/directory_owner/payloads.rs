@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use trellis_store::WholeRecord;
+use trellis_types::misfit::contain_request;
 use trellis_types::{PointKey, payload};
 
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, Waiting, has_room};
@@ -148,7 +149,10 @@ impl DirectoryOwner {
         let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
         let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
         let record = queue.take_record(old);
-        let Some((payload, merged)) = change(queue, &record.payload) else {
+        let Some(changed) = contain_request(|| change(queue, &record.payload)) else {
+            return turn.cx.respond(ticket, ItemResponse::Stalled);
+        };
+        let Some((payload, merged)) = changed else {
             return self
                 .unconfirmed
                 .push((ticket, ItemResponse::Refused(Refusal::PayloadTooLarge)));

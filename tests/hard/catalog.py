@@ -5,7 +5,7 @@ import zlib
 
 import numpy as np
 
-from . import cases, costly, drawn, fourth_set, magnitudes, second_set, third_set, unseen
+from . import cases, costly, drawn, fifth_set, fourth_set, magnitudes, second_set, third_set, unseen
 from .cases import CASES
 
 
@@ -19,6 +19,7 @@ SETS = {
     "second": names_in(second_set),
     "third": names_in(third_set),
     "fourth": names_in(fourth_set),
+    "fifth": names_in(fifth_set),
     "magnitudes": names_in(magnitudes),
     "unseen": names_in(unseen),
     "costly": names_in(costly),

@@ -1,7 +1,7 @@
 """Recall of queries that lie far from every cluster of the data."""
 
 import numpy as np
-from lab import known_issue, promised
+from lab import promised
 
 ROWS, QUERIES = 200_000, 2000
 
@@ -24,7 +24,6 @@ def recall(lab, rows, queries, k):
     return np.mean(shares)
 
 
-@known_issue(227)
 def test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes(lab):
     rng, dim, clusters = np.random.default_rng(3), 128, 20_000
     sizes = 1 / np.arange(1, clusters + 1)
@@ -36,7 +35,6 @@ def test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes(la
     promised(found >= 0.95, found)
 
 
-@known_issue(228)
 def test_a_sparse_query_finds_its_nearest_among_runs_of_near_duplicates(lab):
     rng, dim, run = np.random.default_rng(3), 256, 160
     drift = np.cumsum(0.03 * rng.standard_normal((ROWS // run, run, dim), np.float32), axis=1)

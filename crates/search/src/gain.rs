@@ -49,6 +49,8 @@ pub(crate) struct Standing {
     pub ceiling: f32,
     /// A thin walk meets few candidates, each of which is far likelier to be a result. This is at least 1.
     pub thinness: f32,
+    /// How many cells the fallback must cover.
+    pub fallback_length: usize,
     pub rules: Rules,
 }
 
@@ -69,7 +71,7 @@ pub(crate) fn estimate(
     baton: &mut Baton,
     layout: &RoutingLayout,
     point: &[f32],
-    Standing { last, scale, ceiling, thinness, rules }: Standing,
+    Standing { last, scale, ceiling, thinness, fallback_length, rules }: Standing,
     (remote, visited): (&[Candidate], &Visited),
     Ballot { centroids, votes, voted }: &mut Ballot,
 ) {
@@ -149,7 +151,7 @@ pub(crate) fn estimate(
         (near.cell, per_vote * ENTRY_VOTES * vote(last + penalty(near.score), VOTE_DECAY))
     });
     let hinted = cells.hints.iter().filter(|hint| hint.1 < ceiling).map(|hint| hint.0);
-    let to_scan = hinted.map(|cell| (cell, NEEDED)).chain(cells.due(best, &rules));
+    let to_scan = hinted.map(|cell| (cell, NEEDED)).chain(cells.due(fallback_length));
     let long =
         walk.long.iter().map(|long| (long.address.cell, NEEDED * vote(long.score, LONG_DECAY)));
     let home = walk.homes.first().map(|&home| (home, CERTAIN));

@@ -75,7 +75,7 @@ fn main() -> Result<()> {
     threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
-        "{:38}   k recall  tenth  poor% steps scanned reads hand-offs p99    us away% partial%  fixed",
+        "{:38}   k recall  tenth  poor% steps scanned     p99 reads hand-offs p99    us away% partial%  fixed",
         "kind"
     );
     for folder in &args.cases {
@@ -127,6 +127,7 @@ struct Score {
     away: f64,
     steps: f64,
     scanned: f64,
+    scanned_p99: usize,
     reads: f64,
     handoffs: f64,
     handoffs_p99: usize,
@@ -161,8 +162,9 @@ impl Score {
         });
         let count = answers.len() as f64;
         let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;
-        let mut handoffs: Vec<usize> = answers.iter().map(|a| a.trace.handoffs()).collect();
-        handoffs.sort_unstable();
+        let p99 = |of: fn(&Answer) -> usize| {
+            *Vec::from_iter(answers.iter().map(of)).select_nth_unstable(answers.len() * 99 / 100).1
+        };
         let last_distances = kind.truth.iter().map(|truth| truth[k - 1].distance);
         let mut by_distance = Vec::from_iter(last_distances.zip(recalls.clone()));
         by_distance.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -175,9 +177,10 @@ impl Score {
             poor: recalls.filter(|&recall| recall < 0.5).count() as f64 / count,
             steps: mean(|answer| answer.trace.steps as usize),
             scanned: mean(|answer| answer.trace.scanned as usize),
+            scanned_p99: p99(|answer| answer.trace.scanned as usize),
             reads: mean(|answer| (answer.trace.reads + answer.trace.cache_hits) as usize),
             handoffs: mean(|answer| answer.trace.handoffs()),
-            handoffs_p99: handoffs[handoffs.len() * 99 / 100],
+            handoffs_p99: p99(|answer| answer.trace.handoffs()),
             micros: micros.iter().sum::<f64>() / count,
             partial: mean(|answer| answer.partial.into()),
         }
@@ -188,10 +191,11 @@ impl Score {
             self;
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
-            "{name:38} {k:3} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
+            "{name:38} {k:3} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
             self.worst_tenth,
             100.0 * poor,
+            self.scanned_p99,
             100.0 * self.away,
             100.0 * self.partial,
             fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),

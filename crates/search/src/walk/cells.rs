@@ -3,7 +3,9 @@
 //! A search scans its home unless its walk shows the query to be an ordinary one, so that a query close
 //! to a saved outlier finds it whatever its edges. It also scans any cell of which it has a *hint* that
 //! beats the last result. The *fallback* scans cells in the router's order, until a long run of them has
-//! had none of the best vertices.
+//! had none of the best vertices, and the [rest](super::tail) are unlikely to.
+
+use std::mem::take;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -154,9 +156,8 @@ impl CellQueue {
         least + (rules.patience_per_cell * rank as f32) as usize
     }
 
-    /// The cells that the fallback has yet to scan, in order, each with its [gain](crate::gain).
-    pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<(CellId, f32)> {
-        let count = if self.is_falling_back() { self.patience(best, rules) } else { 0 };
+    /// Those of the fallback's first `count` cells that it has yet to scan, each with its [gain](crate::gain).
+    pub fn due(&self, count: usize) -> Vec<(CellId, f32)> {
         let first = 2.0 * FALLBACK_GAIN / count.min(self.ranked.len()) as f32;
         let gain = |rank| first * (count - rank) as f32 / count as f32;
         let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(*at.1));
@@ -175,18 +176,37 @@ impl Walk<'_, '_> {
         best.inspect(|&cell| self.queue_cell(cell)).is_some()
     }
 
+    /// How far down its order the fallback must go, if it has begun.
+    pub(super) fn fallback_length(&mut self) -> usize {
+        let (router, cells) = (&self.graph.layout.router, &self.baton.progress.walk.cells);
+        if !cells.is_falling_back() {
+            return 0;
+        }
+        let patience = cells.patience(&self.notes.beam.best, &self.notes.counts.rules);
+        // An earlier holder may have ranked cells that this server has yet to learn of.
+        let score = |cell: CellId| match (cell.0 as usize) < router.cell_count() {
+            true => self.scoring.score(self.point, router.centroid(cell)),
+            false => f32::INFINITY,
+        };
+        let mut order = take(&mut self.notes.counts.fallback_order);
+        order.extend(cells.ranked[order.len()..].iter().map(|&cell| (cell, score(cell))));
+        // One more than the order has makes it longer.
+        let tail = self.end_of_tail(&order) + 1;
+        self.notes.counts.fallback_order = order;
+        patience.max(tail)
+    }
+
     /// Queues the fallback's next cells on this server, and returns whether it has more to do here.
     pub(super) fn queue_fallback_cells(&mut self) -> bool {
-        let (cells, Notes { beam, counts, .. }) = (&self.baton.progress.walk.cells, &*self.notes);
+        let (length, cells) = (self.fallback_length(), &self.baton.progress.walk.cells);
         if !cells.is_falling_back() {
             return false;
         }
         // The first cells may well show that the later ones are not needed.
-        let mut due = cells.due(&beam.best, &counts.rules);
+        let mut due = cells.due(length);
         due.retain(|&(cell, _)| self.graph.partition_here(cell).is_some());
         due.truncate(8 + cells.scanned.len() / 4);
-        let is_used_up = (cells.asked / 2..cells.patience(&beam.best, &counts.rules))
-            .contains(&cells.ranked.len());
+        let is_used_up = (cells.asked / 2..length).contains(&cells.ranked.len());
         if due.is_empty() && is_used_up && cells.asked < RANKED_CELLS.1 {
             self.rank_more_cells();
             return true;
@@ -235,6 +255,7 @@ impl Walk<'_, '_> {
         let (cells, mut known) = (&mut self.baton.progress.walk.cells, FxHashSet::default());
         cells.ranked = in_turn.map(|&(cell, _)| cell).filter(|&cell| known.insert(cell)).collect();
         cells.asked = count;
+        self.notes.counts.fallback_order.clear();
     }
 
     /// If the search has found too few vertices, queues the next whole partition on this server, and

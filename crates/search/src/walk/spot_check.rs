@@ -10,6 +10,7 @@ use trellis_types::CellId;
 use super::Walk;
 use super::cells::Near;
 use crate::budget::slots_per_step;
+use crate::effort::FEWEST_JUDGED;
 
 #[derive(Default)]
 pub(super) struct SpotCheck {
@@ -78,7 +79,11 @@ impl Walk<'_, '_> {
             (self.steps() - counts.earlier_steps) as f32 / counts.rules.steps_per_checked_cell;
         // The walk began in the entry cells, so it is least likely to have missed anything there.
         let near = |is_entry| self.unchecked().filter(move |near| near.is_entry == is_entry);
-        near(false).chain(near(true)).map(|near| near.cell).take(count as usize).collect()
+        let mut entries = near(true);
+        let mut cells = Vec::from_iter(near(false).chain(&mut entries).take(count as usize));
+        // But they are likeliest to have the very best, and a search for few has no others to make up for that.
+        cells.extend(entries.filter(|_| self.baton.query.k < FEWEST_JUDGED));
+        cells.into_iter().map(|near| near.cell).collect()
     }
 
     /// The near cells on this server that have not been scanned, nearest first.

@@ -200,6 +200,11 @@ impl Baton {
         walk.cells.add_near(&next);
     }
 
+    /// How many of the best vertices may become hits.
+    pub fn wanted(&self) -> usize {
+        self.query.k + self.progress.walk.filtering.spare
+    }
+
     /// How many of the best vertices a walk treats as the results.
     pub fn judged(&self) -> usize {
         self.query.k.max(FEWEST_JUDGED) + self.progress.walk.filtering.spare

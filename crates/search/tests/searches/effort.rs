@@ -18,6 +18,9 @@ use crate::{
     replicas, rig_between_generations, rig_of,
 };
 
+/// A strictness at which scans are too short to stand in for the lists that servers send each other.
+const LAX: f32 = 0.1;
+
 fn answers(
     rig: &mut Rig,
     queries: &[f32],
@@ -289,15 +292,16 @@ fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all(
     let faint = Vec::from_iter(centres[FIRST * DIM..].iter().map(|x| 0.5 * x));
     let queries = perturbed(&faint, 1.5, 900_000);
     let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
-    let found = |rig: &mut Rig| {
-        let replies = answers(rig, &queries, |request| request).into_iter().zip(&nearest);
+    let found = |rig: &mut Rig, strictness| {
+        let replies = answers(rig, &queries, |request| EngineRequest { strictness, ..request });
+        let replies = replies.into_iter().zip(&nearest);
         replies.filter(|(reply, truth)| reply.hits[0].distance < 1.02 * truth[0].distance).count()
     };
-    let untold = found(&mut rig);
+    let untold = found(&mut rig, LAX);
     tell_of_groups(&mut rig);
     let lists = rig.views[&ServerId(1)].collections[&COLLECTION].long.len();
-    let told = found(&mut rig);
-    assert!(lists > 64 && told >= 294 && told > untold, "{lists} lists, {told}, {untold}");
+    let (told, lax) = (found(&mut rig, 1.0), found(&mut rig, LAX));
+    assert!(lists > 64 && told >= 294 && lax > untold, "{lists} lists, {told}, {lax}, {untold}");
 }
 
 #[test]
@@ -368,14 +372,16 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
         build_in_process(&BuildOptions::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
     let indexes: Vec<VectorIndex> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
     let mut rig = Rig::new(schema, &built.plan, &indexes);
-    let untold = answers(&mut rig, &QUERIES, |request| request);
+    let lax = |request| EngineRequest { strictness: LAX, ..request };
+    let untold = answers(&mut rig, &QUERIES, lax);
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &untold) < 0.95);
 
     let list = |index: &VectorIndex| Arc::new(Longest::of(&index.graph).list(&index.graph));
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| collection.long = indexes.iter().map(list).collect());
-    let told = answers(&mut rig, &QUERIES, |request| request);
-    assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
+    for told in [answers(&mut rig, &QUERIES, |request| request), answers(&mut rig, &QUERIES, lax)] {
+        assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
+    }
 
     // A coordinator that cannot search its own replicas may have been paused, and its lists may be stale.
     let mut stale = Rig::new(schema, &built.plan, &indexes);
@@ -387,7 +393,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
             false => collection.long = indexes.iter().map(list).collect(),
         }
     }
-    let via_paused = |query| stale.search_via(paused, request(query, 10)).unwrap();
+    let via_paused = |query| stale.search_via(paused, lax(request(query, 10))).unwrap();
     let found = Vec::from_iter(QUERIES.chunks(DIM).map(via_paused));
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &found) >= 0.95);
 
@@ -398,7 +404,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
         collection.listed_until = partitions.map(|id| (id, until(id))).collect();
         collection.long = collection.local.values().map(|local| list(&local.read())).collect();
     }
-    let restarted = answers(&mut rig, &QUERIES, |request| request);
+    let restarted = answers(&mut rig, &QUERIES, lax);
     assert!(restarted.iter().all(|answer| !answer.partial));
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &restarted) >= 0.95);
 

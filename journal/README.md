@@ -296,8 +296,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-224-stray-misses.md](bug-224-stray-misses.md): One stray miss began a fallback, which overloaded a large collection.
 - [bug-225-long-searches.md](bug-225-long-searches.md): A search of over a second was never full beside overwrites.
 - [bug-226-lone-batch-overloads.md](bug-226-lone-batch-overloads.md): one batch of searches overloaded a small, idle server.
-- [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows misses its nearest (open).
-- [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query misses the nearest run of near-duplicates (open).
+- [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows missed its nearest.
+- [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query missed the nearest run of near-duplicates.
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
 - [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.

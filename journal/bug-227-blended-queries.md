@@ -1,10 +1,43 @@
-# Bug 227: a blend of two rows misses its nearest (open)
+# Bug 227: a blend of two rows missed its nearest
 
 **Found by** an independent test of recall on ten new data sets, of which eight passed.
 
 **How it showed.** 200,000 vectors lay round up to 20,000 centres, with sizes by Zipf's law. The mean of two rows had recall@1 of 0.86 to 0.92 in full replies, under each metric.
-It passed at `k` = 10, and with 0.958 when the collection was grown by upserts. Means of three rows had 0.948 and 0.949 at `k` = 10.
 
-**Cause.** Not traced. Probably the walk settles in the large cluster, and the spot check's sample misses the small one. The test scores the same before the fix of 224.
+**Cause.** The walk settled in the larger of the two clusters. The other row was as near, but on the opposite side of the query, where no edge led. Its cell was anywhere
+from 2nd to 60th of 114 in the router's order. The spot check scanned the best-ranked cells, which were the large cluster's, and rightly found nothing missing there.
 
-**Not fixed.** `test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes` is expected to fail.
+**Fix.** A search reflects the centre of its ten best vertices in the query, and scans that point's cells (`walk/far_side.rs`). For a blend, that point is about the other row,
+however large the collection. If the results all lie on one side, and the reflection is in another cell, the search also falls back. Scans of matches check the far side too.
+A search for fewer than ten also scans its entry cells, which held about a third of the misses in `composed-06`.
+
+| Rule, on `identities-dot` blends at k = 1 (300 queries, four servers in one process) | Recall |
+|---|---|
+| Before | 0.860 |
+| Two cells at the reflection of the best vertex | 0.960 |
+| The same at the reflection of the ten best | 0.967 |
+| With the fallback for one-sided results | 0.997 |
+
+All but the first row had an early form of the fix of [228](bug-228-runs-of-near-duplicates.md).
+
+**What failed.** Falling back on one-sidedness alone made a search for a stored row scan 264,000 codes. Always scanning two cells took the stand-in from 7,000 codes to 10,000.
+
+**Result of both fixes.** A row is a kind of query at one k.
+
+| Data | Rows | Under 0.95 before, after | Worst after |
+|---|---|---|---|
+| Twelve sets on which the rules were chosen, with MiniLM sentences, `composed-04`, `composed-06` and `normalised-02` | 144 | 14, 0 | 0.970 |
+| 14 drawn sets, run after that, on ten servers | 252 | 1, 0 | over 0.975 |
+| Three of the twelve, grown by upserts | 54 | not run, 0 | over 0.965 |
+
+**Cost of both,** on the 1M stand-in with ten servers in one process, before and after.
+
+| Queries | Steps | Thousands of codes | Their p99 | Hand-offs |
+|---|---|---|---|---|
+| Ordinary, k = 1 | 132, 134 | 8, 16 | 26, 29 | 1.14, 1.18 |
+| Ordinary, k = 10 | 131, 131 | 8, 10 | 26, 29 | 0.97, 1.02 |
+| Ordinary, k = 100 | 370, 370 | 8, 10 | 21, 23 | 1.55, 1.56 |
+| In sparse regions, k = 10 | 354, 355 | 20, 24 | 31, 333 | 2.86, 2.92 |
+| Between two rows, k = 10 | 370, 370 | 35, 45 | 528, 655 | 2.53, 2.70 |
+
+**Test.** `test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes`, which was an expected failure. `python -m hard run --set fifth` has more kinds.

@@ -190,15 +190,18 @@ fn no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch
         let has_switched = |world: &World, server| {
             world.api_view(server).unwrap().metadata.aliases.targets.get("live") == next.as_ref()
         };
+        let mut last = Some(collection);
         while !(0..servers).all(|server| has_switched(&world, server)) {
             for server in 0..servers {
                 let timeout = Duration::from_millis(15);
                 let reply =
                     world.ask(server, Request::Lookup { name: Some("live".into()), timeout });
-                assert!(
-                    matches!(reply, Ok(Reply::Metadata(_))),
-                    "{server} of {servers}: {reply:?}"
-                );
+                let Ok(Reply::Metadata(metadata)) = reply else {
+                    panic!("{server} of {servers}: {reply:?}");
+                };
+                let target = metadata.aliases.targets.get("live").copied();
+                assert!(target == next || target == last, "{target:?} after {last:?}");
+                last = target;
             }
         }
     }

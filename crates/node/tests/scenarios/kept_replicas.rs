@@ -91,7 +91,6 @@ fn a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk() {
     start_b(&mut cluster, bare, Arc::default());
     for (at, disk) in others {
         cluster.start(at, Config { without_witnesses: [lost].into(), ..config(at) }, disk);
-        cluster.run_for(3);
     }
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("b", collection), [1, 2]);

@@ -341,6 +341,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-341-spread-over-proxies.md](bug-341-spread-over-proxies.md): behind proxies, the Rust client also used one whose server was cut off.
 - [bug-342-pandas-array-removed-members.md](bug-342-pandas-array-removed-members.md): the nulls of a pandas array removed members.
 - [bug-343-python-programs-broke.md](bug-343-python-programs-broke.md): working Python programs raised errors.
+- [bug-344-commands-on-a-slow-link.md](bug-344-commands-on-a-slow-link.md): imports, appends and exports failed on a slow link.
+- [bug-345-threads-for-small-calls.md](bug-345-threads-for-small-calls.md): a burst of small async calls made a search late.
+- [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (open).
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
@@ -374,6 +377,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-428-link-to-a-link.md](bug-428-link-to-a-link.md): a link to a linked partition gave no column.
 - [bug-429-caller-loses-the-store.md](bug-429-caller-loses-the-store.md): a backup did not outlive the server that was called.
 - [bug-430-parts-of-two-exports.md](bug-430-parts-of-two-exports.md): parts of two collections passed for one export.
+- [bug-431-null-beside-a-folder.md](bug-431-null-beside-a-folder.md): a null kept a dotted column flat, if one of them was a folder.
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

@@ -1,5 +1,6 @@
 """What the Python client makes of other libraries' arrays, before anything is sent."""
 
+import asyncio
 import subprocess
 import sys
 
@@ -8,6 +9,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+import trellis
 from trellis.batches import as_floats, as_ids
 from trellis.payloads import as_json
 
@@ -85,3 +87,14 @@ def test_an_async_client_writes_as_python_exits(cluster, client):
     points = client.create("at-exit", dim=1)
     subprocess.run([sys.executable, "-c", FLUSH_AT_EXIT, cluster.urls[0]], check=True)
     assert points.get([1]).ids.tolist() == [1]
+
+
+def test_a_small_async_call_starts_no_thread(cluster, monkeypatch):
+    async def write():
+        async with trellis.AsyncClient(cluster.urls[0]) as client:
+            points = await client.create("no-thread", dim=1)
+            monkeypatch.delattr(trellis.offload, "Thread")
+            await points.upsert([1], [[1]], [{"a": 1}])
+            return (await points.get([1])).payloads
+
+    assert asyncio.run(write()) == [{"a": 1}]

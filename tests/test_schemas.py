@@ -212,6 +212,19 @@ def test_a_dotted_column_keeps_its_name_beside_one_that_can_have_no_members(stor
     }
 
 
+@pytest.mark.parametrize(
+    ("folder", "column"),
+    [
+        ("seller.id=s", {"seller": [None]}),
+        ("seller=__HIVE_DEFAULT_PARTITION__", {"seller.id": ["s"]}),
+    ],
+)
+def test_a_null_stands_in_no_dotted_columns_way_across_folders(stored, tmp_path, folder, column):
+    (path := tmp_path / "table" / folder).mkdir(parents=True)
+    pq.write_table(pa.table({"id": [0], "vector": [[1.0, 2.0]]} | column), path / "f.parquet")
+    assert stored(path.parent)[0][1] == {"seller": {"id": "s"}}
+
+
 @pytest.mark.parametrize("last", [None, float("nan"), 1.5])
 def test_only_a_value_stands_in_a_dotted_columns_way(stored, tmp_path, last):
     seller = pa.array([None] * (ROWS - 1) + [last], pa.float64())

@@ -201,11 +201,30 @@ def test_a_local_clients_cluster_is_closed_to_other_programs(lab, monkeypatch, w
     assert (data / "cluster.json").stat().st_mode & 0o077 == 0
 
 
+def slow_the_link():
+    run("ip", "link", "set", "lo", "mtu", "1500")
+    run(*"tc qdisc add dev lo root tbf rate 1mbit burst 32kb latency 200ms".split())
+
+
+@pytest.mark.parametrize(
+    ("name", "words", "rows"),
+    [
+        ("new", ["import", "rows.parquet"], 1000),
+        ("c", ["import", "rows.parquet", "--append"], 700),
+        ("c", ["export", "out.parquet"], 300),
+    ],
+)
+def test_a_command_moves_its_rows_over_a_slow_link(lab, name, words, rows):
+    lab.up(1)
+    lab.load(random_vectors(rows, 1024))
+    slow_the_link()
+    promised(lab.succeeds(*words, name=name))
+
+
 def test_a_python_upsert_is_saved_over_a_slow_link(lab):
     lab.up(1)
     lab.create(dim=256)
-    run("ip", "link", "set", "lo", "mtu", "1500")
-    run(*"tc qdisc add dev lo root tbf rate 1mbit burst 32kb latency 200ms".split())
+    slow_the_link()
     with trellis.Client(lab.url(), timeout=2) as client:
         try:
             client.collection("c").upsert(range(900), random_vectors(900, 256), progress=False)

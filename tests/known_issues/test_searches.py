@@ -4,9 +4,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from lab import known_issue, matching, points, promised, within
+from lab import known_issue, matching, old_build, points, promised, within
 
-from harness import random_vectors
+from harness import TRELLIS, random_vectors
 
 PATIENT = {"deadline_ms": 20_000}
 
@@ -98,6 +98,21 @@ def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):
     promised(status != 413, reply)
 
 
+def test_a_search_among_listed_ids_has_them_all_while_they_are_overwritten(lab):
+    lab.up(3)
+    vectors = random_vectors(12_000)
+    lab.load(vectors)
+    moves = [{"id": n % 50, "vector": vectors[50 + n].tolist()} for n in range(10_000)]
+    among = {"must": [{"has_id": [*range(5)]}]}
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(lab.save, "upsert", moves, batch=50)
+        while not writing.done():
+            reply = lab.ask("search", vector=[0] * 8, filter=among, deadline_ms=30_000, via=1)
+            ids = sorted(hit["id"] for hit in reply["hits"])
+            promised(not reply["partial"] and ids == [*range(5)], reply)
+        writing.result()
+
+
 def test_a_short_deadline_fails_no_other_search_of_its_batch(lab):
     lab.up(3)
     lab.create()
@@ -152,3 +167,14 @@ def test_under_dot_a_search_far_from_a_lost_partition_is_full(lab):
     time.sleep(6)
     partial = sum(lab.ask("search", via=via, vector=query, **PATIENT)["partial"] for query in far)
     promised(partial <= len(far) / 10, f"{partial} of {len(far)}")
+
+
+@known_issue(346)
+def test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade(lab):
+    lab.up(5, program=old_build("54b9b63d"))
+    lab.load(random_vectors(150_000), "--field=shop=integer", shop=np.arange(150_000) % 3000)
+    lab.program = TRELLIS
+    lab.restart(0)
+    lab.await_ready(0)
+    status, reply = lab.post("count", {"filter": matching("shop", value=1), "deadline_ms": 500})
+    promised(status == 200 and reply["count"] == 50, reply)

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
@@ -20,6 +20,8 @@ use crate::interruption::interruption;
 /// Batches are small, since a server takes each in on a thread that also searches.
 const BATCH_BYTES: usize = 64 << 10;
 const MAX_BATCHES_AT_ONCE: usize = 16;
+/// A batch that takes longer shows that too many share the link.
+const SLOW_BATCH: Duration = Duration::from_secs(2);
 const PACE_INTERVAL: Duration = Duration::from_millis(500);
 /// A search is slow from this bucket of a server's `latency_counts` on, which is over 8 ms.
 const FIRST_SLOW_BUCKET: usize = 13;
@@ -72,10 +74,19 @@ async fn save_all<F: Future<Output = Result<Vec<WriteResult>>>>(
     window: &Cell<usize>,
     save: impl Fn(Vec<Point>) -> F,
 ) -> Result<()> {
+    let link_carries = Cell::new(2);
+    let save = async |batch| {
+        let (began, results) = (Instant::now(), save(batch).await);
+        let is_slow = began.elapsed() > SLOW_BATCH;
+        let next = if is_slow { link_carries.get() / 2 } else { link_carries.get() + 1 };
+        link_carries.set(usize::clamp(next, 1, MAX_BATCHES_AT_ONCE));
+        results
+    };
     let (mut batches, mut in_flight) = (pin!(batches.fuse()), FuturesUnordered::new());
     let (mut unsaved, mut failure) = (Vec::new(), None);
     loop {
-        let may_send = failure.is_none() && unsaved.is_empty() && in_flight.len() < window.get();
+        let has_room = in_flight.len() < window.get().min(link_carries.get());
+        let may_send = failure.is_none() && unsaved.is_empty() && has_room;
         let step = tokio::select! {
             Some(batch) = batches.next(), if may_send => batch.map(|batch| in_flight.push(save(batch))),
             Some(results) = in_flight.next() => results.map(|results| unsaved.extend(results)),

@@ -22,6 +22,8 @@ use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
+/// A batch that fails may be too large for a slow link, so it is tried in up to this many pieces.
+const MAX_PIECES: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const NOT_WHOLE: &str =
     " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing.";
@@ -163,19 +165,26 @@ async fn get(
     ids: Vec<Id>,
     ids_per_get: &Cell<usize>,
 ) -> Result<Vec<StoredPoint>, Error> {
-    let (mut points, mut rest) = (Vec::new(), &ids[..]);
+    let (mut points, mut rest, link_carries) = (Vec::new(), &ids[..], Cell::new(ids.len()));
     while !rest.is_empty() {
-        let (part, after) = rest.split_at(rest.len().min(ids_per_get.get()));
-        // The listing at the export's end tells whether a partition has been lost.
-        match insist(args, || client.get_surviving(&args.collection, part.to_vec())).await {
-            Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
-                ids_per_get.set(ids_per_get.get().min(part.len() / 2))
+        let get_some = async || {
+            let part = &rest[..rest.len().min(ids_per_get.get()).min(link_carries.get())];
+            // The listing at the export's end tells whether a partition has been lost.
+            match client.get_surviving(&args.collection, part.to_vec()).await {
+                Ok(found) => Ok((found.points, part.len())),
+                Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
+                    ids_per_get.set(ids_per_get.get().min(part.len() / 2));
+                    Ok((Vec::new(), 0))
+                }
+                Err(error) => {
+                    link_carries.set(part.len().div_ceil(4).max(ids.len() / MAX_PIECES));
+                    Err(error)
+                }
             }
-            found => {
-                points.extend(found?.points);
-                rest = after;
-            }
-        }
+        };
+        let (found, asked) = insist(args, get_some).await?;
+        points.extend(found);
+        rest = &rest[asked..];
     }
     Ok(points)
 }

@@ -31,6 +31,8 @@ use crate::access::GrpcChannel;
 use crate::call::Failure;
 
 const BATCH_BYTES: usize = 4 << 20;
+/// A step must cross the slowest link before the server takes the importer for silent.
+const STEP_BYTES: usize = 256 << 10;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -138,14 +140,15 @@ async fn run(
         match session.next_or(failed).await? {
             Event::SampleRows(count) => {
                 planning(0);
-                let sample = read(source, move |source| Ok((source.sample(count)?, Vec::new())));
+                let sample =
+                    read(source, STEP_BYTES, move |source| Ok((source.sample(count)?, Vec::new())));
                 for batch in sample.await? {
                     session.send(Step::Sample(batch)).await?;
                 }
             }
             Event::SendPlan(_) => {
                 planning(0);
-                for piece in plan.chunks(BATCH_BYTES) {
+                for piece in plan.chunks(STEP_BYTES) {
                     session.send(Step::Plan(plan.slice_ref(piece))).await?;
                 }
             }
@@ -208,7 +211,9 @@ async fn send_rows(
         let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);
         async move {
             let count = range.end - range.start;
-            for rows in read(source, move |source| source.read_with_texts(range)).await? {
+            for rows in
+                read(source, BATCH_BYTES, move |source| source.read_with_texts(range)).await?
+            {
                 send_batch(&mut server, SendRowsRequest { import, round, rows: Some(rows) })
                     .await?;
             }
@@ -243,6 +248,7 @@ async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(
 /// Reads rows on a blocking thread, and splits them into messages.
 async fn read(
     source: &Arc<dyn RowSource>,
+    most_bytes: usize,
     read: impl FnOnce(&dyn RowSource) -> Result<(Rows, Vec<RowTexts>), SourceError> + Send + 'static,
 ) -> Result<Vec<RowBatch>> {
     let source = source.clone();
@@ -251,7 +257,7 @@ async fn read(
         if source.needs_type_check() {
             check_types(&rows, &texts, &source.point_schema())?;
         }
-        into_batches(&rows, &texts, source.dim())
+        into_batches(&rows, &texts, source.dim(), most_bytes)
     };
     let joined = tokio::task::spawn_blocking(batches).await;
     joined.map_err(|error| Error::internal(format!("the source failed: {error}")))?
@@ -273,6 +279,7 @@ fn into_batches(
     Rows { ids, vectors }: &Rows,
     texts: &[RowTexts],
     dim: usize,
+    most_bytes: usize,
 ) -> Result<Vec<RowBatch>> {
     if vectors.len() != ids.len() * dim {
         return Err(Error::invalid(format!("the source's rows are not all of length {dim}")));
@@ -291,7 +298,7 @@ fn into_batches(
         let mut bytes = row_bytes(start);
         let overflows = |&row: &usize| {
             bytes += row_bytes(row);
-            bytes > BATCH_BYTES
+            bytes > most_bytes
         };
         let end = (start + 1..ids.len()).find(overflows).unwrap_or(ids.len());
         let (vectors, texts) =

@@ -111,11 +111,13 @@ impl Format {
 impl Input {
     fn choose_payload(&mut self, options: &ReadOptions) -> Result<()> {
         self.listed.columns.retain(|column| options.columns.is_payload(&column.name));
-        let mut plain = BTreeSet::from_iter(self.listed.columns.iter().map(|it| it.name.clone()));
+        let names = Vec::from_iter(self.listed.columns.iter().map(|it| it.name.as_str()));
+        let with_value = self.listed.columns.iter().filter(|it| it.value.is_some());
+        let mut plain = BTreeSet::from_iter(with_value.map(|it| it.name.clone()));
         if let Format::Parquet(parquet) = &self.format {
             plain.extend(
                 parquet
-                    .plain_columns()
+                    .plain_columns(&names)
                     .with_context(|| format!("cannot import {}", self.listed.name))?,
             );
         }

@@ -124,12 +124,14 @@ impl Parquet {
 
     /// The payload's columns that hold something other than objects. One that has only nulls holds
     /// nothing: pandas leaves such a column where it has flattened objects of which some were missing.
-    pub fn plain_columns(&self) -> Result<Vec<String>> {
+    pub fn plain_columns(&self, of_folders: &[&str]) -> Result<Vec<String>> {
         let (payload, mut plain) = (&self.columns.payload, Vec::new());
         for column in payload {
             let is_list = column.get_basic_info().converted_type() == ConvertedType::LIST;
             let prefix = format!("{}.", column.name());
-            let matters = payload.iter().any(|other| other.name().starts_with(&prefix));
+            let mut names =
+                payload.iter().map(|other| other.name()).chain(of_folders.iter().copied());
+            let matters = names.any(|name| name.starts_with(&prefix));
             if (column.is_primitive() || is_list)
                 && (!matters || contained(|| self.has_value(column))?)
             {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::MetadataCommand;
-use trellis_node::{Config, Operation, Request};
+use trellis_node::{Config, EraseWithin, Input, Lane, Operation, Request};
 use trellis_store::{Disk, Faults};
 use trellis_types::{CollectionId, ServerId};
 
@@ -77,5 +77,36 @@ fn a_move_ends_although_its_rate_makes_it_wait_long_between_chunks() {
     while cluster.metadata("a").replicas_on(ServerId(2)) > 0 {
         let round = rounds.next().expect("the move never ended");
         write(&mut cluster, collection, 100 * round..100 * (round + 1));
+    }
+}
+
+/// Offers come once a second, and routine work on the same files can fall into step with them.
+#[test]
+fn a_replica_catches_up_although_its_files_are_busy_whenever_a_snapshot_is_offered() {
+    let tidy = |address: &str| Config {
+        tail_bytes: 8 << 10,
+        erase_within: EraseWithin(Duration::from_secs(27)),
+        growth: None,
+        ..config(address)
+    };
+    let mut cluster = Cluster::default();
+    let collection = start(&mut cluster, tidy);
+    let disk = cluster.kill("c");
+    write(&mut cluster, collection, 0..500);
+    cluster.run_for(2);
+    cluster.start("c", tidy("c"), disk);
+    cluster.hung_disk = Some("c");
+    let mut steps = 0..6000;
+    while cluster.hosts["c"].api_view.as_ref().is_none_or(|view| !view.ready) {
+        let step = steps.next().expect("it never caught up");
+        cluster.step();
+        // Each collection of garbage lasts until just before the tick that begins the next.
+        let next_tick = cluster.hosts["c"].node.inspect().map(|(groups, ..)| groups.next_tick());
+        let is_due = step % 100 < 10 && next_tick <= Some(cluster.now + Duration::from_millis(10));
+        let ended =
+            cluster.hung_jobs.extract_if(.., |(_, job)| is_due || job.lane() != Lane::Transfer);
+        for (_, job) in Vec::from_iter(ended) {
+            cluster.give("c", Input::Done(job.run()));
+        }
     }
 }

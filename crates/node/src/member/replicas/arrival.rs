@@ -3,12 +3,13 @@
 //! install it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::{PartitionOrigin, REPLICAS};
 use trellis_consensus::{Refounded, Snapshot};
 use trellis_replica::Stored;
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::checkpoints::blobs_of;
 use super::repair::Damage;
@@ -20,6 +21,8 @@ use crate::member::transfer::{self, TransferPurpose};
 
 /// How many replicas may be fetched at once.
 const MAX_ARRIVALS: usize = 3;
+/// An offer that has not been repeated for this long may no longer be needed.
+const OFFER_LAPSES: Duration = Duration::from_secs(1);
 
 pub enum Arrival {
     /// The first checkpoint of a new partition.
@@ -33,6 +36,13 @@ pub enum Arrival {
 /// A state from another server that has been fetched and read, and how it came.
 pub type Arrived = (Arrival, Stored);
 
+/// An offer that came while another task had the replica's files.
+pub(super) struct WaitingOffer {
+    from: ServerId,
+    arrival: Arrival,
+    until: Moment,
+}
+
 impl Arrival {
     /// The checkpoint's manifest, after the index of the last entry that it covers.
     pub(super) fn checkpoint(&self) -> (u64, Bytes) {
@@ -45,6 +55,30 @@ impl Arrival {
 }
 
 impl Replicas {
+    /// Takes a peer's offer, or keeps it until the replica's files are free. Offers are repeated once a
+    /// second, and routine work on the files could otherwise be in the way of every one.
+    pub(super) fn handle_offer(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        from: ServerId,
+        arrival: Arrival,
+    ) {
+        match self.file_tasks.get(&id) {
+            Some(FileTask::Checkpoint | FileTask::Collect) => {
+                let until = cx.now + OFFER_LAPSES;
+                self.waiting_offers.insert(id, WaitingOffer { from, arrival, until });
+            }
+            _ => self.receive(cx, id, from, arrival),
+        }
+    }
+
+    pub(super) fn take_waiting_offer(&mut self, cx: &mut MemberContext, id: PartitionId) {
+        if let Some(offer) = self.waiting_offers.remove(&id).filter(|offer| cx.now < offer.until) {
+            self.receive(cx, id, offer.from, offer.arrival);
+        }
+    }
+
     /// Starts to fetch a state, or does nothing if that cannot begin now. No retry is needed here,
     /// since every kind of arrival is offered again.
     pub(super) fn receive(

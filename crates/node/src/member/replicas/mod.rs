@@ -23,7 +23,7 @@ use trellis_store::{BlobId, Error, Manifest};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
-use self::arrival::{Arrival, Arrived};
+use self::arrival::{Arrival, Arrived, WaitingOffer};
 use self::repair::DamagedBlob;
 pub use self::replica::LocalReplica;
 use self::replica::Presence;
@@ -40,6 +40,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Replicas {
     all: BTreeMap<PartitionId, LocalReplica>,
     file_tasks: BTreeMap<PartitionId, FileTask>,
+    waiting_offers: BTreeMap<PartitionId, WaitingOffer>,
     /// When to try again to create or load each replica that has failed to start.
     retry_at: BTreeMap<PartitionId, Moment>,
     /// The partitions that this server has had a replica of, each with its count of losses at the
@@ -123,11 +124,12 @@ impl Replicas {
     pub fn handle_event(&mut self, cx: &mut MemberContext, id: PartitionId, event: GroupEvent) {
         match (event, self.all.get_mut(&id)) {
             (GroupEvent::Fetch { from, snapshot }, _) => {
-                self.receive(cx, id, from, Arrival::Snapshot(snapshot))
+                self.handle_offer(cx, id, from, Arrival::Snapshot(snapshot))
             }
             (GroupEvent::Removed { why }, Some(_)) => {
                 tracing::info!(partition = %id, ?why, "replica removed");
                 self.all.remove(&id);
+                self.waiting_offers.remove(&id);
                 cx.partitions.remove(id);
                 cx.unreadables.forget_halt(id);
                 cx.is_stale = true;
@@ -184,6 +186,7 @@ impl Replicas {
             Done::Refetched(damaged_blobs) => repair::patch_open_files(cx, id, damaged_blobs),
             Done::Patched(is_sound) => self.all.get_mut(&id)?.handle_refetched(cx, is_sound),
         }
+        self.take_waiting_offer(cx, id);
         None
     }
 

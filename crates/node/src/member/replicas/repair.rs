@@ -148,7 +148,12 @@ impl Replicas {
             PeerCheckpointMessage::Offer { partition, index, manifest } => {
                 let own = self.all.get(&partition);
                 if own.is_some_and(|own| own.can_take_peer_checkpoint(cx, index)) {
-                    self.receive(cx, partition, from, Arrival::PeerCheckpoint { index, manifest });
+                    self.handle_offer(
+                        cx,
+                        partition,
+                        from,
+                        Arrival::PeerCheckpoint { index, manifest },
+                    );
                 }
             }
         }

@@ -109,7 +109,7 @@ fn repairs(
         able().filter(|&server| catching_up(metadata, health, server) > 0).collect();
     let is_draining = |server| metadata.draining.contains(&server);
     let has_all_zones = metadata.spread(&Vec::from_iter(metadata.staying_servers())) == REPLICAS;
-    let repair = |group| {
+    let mut repair = |group| {
         let from = metadata.placement(group).to_vec();
         let is_partition = group != METADATA_GROUP;
         let wanted =
@@ -150,7 +150,30 @@ fn repairs(
         Some(MetadataCommand::Place { group, from, to })
     };
     // A group without a leader cannot change its membership, so it must wait for its old servers.
-    metadata.groups().filter(|&group| health.has_leader(group)).filter_map(repair).collect()
+    let led = metadata.groups().filter(|&group| health.has_leader(group));
+    led.filter_map(|group| repair(group).or_else(|| reinstate(metadata, health, group))).collect()
+}
+
+/// Undoes a repair that is to put two of a partition's voters in one zone, if the server that it
+/// replaces is back and still has its vote.
+fn reinstate(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    group: PartitionId,
+) -> Option<MetadataCommand> {
+    let from = metadata.placement(group);
+    if group == METADATA_GROUP || from.len() != REPLICAS {
+        return None;
+    }
+    let crowds = |&server: &ServerId| metadata.crowding(from, server, server) > 0;
+    let receiver = from.iter().copied().filter(crowds).rfind(|&s| !health.votes(s, group))?;
+    let returned = metadata.staying_servers().find(|&server| {
+        metadata.in_zone_of(server, from) == 0
+            && health.votes(server, group)
+            && can_receive(health, server)
+    })?;
+    let to = from.iter().copied().filter(|&server| server != receiver).chain([returned]).collect();
+    Some(MetadataCommand::Place { group, from: from.to_vec(), to })
 }
 
 /// Evens out the preferred leaders, which come first in each placement. It reorders placements

@@ -30,6 +30,8 @@ struct Cluster {
     /// Whether the replicas that moves have added are all still being copied.
     is_copying: bool,
     replica_bytes: u64,
+    /// A server that still votes where a placement has given it up.
+    lingering: Option<ServerId>,
 }
 
 impl ClusterHealth for Cluster {
@@ -67,6 +69,7 @@ impl ClusterHealth for Cluster {
 
     fn votes(&self, server: ServerId, group: PartitionId) -> bool {
         self.serves(server, group) && self.metadata().voters(group).contains(&server)
+            || self.lingering == Some(server)
     }
 
     fn has_reached_placement(&self, _: PartitionId) -> bool {
@@ -93,6 +96,7 @@ impl Cluster {
             catching_up: BTreeSet::new(),
             is_copying: false,
             replica_bytes: 0,
+            lingering: None,
         };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));

@@ -214,3 +214,19 @@ fn a_drain_is_refused_if_the_servers_that_stay_could_not_keep_the_spread() {
         assert_eq!(outcome.is_ok(), is_accepted, "server {drained} of {zones}");
     }
 }
+
+#[test]
+fn a_server_that_is_back_before_its_vote_has_passed_to_a_taken_zone_keeps_it() {
+    let mut cluster = Cluster::in_zones("abca");
+    let partition = cluster.create("c");
+    cluster.follow_plans();
+    cluster.down.insert(ServerId(2), REBUILD_AFTER);
+    cluster.follow_plans();
+    assert_eq!(cluster.zones_of(partition).len(), 2);
+
+    cluster.down.clear();
+    cluster.lingering = Some(ServerId(2));
+    cluster.catching_up.insert(ServerId(3));
+    cluster.follow_plans();
+    assert_eq!(cluster.metadata().placement(partition), [0, 1, 2].map(ServerId));
+}

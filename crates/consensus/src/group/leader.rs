@@ -50,6 +50,8 @@ pub(super) struct Leadership {
     /// The tick at which the latest of those first said so.
     lost_at: u32,
     pub ticks_since_change: u32,
+    /// For how long the voters that the host no longer wants have included one that is running.
+    pub unwanted_voter_ticks: u32,
 }
 
 impl Leadership {

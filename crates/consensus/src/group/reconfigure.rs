@@ -23,9 +23,16 @@ use crate::output::Urgency;
 use crate::wire::LogEntry;
 use crate::witness::Incarnation;
 
+/// How long a change of voters may be put off for the sake of their spread over zones.
+const SPREAD_PATIENCE_TICKS: u32 = 15 * TICKS_PER_SECOND as u32;
+
+/// Whether two servers are the same, or in one zone.
+type ShareZone<'a> = &'a dyn Fn(ServerId, ServerId) -> bool;
+
 impl Group {
-    /// Proposes the next change of membership, if this replica leads.
-    pub fn reconfigure(&mut self, incarnation_of: LiveIncarnation) {
+    /// Proposes the next change of membership, if this replica leads. It is called at every tick.
+    pub fn reconfigure(&mut self, incarnation_of: LiveIncarnation, share_zone: ShareZone) {
+        self.time_unwanted_voters();
         let Some(leadership) = self.leadership_free_to_change() else { return };
         if self.revival.unlogged.is_some() {
             return self.propose_change(Change::Record);
@@ -63,10 +70,27 @@ impl Group {
         let change = (newcomer
             .map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
         .or_else(|| self.promotion(leadership, &wanted, incarnation_of))
-        .or_else(|| self.replacement(leadership, &wanted))
+        .or_else(|| self.replacement(leadership, &wanted, share_zone))
         .or_else(|| self.removal(leadership, is_kept));
         if let Some(change) = change {
             self.propose_change(change);
+        }
+    }
+
+    fn unwanted_voters(&self) -> impl Iterator<Item = MemberId> {
+        let is_unwanted = |id: &MemberId| self.desired.iter().any(|all| !all.contains(&id.server));
+        self.membership.voters().filter(is_unwanted)
+    }
+
+    fn has_running_unwanted_voter(&self) -> bool {
+        self.unwanted_voters().any(|id| id == self.me || self.is_heard(id))
+    }
+
+    fn time_unwanted_voters(&mut self) {
+        let (is_any, is_running) =
+            (self.unwanted_voters().next().is_some(), self.has_running_unwanted_voter());
+        if let Some(Leadership { unwanted_voter_ticks: ticks, .. }) = &mut self.leadership {
+            *ticks = if is_any { ticks.saturating_add(is_running.into()) } else { 0 };
         }
     }
 
@@ -123,8 +147,10 @@ impl Group {
     ) -> Option<Change> {
         // Old and new voters together are a set that nobody chose, in which two may share a zone. So a
         // move that can finish does so in one step, unless the group has no redundancy meanwhile.
+        // A server may be up and yet never catch up, so the wait has an end.
         let awaits_replacement = self.membership.voters().count() > 1
-            && self.membership.voters().any(|id| !wanted.contains(&id.server))
+            && leadership.unwanted_voter_ticks < SPREAD_PATIENCE_TICKS
+            && self.has_running_unwanted_voter()
             && wanted
                 .iter()
                 .all(|&server| server == self.me.server || incarnation_of(server).is_some());
@@ -141,7 +167,12 @@ impl Group {
 
     /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group
     /// therefore passes through no set of voters that the host did not choose.
-    fn replacement(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+    fn replacement(
+        &self,
+        leadership: &Leadership,
+        wanted: &BTreeSet<ServerId>,
+        share_zone: ShareZone,
+    ) -> Option<Change> {
         let is_ready = |&server: &ServerId| {
             self.membership.on(server).is_some_and(|GroupMember { id, .. }| {
                 self.membership.is_voter(id) || self.has_caught_up(leadership, id)
@@ -158,7 +189,20 @@ impl Group {
             let after = self.membership.after(change.clone());
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
-        is_due
+        // A zone is given a majority only to replace a dead server. If that is back, the host is
+        // about to change its mind.
+        let voters = BTreeSet::from_iter(self.membership.voters().map(|id| id.server));
+        let against_half = |server, all: &BTreeSet<ServerId>| {
+            (2 * all.iter().filter(|&&other| share_zone(server, other)).count()).cmp(&all.len())
+        };
+        let gains_majority = |&new: &ServerId| {
+            against_half(new, wanted).is_gt() && against_half(new, &voters).is_lt()
+        };
+        let awaits_host = leadership.unwanted_voter_ticks < SPREAD_PATIENCE_TICKS
+            && self.has_running_unwanted_voter()
+            && wanted.len() > 2
+            && wanted.iter().any(gains_majority);
+        (is_due && !awaits_host)
             .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
             .filter(keeps_quorum)
     }

@@ -188,7 +188,7 @@ impl Groups {
             };
             group.tick_revival(terms, &mut self.effects);
             group.give_up_on_initial_leader(&incarnation_of);
-            group.reconfigure(&incarnation_of);
+            group.reconfigure(&incarnation_of, &|one, other| self.peers.are_together(one, other));
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
                 group.tend_checkpoint(self.is_disk_full, &mut self.effects);

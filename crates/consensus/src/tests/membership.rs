@@ -225,3 +225,34 @@ fn a_move_that_loses_a_disk_passes_through_no_voters_that_nobody_chose() {
         !replicas.iter().filter(|r| r.voter).map(|r| r.server.0).eq([0, 3, 2])
     });
 }
+
+fn voters(cluster: &Cluster) -> Vec<u32> {
+    let replicas = cluster.status(0).unwrap().replicas;
+    let mut voters = Vec::from_iter(replicas.iter().filter(|r| r.voter).map(|r| r.server.0));
+    voters.sort_unstable();
+    voters
+}
+
+#[test]
+fn a_replica_that_never_catches_up_does_not_keep_another_from_a_missing_vote() {
+    let mut cluster = Cluster::with_group(4, &[0, 3]);
+    cluster.servers[1].sync_time = ms(600_000);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.wait_until("it has three voters", |c| voters(c) == [0, 2, 3]);
+}
+
+/// A host chooses that only for a voter that it takes to be dead.
+#[test]
+fn a_host_has_time_to_think_again_before_a_running_voters_seat_gives_one_zone_the_majority() {
+    for first in [&[0, 1, 2][..], &[1, 2]] {
+        let mut cluster = Cluster::new(4, 1);
+        cluster.zones = Some(3);
+        (0..4)
+            .for_each(|server| cluster.restart_with(server, cluster.servers[server].disk.clone()));
+        cluster.wait_until("all are admitted", |c| (0..4).all(|s| c.groups(s).is_admitted()));
+        let mut cluster = cluster.and_group(first);
+        cluster.set_replicas(GROUP, &[0, 1, 3]);
+        cluster.keep("it has its vote", ms(8000), |c| c.status(2).is_some_and(|own| own.votes));
+        cluster.wait_until("the host has its way", |c| voters(c) == [0, 1, 3]);
+    }
+}

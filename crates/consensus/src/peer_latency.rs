@@ -39,9 +39,12 @@ const SPIKES_WITHIN: Duration = Duration::from_secs(2);
 /// again, up to `MAX_PENALTY`. So a false alarm is soon over, and a lull in a long fault is not
 /// mistaken for its end.
 const PENALTY: Duration = Duration::from_secs(4);
-const MAX_PENALTY: Duration = Duration::from_secs(12);
-/// A silence of `LAG_TICKS` is a pause. Two this close together earn the longest penalty.
+/// A server has no leases meanwhile, and must have them again 10 s after a fault has ended. TCP may
+/// go on stalling for a moment after that end.
+const MAX_PENALTY: Duration = Duration::from_secs(8);
+/// A silence of `LAG_TICKS` is a pause. Two this close together earn `PAUSES_PENALTY`.
 const PAUSES_WITHIN: Duration = Duration::from_secs(10);
+const PAUSES_PENALTY: Duration = Duration::from_secs(9);
 const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
@@ -108,7 +111,8 @@ impl PeerLatency {
             self.is_spiking = true;
             let previous = self.spiked_at.replace(now);
             if self.keeps_spiking(now) || previous.is_some_and(|at| now - at < SPIKES_WITHIN) {
-                self.steady_at = (self.steady_at.max(now) + PENALTY).min(now + MAX_PENALTY);
+                let later = (self.steady_at.max(now) + PENALTY).min(now + MAX_PENALTY);
+                self.steady_at = self.steady_at.max(later);
             }
         }
     }
@@ -122,7 +126,7 @@ impl PeerLatency {
         }
         let previous = self.paused_at.replace(now);
         let penalty = match previous.filter(|&at| now - at < PAUSES_WITHIN) {
-            Some(_) => MAX_PENALTY,
+            Some(_) => PAUSES_PENALTY,
             None if (SILENCE_TICKS..=2 * SILENCE_TICKS).contains(&silent_ticks) => PENALTY,
             None => return,
         };

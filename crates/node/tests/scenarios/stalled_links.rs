@@ -49,3 +49,20 @@ fn known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_g
     }
     assert!(slowest < GRACE, "known issue A1: a write took {slowest:?}");
 }
+
+#[test]
+fn a_server_that_has_kept_pausing_is_ready_within_ten_seconds_of_its_last_pause() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    cluster.create();
+    for _ in 0..4 {
+        cluster.run_for(2);
+        let paused = cluster.hosts.remove_entry("c");
+        cluster.run_for(1);
+        cluster.hosts.extend(paused);
+    }
+    let woke = cluster.now;
+    cluster.run_for(2);
+    assert!(!cluster.hosts["c"].api_view.as_ref().unwrap().ready, "it is shunned meanwhile");
+    cluster.until_ready("c");
+    assert!(cluster.now - woke < Duration::from_secs(10), "{:?}", cluster.now - woke);
+}

@@ -363,6 +363,7 @@ impl Group {
             };
             let asks = self.wants_lease
                 && !self.is_lagging_leader()
+                && !self.has_dropped_out
                 && self.timers.asking.contains_key(&to);
             let heartbeat = GroupHeartbeat {
                 incarnation: self.membership.get(to).map(|member| member.incarnation),
@@ -406,6 +407,7 @@ impl Group {
                 self.learn_commit(commit);
                 self.hear_of_succession(term, commit, began, effects);
                 self.note_leader_heartbeat();
+                self.drop_out_if_behind(commit, now, effects);
             }
             SenderRole::Follower if term == raft.term => {
                 self.heard_follower(from, term);
@@ -442,6 +444,19 @@ impl Group {
             _ => {}
         }
         self.leases.handle_report(from, heartbeat.report);
+    }
+
+    /// Gives the lease back if this replica has no room for an entry that is committed. Writes would
+    /// otherwise wait for the lease to lapse.
+    fn drop_out_if_behind(&mut self, commit: Commit, now: Moment, effects: &mut Effects) {
+        let is_out = self.is_over_allowance
+            && self.allowance_bytes.is_some()
+            && commit.index > self.last_index();
+        if !std::mem::replace(&mut self.has_dropped_out, is_out) && is_out {
+            Vec::from_iter(self.others())
+                .into_iter()
+                .for_each(|id| self.give_back(id, now, effects));
+        }
     }
 
     /// Gives up the lease for the rest of this boot, and tells the grantors.

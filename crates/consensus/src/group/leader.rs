@@ -139,6 +139,7 @@ impl Group {
         let mut next = term.map(|term| Leadership { term, began, ..Leadership::default() });
         if let Some(next) = &mut next {
             self.has_led = true;
+            self.has_dropped_out = false;
             // Entries from earlier terms are settled promptly, since clients may be waiting for
             // them.
             next.settlement.prompt.push_back(began);

@@ -76,6 +76,10 @@ pub(crate) struct Group {
     wants_lease: bool,
     /// How many more bytes of entries this replica takes from a leader, if that is limited.
     pub allowance_bytes: Option<u64>,
+    /// Whether the last append with new entries exceeded that.
+    is_over_allowance: bool,
+    /// Whether the group has since committed one of them without this replica.
+    has_dropped_out: bool,
     published_lease: Moment,
     /// Those of the published lease.
     grantors: Arc<Grantors>,
@@ -159,6 +163,8 @@ impl Group {
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
             allowance_bytes: None,
+            is_over_allowance: false,
+            has_dropped_out: false,
             published_lease: Moment::ZERO,
             grantors: Arc::default(),
             is_lease_steady: false,
@@ -435,10 +441,14 @@ impl Group {
 
     /// Charges an append's new entries to the allowance, or returns false if they exceed it.
     fn affords(&mut self, append: &Message) -> bool {
+        self.is_over_allowance &= self.allowance_bytes.is_some();
         let Some(allowance_bytes) = self.allowance_bytes else { return true };
         let new = append.entries.iter().filter(|entry| entry.index > self.last_index());
         let left = allowance_bytes.checked_sub(new.map(|entry| entry.data.len() as u64).sum());
         self.allowance_bytes = left.or(self.allowance_bytes);
+        if left != Some(allowance_bytes) {
+            self.is_over_allowance = left.is_none();
+        }
         left.is_some()
     }
 

@@ -372,3 +372,41 @@ fn a_checkpoint_that_found_the_disk_full_is_tried_again_as_soon_as_there_is_room
         assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
     }
 }
+
+/// Each server in turn is the one that fails, so the leader is among them.
+#[test]
+fn a_replica_that_cannot_save_holds_up_no_write() {
+    for (failing, gateway) in [("a", "b"), ("b", "c"), ("c", "a")] {
+        let mut cluster = start(&["a", "b", "c"], short_log);
+        let (collection, _) = create(&mut cluster, "c");
+        cluster.hosts[failing].disk.set_faults(Faults { fail_blobs: true, ..Faults::default() });
+        for first in (1000..5000).step_by(10) {
+            let (began, more) =
+                (cluster.now, Operation::Write((first..first + 10).map(upsert).collect()));
+            cluster.ask(gateway, Request::Operate(collection, more, Duration::from_secs(5)));
+            let took = cluster.now - began;
+            assert!(took < Duration::from_millis(800), "{took:?} beside {failing}, at {first}");
+        }
+        assert!(cluster.warnings(gateway).concat().contains("cannot take a checkpoint"));
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_save_and_has_no_successor_keeps_its_lease() {
+    for servers in [&["a"][..], &["a", "b", "c"]] {
+        let mut cluster = start(servers, short_log);
+        let (collection, _) = create(&mut cluster, "c");
+        let partition = cluster.metadata("a").partitions_of(collection).next().unwrap();
+        let only_the_log = Faults { fail_blobs: true, ..Faults::default() };
+        cluster.hosts.values().for_each(|host| host.disk.set_faults(only_the_log));
+        for first in (0..4000).step_by(50) {
+            let more = Operation::Write((first..first + 50).map(upsert).collect());
+            cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(1)));
+            let (groups, ..) = cluster.hosts["a"].node.inspect().unwrap();
+            let leader = groups.leader(partition);
+            assert!(leader.is_none_or(|leader| groups.holds_lease(leader, partition)), "{first}");
+        }
+        assert!(cluster.warnings("a").concat().contains("cannot take a checkpoint"));
+        assert_eq!(cluster.stored("a", collection).len(), 10);
+    }
+}

@@ -15,6 +15,7 @@
 //!   and cannot lead.
 
 mod config;
+mod disk_waits;
 mod effects;
 mod group;
 mod groups;

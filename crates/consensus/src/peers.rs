@@ -9,11 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, net_of_drift, ticks};
+use trellis_types::timing::{
+    LAG_TICKS, LONGEST_ELECTION, SILENCE_TICKS, TICK, despite_drift, net_of_drift, ticks,
+};
 use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
+use crate::disk_waits::DiskWaits;
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
 use crate::peer_distance::{PeerDistance, is_distant};
@@ -51,6 +54,7 @@ struct Peer {
     /// All neighbours have been silent since this one was last heard, so the fault was probably here.
     is_silence_excused: bool,
     latency: PeerLatency,
+    disk_waits: DiskWaits,
     distance: PeerDistance,
     /// In how many ticks the peer has repeated its latest echo.
     stale_echoes: u32,
@@ -103,6 +107,7 @@ pub(crate) struct Peers {
     listed: Option<BTreeSet<ServerId>>,
     /// The zones of the servers that have one.
     pub zones: BTreeMap<ServerId, String>,
+    pub own_disk_waits: DiskWaits,
     heartbeats_due: BTreeSet<ServerId>,
     roles: Roles,
     pub payload: Bytes,
@@ -448,6 +453,9 @@ impl Peers {
             peer.latency.record_silence(peer.silent_ticks, now.at);
         }
         peer.heard_at = now.at;
+        if peer.silent_ticks > 0 {
+            peer.disk_waits.record(heartbeat.disk_wait);
+        }
         let unchanged = peer.live_heartbeat().map(|last| &last.roles)
             == heartbeat.echo.map(|_| &heartbeat.roles)
             && peer.heard.as_ref().is_some_and(|(last, _)| *last == incarnation);
@@ -537,13 +545,25 @@ impl Peers {
             false => latency_of(voter.server).and_then(PeerLatency::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
-        let lags =
-            |latency: &PeerLatency| latency.is_slow_beside(of_majority, self.is_unsteady, now);
+        let ordinary = |voter: MemberId| match voter.server == self.me {
+            true => self.own_disk_waits.ordinary(),
+            false => {
+                live_peer(voter.server).map_or(Duration::MAX, |peer| peer.disk_waits.ordinary())
+            }
+        };
+        let Reverse(ordinary_wait) = members.majority_value(|voter| Reverse(ordinary(voter)));
+        let lags = |peer: &Peer| {
+            let has_hung =
+                peer.heard.as_ref().is_some_and(|(_, last)| last.disk_wait >= LONGEST_ELECTION);
+            let excused =
+                if has_hung { Duration::ZERO } else { peer_latency::undue(ordinary_wait) };
+            peer.latency.is_slow_beside(of_majority.max(excused), self.is_unsteady, now)
+        };
         // A server that spikes is only done without if the others are a majority that keeps up.
         let is_steady = |voter: MemberId| {
             let keeps_up = match voter.server == self.me {
                 true => disk_wait < ticks(LAG_TICKS),
-                false => latency_of(voter.server).is_some_and(|latency| !lags(latency)),
+                false => live_peer(voter.server).is_some_and(|peer| !lags(peer)),
             };
             keeps_up && !self.known_spiking_peers.contains(&voter.server)
         };
@@ -552,7 +572,7 @@ impl Peers {
         // enough to make it look down would end with a new lease for it.
         let is_slow = |server: &_| {
             has_steady_majority && self.known_spiking_peers.contains(server)
-                || self.peers.get(server).is_some_and(|peer| lags(&peer.latency))
+                || self.peers.get(server).is_some_and(lags)
         };
         let holders = members.ids().filter(|&id| members.is_voter_or_read_replica(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()

@@ -240,8 +240,7 @@ fn a_server_that_is_stopped_finishes_a_write_that_takes_long() {
 }
 
 #[test]
-#[should_panic(expected = "Refused(")]
-fn known_issue_619_a_larger_write_to_slow_disks_is_not_refused_before_its_deadline() {
+fn a_larger_write_to_slow_disks_is_not_refused_before_its_deadline() {
     stop_during_upserts_to_slow_disks(8000);
 }
 

@@ -166,9 +166,10 @@ impl Groups {
             self.revise_notaries(false);
         }
 
+        let disk_wait = self.disk_wait(now);
+        self.peers.own_disk_waits.record(disk_wait);
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
-        let disk_wait = self.disk_wait(now);
         let senders = self.groups.values().filter(|group| group.is_sending()).count();
         for group in self.groups.values_mut() {
             group.tick_windows(senders);

@@ -74,11 +74,19 @@ impl Gateway {
 
     /// Refuses a write that no server holds, and that has run out of time.
     pub(super) fn refuse_late(&mut self, cx: &mut WriteContext, number: u64) {
-        let PendingItem { directory_owner: partition, setback, .. } = self.items[&number];
-        let between_leaders = self.queues[&partition].is_between_leaders(cx.now);
-        let why =
-            if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
-        self.refuse(cx, number, setback.unwrap_or(why));
+        let PendingItem { directory_owner: partition, setback, queued_at, .. } =
+            self.items[&number];
+        let queue = &self.queues[&partition];
+        let election = queue.is_between_leaders(cx.now).then_some(Refusal::NoMajority(partition));
+        let mut why = setback.or(election).unwrap_or(Refusal::Overloaded);
+        if let Refusal::NoMajority(blamed) = why {
+            // It is overload if the partition was saving other writes for most of this one's time.
+            let saved_at = self.queues.of(blamed).saved_at;
+            if saved_at - queued_at > cx.now - saved_at {
+                why = Refusal::Overloaded;
+            }
+        }
+        self.refuse(cx, number, why);
     }
 
     pub(super) fn refuse(&mut self, cx: &mut WriteContext, number: u64, why: Refusal) {

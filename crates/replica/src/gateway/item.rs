@@ -18,6 +18,7 @@ pub(super) struct PendingItem {
     pub task: ItemTask,
     /// The partition that is believed to own the id.
     pub directory_owner: PartitionId,
+    pub queued_at: Moment,
     /// If no leader has accepted a write by this time, it is refused. This is before the request's
     /// deadline, so that the refusal reaches the client in time.
     pub take_by: Moment,

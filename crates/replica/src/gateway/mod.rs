@@ -39,6 +39,8 @@ use crate::{Error, IdPage, Refusal, RequestId, Wanted, Write, WriteLayout, Write
 
 /// Once writes take this much memory, new ones are refused. So are gets, unless their key has few.
 const MAX_WAITING_BYTES: usize = 32 << 20;
+/// A write does not begin in the last quarter of its time, or in this much if that is less.
+const MAX_TIME_TO_FINISH: Duration = LONGEST_ELECTION.saturating_mul(2);
 const REASSIGN_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
 /// What a request has to do for each of its ids.
@@ -207,7 +209,8 @@ impl Gateway {
         if tasks.is_empty() {
             return cx.reply(request, batch.into_reply());
         }
-        let take_by = cx.now + (deadline - cx.now) * 3 / 4;
+        let span = deadline - cx.now;
+        let take_by = cx.now + (span - (span / 4).min(MAX_TIME_TO_FINISH));
         for (id, task) in tasks {
             let awaited = match task {
                 ItemTask::List { directory, .. } => directory,
@@ -225,6 +228,7 @@ impl Gateway {
                 id,
                 task,
                 directory_owner: awaited,
+                queued_at: cx.now,
                 take_by,
                 held_by: None,
                 awaited,
@@ -247,6 +251,8 @@ impl Gateway {
         let Some(item) = self.items.get_mut(&number) else { return };
         match (response, item.is_read()) {
             (ItemResponse::Saved(partition), false) => {
+                self.queues.of(item.directory_owner).saved_at = cx.now;
+                self.queues.of(partition).saved_at = cx.now;
                 self.end_write(cx, number, WriteOutcome::Saved, Some(partition))
             }
             // A leader whose files are damaged transfers its leadership within a tick, so the retry

@@ -45,6 +45,8 @@ pub(super) struct DirectoryQueue {
     pub window: BTreeMap<u64, (Flow, Charge)>,
     leader: Option<ServerId>,
     paused_until: Moment,
+    /// When a write that needed this partition was last saved.
+    pub saved_at: Moment,
 }
 
 impl DirectoryQueue {
@@ -114,6 +116,11 @@ impl Gateway {
         self.congestion.entry(of).or_default().until = until(BacklogLevel::Congested);
         cx.topology.set_congested(of, until(BacklogLevel::Congested));
         cx.topology.set_busy(of, until(BacklogLevel::Busy));
+    }
+
+    /// Ends a congestion that a former leader reported. It may have handed over for that very reason.
+    pub fn handle_elected(&mut self, partition: PartitionId) {
+        self.congestion.entry(partition).and_modify(|congestion| congestion.until = Moment::ZERO);
     }
 
     pub(super) fn send_items(&mut self, cx: &mut WriteContext) {

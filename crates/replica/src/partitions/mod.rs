@@ -179,6 +179,7 @@ impl Partitions {
         for partition in self.cx.topology.elected_in(&topology) {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
             leaders.for_each(|leader| leader.handle_elected(partition));
+            self.gateway.handle_elected(partition);
         }
         let failed = self.cx.topology.failed_in(&topology);
         self.cx.topology.set_topology(topology, self.cx.now);

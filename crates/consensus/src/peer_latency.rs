@@ -134,9 +134,11 @@ impl PeerLatency {
         self.spiked_at = Some(now);
     }
 
-    /// The longest recent trip, or `None` if none has been timed.
-    pub fn peak(&self) -> Option<Duration> {
-        self.peak
+    /// The trip beside which another peer is slow if it takes twice as long, or `None` if none has been
+    /// timed. That is the longest recent one. Amid stalls it is halfway to the shortest, since a stall
+    /// adds to a trip only once.
+    pub fn yardstick(&self, is_unsteady: bool) -> Option<Duration> {
+        if is_unsteady { Some((self.peak? + self.best()?) / 2) } else { self.peak }
     }
 
     /// The shortest recent trip, or `None` if none has been timed.
@@ -177,7 +179,7 @@ impl PeerLatency {
     }
 
     /// Whether all of this peer's recent trips took much longer than `peak`, which is the longest
-    /// recent trip among a majority of its group.
+    /// [yardstick](Self::yardstick) among a majority of its group.
     pub fn is_slow_beside(&self, peak: Duration, is_unsteady: bool, now: Moment) -> bool {
         let quick_within = if is_unsteady { QUICK_WITHIN_IF_UNSTEADY } else { QUICK_WITHIN };
         let limit = peak.saturating_mul(2).saturating_add(SLACK);

@@ -542,7 +542,9 @@ impl Peers {
         let latency_of = |server| live_peer(server).map(|peer| &peer.latency);
         let peak = |voter: MemberId| match voter.server == self.me {
             true => peer_latency::undue(disk_wait),
-            false => latency_of(voter.server).and_then(PeerLatency::peak).unwrap_or(Duration::MAX),
+            false => latency_of(voter.server)
+                .and_then(|latency| latency.yardstick(self.is_unsteady))
+                .unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
         let ordinary = |voter: MemberId| match voter.server == self.me {

@@ -234,12 +234,10 @@ fn a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_ti
     }
 }
 
-/// A server is slow only if its trips take twice as long as the others' stalls.
 #[test]
-#[should_panic(expected = "known issue A1")]
-fn known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes() {
+fn a_server_that_is_little_slower_than_the_stalls_of_all_is_done_without_in_time() {
     let took = (0..3).map(|victim| slowest_write_amid_stalls(victim, ms(150))).max().unwrap();
-    assert!(took < ms(400), "known issue A1: a write took {took:?} after the grace period");
+    assert!(took < ms(400), "a write took {took:?} after the grace period");
 }
 
 /// Recalling such a server's grants takes a trip to it and back.

@@ -403,6 +403,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-607-dead-notaries.md](bug-607-dead-notaries.md): three dead servers of nine stopped partitions that had their majority.
 - [bug-610-creates-beside-a-dead-server.md](bug-610-creates-beside-a-dead-server.md): Imports and creates were refused beside one dead server of three.
 - [bug-611-hidden-format-mismatch.md](bug-611-hidden-format-mismatch.md): An empty server hid a mismatch of formats.
+- [bug-612-stalls-and-slow-recovery.md](bug-612-stalls-and-slow-recovery.md): stalls on bad links, and slow recovery (partly open).
 - [bug-613-stopped-in-turn.md](bug-613-stopped-in-turn.md): servers that stopped in turn waited for the last.
 - [bug-614-roll-call-to-older-builds.md](bug-614-roll-call-to-older-builds.md): a revival waited for servers of an older build.
 - [bug-615-one-id-after-a-swap.md](bug-615-one-id-after-a-swap.md): Two processes kept one id after they swapped addresses.
@@ -410,9 +411,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-617-votes-for-a-dead-candidate.md](bug-617-votes-for-a-dead-candidate.md): Voters waited four seconds for a candidate that had died.
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
 - [bug-622-leader-taken-for-resigned.md](bug-622-leader-taken-for-resigned.md): a rebuilt replica never followed its leader.
-- [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority (open).
-- [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower (open).
-- [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone (open).
+- [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
+- [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.
+- [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone.
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.
 - [bug-703-erasure-put-off.md](bug-703-erasure-put-off.md): deleted points were not erased in time.

@@ -19,5 +19,14 @@ written after the fix, and fails with the fix taken out. The four seeds pass.
 **Cost.** One earlier attempt for each such replica whenever the disk stops being full.
 
 **What is left.** The replica counts as unsavable until that checkpoint ends, which takes longer on a real disk than on a
-simulated one. The seeds show that requests with short deadlines can time out beside an unsavable replica. What they
-wait for was not traced.
+simulated one.
+
+## What writes waited for
+A leader that cannot save was suspected of losing its lease. It keeps it (`a_leader_that_cannot_save_and_has_no_successor_keeps_its_lease`, which passed at once). There were two other waits:
+
+| Wait | Fix |
+|---|---|
+| A follower stopped taking entries but kept its lease, so a write waited 1.4 to 1.6 s for that to lapse. | It gives the lease back once an entry that it has refused is committed. |
+| A leader held upserts back and handed over. Gateways went on holding them for 1.1 s. | A report of congestion ends when another leader is elected. |
+
+In `a_replica_that_cannot_save_holds_up_no_write`, which showed both, the slowest write now takes 0.31 s. After a change of leader, one more window of upserts may reach a partition that is still congested.

@@ -1,9 +1,28 @@
-# Bug 619: on slow disks a large batch is refused for want of a majority (open)
+# Bug 619: on slow disks a large batch is refused for want of a majority
 
 **Found by** an independent test of the fix of 324. That fix's simulated test had shown it first, with 8,000 upserts, and was written with 5,000 instead.
 
 **How it showed.** With every volume stalling for 200 ms at a time, 10,000 overwrites ended after 17 to 19 s of their 25. Up to 685 were refused as having no majority, and up to 712 were unknown. Every outcome was true.
 
-**Likely cause,** by reading. Items that are not taken by three quarters of the deadline are refused, and blamed on the majority if leaders are changing. They change often when all disks are slow.
+**Causes and fixes.**
 
-**Not fixed.** The test with 8,000 is back as an expected failure, `known_issue_619_a_larger_write_to_slow_disks_is_not_refused_before_its_deadline`. Its first refusal is now for overload, so it does not check the reason.
+| Cause | Fix |
+|---|---|
+| A server was slow if its disk took twice as long as the majority's just then. Slow disks do that in turn, so leaders were deposed every few seconds. An election that took over 2 s ended all that waited for it. | The measure is at least ten times the majority's median wait in the last 32 ticks (`consensus/src/disk_waits.rs`). A disk that has hung for 2 s is not excused. |
+| An item that ran out of time was blamed on the majority if its partition was between leaders at that moment, or had once waited for hung disks. | It is overloaded if that partition saved another write in the second half of its wait. |
+| No item began in the last quarter of the deadline, which is 6.25 s of 25. | That reserve is at most 4 s. |
+
+These are eight simulated runs of 12,000 upserts, which is more than fit in the deadline:
+
+| | Changes of leader in 18 s | Runs that blamed a majority | Runs with unknown items |
+|---|---|---|---|
+| Before | 6 to 12 | 8 | 4 |
+| With three times the median | 2 to 10 | 4 | 3 |
+| With ten times, and the smaller entries tried for [612](bug-612-stalls-and-slow-recovery.md) | 0 to 3 | 0 | 0 |
+
+**Tests.** `what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority` has the first four of those runs. `a_larger_write_to_slow_disks_is_not_refused_before_its_deadline` was the expected failure.
+The case was not run again on real servers.
+
+**Cost.** Where most disks usually take over some tens of milliseconds, writes wait for longer before a hung disk is done without, by up to 1.7 s. A slow link is found less readily there too.
+
+**What is left.** An election that does take over 2 s still counts as a lost majority, and ends the items that wait for it.

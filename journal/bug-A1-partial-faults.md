@@ -118,8 +118,8 @@ of time is late if its thread then waits longer than that for a core. That is th
 - In about one simulated run in twenty, a few writes still end after the grace period when packets begin to be lost, at 2.0 to 3.1 s:
   `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In those that we traced, loss was found late by chance, or a write was on its way to or from the old
   leader when TCP stalled for over a second. It cannot be sent to the new leader, since it might then take effect twice. If the connection is closed instead, it ends unknown at its deadline.
-- While most servers keep stalling, one whose trips are not twice as long as those stalls is not found slow, or only at times. With stalls of 0.2 s and trips of 0.3 s, writes take 0.5 s:
-  `known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes`. With trips of 0.4 to 0.8 s, the last write that is held up can end after 2.1 to 2.4 s:
+- While most servers keep stalling, one whose trips are not twice as long as those stalls is not found slow, or only at times. With stalls of 0.2 s and trips of 0.3 s, writes took 0.5 s,
+  until [612](bug-612-stalls-and-slow-recovery.md). With trips of 0.4 to 0.8 s, the last write that is held up can end after 2.1 to 2.4 s:
   `known_issue_a1_writes_that_a_very_slow_server_holds_up_amid_stalls_end_within_the_grace_period`.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`. Only that leader can say whether they are void.

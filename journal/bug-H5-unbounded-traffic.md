@@ -48,7 +48,7 @@ floats at once. The links dropped what had waited 10 s, as the real queue does. 
 | 2 Mbit/s | fails | 72 s after it | 24 of 600 are saved, and small writes 48 s after the last |
 | 1 Mbit/s | fails | 90 s after it | none is saved, and small writes 350 s after the last |
 
-Sent afterwards in batches of ten, all the rest were saved without a failure. No fix was tried: entries would have to be smaller, or be sent in pieces.
+Sent afterwards in batches of ten, all the rest were saved without a failure. Smaller entries were [tried later](bug-612-stalls-and-slow-recovery.md), and were not enough.
 `known_issue_h5_writes_are_saved_soon_after_a_burst_on_very_slow_links` shows the delay, and fails outright if the cluster does not recover.
 
 The back-off for blobs and samples has no test of its own.

@@ -307,6 +307,30 @@ fn faults_in_the_middle_of_a_swap_never_lose_a_write_or_allow_a_stale_answer() {
     }
 }
 
+/// Both sets of voters have three, so one disk is a minority of each.
+#[test]
+fn a_disk_that_is_lost_in_the_middle_of_a_swap_never_loses_a_write() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        let mut swaps_struck = 0;
+        for _ in 0..12 {
+            trial.has_read_replicas = trial.cluster.rng.random();
+            trial.recover();
+            let server = trial.cluster.rng.random_range(0..SERVERS);
+            let old = trial.cluster.servers[server].disk.clone();
+            trial.load(10);
+            trial.begin_swap();
+            swaps_struck += usize::from(trial.is_swapping());
+            let disk = if trial.cluster.rng.random() { old } else { Disk::new() };
+            trial.cluster.restart_with(server, disk);
+            trial.load(80);
+        }
+        trial.recover();
+        assert!(swaps_struck >= 6, "the trial did too little");
+    }
+}
+
 #[test]
 fn no_replica_answers_once_a_group_has_been_closed_amid_swaps_and_faults() {
     for seed in seeds() {

@@ -249,7 +249,8 @@ page names no format changed none. The README's
 - [bug-A13-voter-goes-back.md](bug-A13-voter-goes-back.md): an election against a slow leader failed, and left its group with none.
 - [bug-A14-probes-while-cells-change.md](bug-A14-probes-while-cells-change.md): a search probed at every visit while cells were changing, though no vector could move.
 - [bug-starved-repair.md](bug-starved-repair.md): a damaged replica was not repaired while checkpoints kept falling due.
-- [long-runs-of-seeds.md](long-runs-of-seeds.md): what 9,000 fresh seeds found after the rewrite (two bugs are open).
+- [long-runs-of-seeds.md](long-runs-of-seeds.md): what 9,000 fresh seeds found after the rewrite.
+- [restored-simulator-checks.md](restored-simulator-checks.md): what the simulator's weakened checks had hidden, and its new faults.
 
 ### Bugs of 54b9b63d
 The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and imports, 5 memory and disks, 6 availability, 7 security.
@@ -298,6 +299,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-226-lone-batch-overloads.md](bug-226-lone-batch-overloads.md): one batch of searches overloaded a small, idle server.
 - [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows missed its nearest.
 - [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query missed the nearest run of near-duplicates.
+- [bug-229-searches-wait-for-notaries.md](bug-229-searches-wait-for-notaries.md): beside a dead server, searches wait for slow disks (open).
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
 - [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.

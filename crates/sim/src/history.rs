@@ -32,6 +32,16 @@ pub enum ClientCall {
     },
 }
 
+impl ClientCall {
+    pub fn written_ids(&self) -> Vec<PointKey> {
+        match self {
+            Self::Write(writes) => writes.iter().map(Write::id).collect(),
+            Self::SetPayload(id, _) => vec![*id],
+            Self::Get(_) | Self::Search { .. } | Self::Filtered { .. } => Vec::new(),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Response {
     Written(Vec<WriteOutcome>),
@@ -67,6 +77,11 @@ pub struct Operation {
 impl Operation {
     pub fn response(&self) -> Option<(Time, &Response)> {
         self.responses.first().map(|(at, response)| (*at, response))
+    }
+
+    fn involved_among(&self, item: usize, partitions: &[PartitionId]) -> Vec<PartitionId> {
+        let involved = self.involves.get(item).into_iter().flatten();
+        involved.copied().filter(|partition| partitions.contains(partition)).collect()
     }
 }
 
@@ -154,20 +169,17 @@ pub struct Calm {
     /// The partitions that have a replica down, while more servers are down than the notaries can do
     /// without. A write or a get that needs one of them may wait until its deadline.
     pub waiting: Vec<PartitionId>,
-    /// Nothing is asked of a request with a shorter deadline.
-    pub least_deadline: Duration,
 }
 
 impl Calm {
-    /// Whether an operation's item involves a partition that is waiting for notaries.
-    pub fn may_wait(&self, operation: &Operation, item: usize) -> bool {
-        operation.involves.get(item).into_iter().flatten().any(|id| self.waiting.contains(id))
+    /// The partitions that an operation's item involves, and that are waiting for notaries.
+    pub fn awaited(&self, operation: &Operation, item: usize) -> Vec<PartitionId> {
+        operation.involved_among(item, &self.waiting)
     }
 
     /// The lost partitions that an operation's item involves.
     pub fn obstacles(&self, operation: &Operation, item: usize) -> Vec<PartitionId> {
-        let involved = operation.involves.get(item).into_iter().flatten();
-        involved.copied().filter(|partition| self.lost.contains(partition)).collect()
+        operation.involved_among(item, &self.lost)
     }
 }
 
@@ -220,7 +232,7 @@ impl History {
     /// The calm period in which an operation was required to succeed, if there is one.
     pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
         let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
-        self.calm.iter().filter(|calm| operation.deadline >= calm.least_deadline).find(|calm| {
+        self.calm.iter().find(|calm| {
             calm.from <= operation.sent
                 && answered < calm.to
                 && !calm.troubled.contains(&operation.server)

@@ -118,7 +118,13 @@ impl Import {
         let mut placements = Vec::new();
         for _ in 0..self.partitions {
             world.rng.shuffle(&mut members);
-            placements.push(members.get(..REPLICAS)?.iter().map(|&(_, id)| id).collect());
+            placements.push(
+                members
+                    .get(..REPLICAS.min(world.scenario.servers))?
+                    .iter()
+                    .map(|&(_, id)| id)
+                    .collect(),
+            );
             self.builders.push(members[0].0);
         }
         let collection = self.collection;

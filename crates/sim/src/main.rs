@@ -24,7 +24,7 @@ struct Args {
     /// Start no more seeds after this many have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
-    /// Print what happens: `info` for faults and elections, `debug` for requests too.
+    /// Print what happens: `info` for faults and elections, `debug` for requests too, `trace` for batons.
     #[arg(long, value_name = "FILTER")]
     log: Option<String>,
 }
@@ -94,10 +94,14 @@ fn main() -> ExitCode {
         total(|run| run.reshaping.stopped_clocks),
     );
     println!(
-        "disks: {} volumes were rolled back, {} of them with every witness down; \
+        "disks: {} volumes were rolled back, {} of them with every witness down, {} to the \
+         cluster's growth and {} into a split; {} failed to mount; \
          {} writes to blobs and {} to logs were lost",
         total(|run| run.losses.rollbacks),
         total(|run| run.losses.unwitnessed_rollbacks),
+        total(|run| run.losses.early_rollbacks),
+        total(|run| run.losses.rollbacks_into_splits),
+        total(|run| run.losses.unmounted_volumes),
         total(|run| run.losses.blob_writes),
         total(|run| run.losses.log_writes),
     );

@@ -12,6 +12,7 @@ use trellis_node::{Growth, Reply, Request, Write, WriteOutcome, WritePathReply};
 
 use crate::checks;
 use crate::history::{ClientCall, Operation, Response};
+use crate::nemesis::GRACE;
 use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
 use crate::scenario::Scenario;
@@ -263,6 +264,8 @@ fn stop_during_upserts_to_slow_disks(count: usize) {
     let took = world.now() - began;
     assert!(unsaved.is_empty(), "after {took:?}, {} are like {:?}", unsaved.len(), unsaved[0]);
     assert!(took > Duration::from_secs(6), "{took:?} is too quick to show anything");
+    let has_exited = |world: &mut World| world.machines[0].process.is_none().then_some(());
+    world.wait_for("the server to exit", GRACE, has_exited).unwrap();
 }
 
 fn switch(world: &mut World, target: Option<trellis_types::CollectionId>) {

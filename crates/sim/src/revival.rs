@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_cluster::{MetadataCommand, Settings};
+use trellis_cluster::{MetadataCommand, REPLICAS, Settings};
 use trellis_node::{
-    Error, Operation, Refusal, Reply, Request, Write, WriteOutcome, WritePathReply,
+    Error, Operation, PartitionStatus, Refusal, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
 use trellis_search::EngineHit;
 use trellis_store::MemoryDisk;
@@ -34,6 +34,13 @@ pub enum Revived {
 
 /// A `rotten` disk may have damage that has yet to be noticed, so it is one of the two.
 pub(crate) fn lose_two_disks(world: &mut World, rotten: Option<usize>) -> Result<Revived, Breach> {
+    if world.scenario.servers > 3
+        && world.scenario.rebuild_after < PATIENCE
+        && world.rng.chance(0.6)
+    {
+        lose_disks_beside_a_replaced_server(world, rotten)?;
+        return check_revival(world, None);
+    }
     let has_laggards = world.rng.chance(0.5);
     lose_disks_and_revive(world, rotten, has_laggards)
 }
@@ -44,6 +51,10 @@ fn lose_disks_and_revive(
     has_laggards: bool,
 ) -> Result<Revived, Breach> {
     let missable = lose_disks(world, rotten, has_laggards)?;
+    check_revival(world, missable)
+}
+
+fn check_revival(world: &mut World, missable: Option<(Time, Time)>) -> Result<Revived, Breach> {
     let found = read_back(world, missable)?;
     search_for_all(world, &found)?;
     let (name, schema) = ("restored".into(), world.scenario.schema);
@@ -68,9 +79,7 @@ fn lose_disks(
     rotten: Option<usize>,
     has_laggards: bool,
 ) -> Result<Option<(Time, Time)>, Breach> {
-    let mut machines = Vec::from_iter(0..world.scenario.servers);
-    world.rng.shuffle(&mut machines);
-    machines.sort_by_key(|&machine| Some(machine) != rotten);
+    let machines = shuffled_machines(world, rotten);
     let (lost, survivors) = machines.split_at(2);
     world.start_clients();
     if world.rng.chance(0.3) {
@@ -78,7 +87,7 @@ fn lose_disks(
         let id = world.api_view(drained).expect("the cluster is whole").server;
         world.tell(survivors[0], Request::Change(MetadataCommand::Drain(id)));
     }
-    pause(world);
+    world.pause();
 
     let behind_from = has_laggards.then(|| world.now());
     if has_laggards {
@@ -86,17 +95,69 @@ fn lose_disks(
         survivors[..laggards].iter().for_each(|&machine| world.crash(machine));
         world.run_for(GRACE);
     }
+    wipe(world, lost);
+    let missable = behind_from.map(|from| (from, world.now()));
+    revive_in_order(world, &machines, survivors)?;
+    Ok(missable)
+}
+
+/// One server is away until its replicas have been rebuilt elsewhere. Two others then lose their
+/// disks, and all start in any order. No survivor that still counts has missed a write.
+fn lose_disks_beside_a_replaced_server(
+    world: &mut World,
+    rotten: Option<usize>,
+) -> Result<(), Breach> {
+    let machines = shuffled_machines(world, rotten);
+    let (lost, survivors) = machines.split_at(2);
+    let replaced = world.api_view(survivors[0]).expect("the cluster is whole").server;
+    world.start_clients();
+    world.pause();
+    tracing::info!(time = ?world.now(), machine = survivors[0], "a server leaves for long");
+    world.crash(survivors[0]);
+    world.wait_for("its replicas to be replaced", 2 * PATIENCE, |world| {
+        let Ok(Reply::Status(status)) = world.ask(survivors[1], Request::Status) else {
+            return None;
+        };
+        let is_rebuilt =
+            |p: &PartitionStatus| !p.replicas.contains(&replaced) && p.serving.len() == REPLICAS;
+        let sets = world.machines.iter().filter_map(|it| it.process.as_ref()?.node.inspect());
+        let mut voters = sets
+            .flat_map(|(groups, _)| groups.voter_sets())
+            .filter(|(group, ..)| status.partitions.iter().any(|p| p.id == *group))
+            .flat_map(|(.., sets)| sets);
+        (status.partitions.iter().all(is_rebuilt) && voters.all(|set| !set.contains(&replaced)))
+            .then_some(())
+    })?;
+    world.run_for(GRACE);
+    wipe(world, lost);
+    if world.rng.chance(0.5) {
+        survivors.iter().for_each(|&machine| world.crash(machine));
+    }
+    let order = shuffled_machines(world, None);
+    revive_in_order(world, &order, survivors)
+}
+
+fn shuffled_machines(world: &mut World, first: Option<usize>) -> Vec<usize> {
+    let mut machines = Vec::from_iter(0..world.scenario.servers);
+    world.rng.shuffle(&mut machines);
+    machines.sort_by_key(|&machine| Some(machine) != first);
+    machines
+}
+
+fn wipe(world: &mut World, lost: &[usize]) {
     for &machine in lost {
-        pause(world);
+        world.pause();
         tracing::info!(time = ?world.now(), machine, "the disk is lost");
         world.crash(machine);
         world.machines[machine].disk = MemoryDisk::new();
     }
-    let missable = behind_from.map(|from| (from, world.now()));
+}
 
+/// Restarts every machine with `--revive`, and then the survivors without it.
+fn revive_in_order(world: &mut World, order: &[usize], survivors: &[usize]) -> Result<(), Breach> {
     world.is_reviving = true;
-    for &machine in &machines {
-        pause(world);
+    for &machine in order {
+        world.pause();
         world.crash(machine);
         world.start(machine)?;
     }
@@ -109,14 +170,7 @@ fn lose_disks(
     wait_until_whole(world)?;
     world.workload.is_running = false;
     world.run_for(Duration::from_millis(3500));
-
-    Ok(missable)
-}
-
-fn pause(world: &mut World) {
-    let longest = Duration::from_millis(world.rng.pick(&[0, 300, 3000]));
-    let span = world.rng.up_to(longest + Duration::from_micros(1));
-    world.run_for(span);
+    Ok(())
 }
 
 fn operate(world: &mut World, operation: Operation) -> Result<Reply, Breach> {
@@ -252,7 +306,7 @@ fn write_and_check(world: &mut World) -> Result<Revived, Breach> {
 #[cfg(test)]
 mod tests {
     use rayon::prelude::*;
-    use trellis_node::{Growth, PartitionStatus, StoredVector};
+    use trellis_node::{Growth, StoredVector};
     use trellis_search::Answer;
     use trellis_store::Disk;
     use trellis_types::{LayoutVersion, Phase, Schema, ServerId};
@@ -469,7 +523,7 @@ mod tests {
             let world = &mut start(seed, |drawn| drawn);
             world.start_clients();
             world.run_for(GRACE);
-            pause(world);
+            world.pause();
             let before = partitions(world, 0);
             let first = before.iter().find(|p| p.collection == world.workload.collection).unwrap();
             let wiped = machines_of(world, &first.replicas);

@@ -17,7 +17,7 @@ use crate::world::{LifeCycles, Reshaping, SECOND_NAME, UpgradeProgress, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
-const RECOVERY: Duration = Duration::from_secs(30);
+pub(crate) const RECOVERY: Duration = Duration::from_secs(30);
 /// Longer than any client's deadline.
 const LAST_REPLIES: Duration = Duration::from_millis(3500);
 
@@ -98,9 +98,13 @@ fn without_panic<T>(
 }
 
 fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
-    (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
-    wait_until_whole(world)?;
-    world.create_lasting_collection()?;
+    if world.scenario.grows_from_one {
+        nemesis.grow_and_roll_back(world)?;
+    } else {
+        (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
+        wait_until_whole(world)?;
+        world.create_lasting_collection()?;
+    }
     if world.scenario.require_witness {
         let settings = ClusterSettings { require_witness: true };
         let reply = world.ask(0, Request::Change(MetadataCommand::Configure(settings)))?;
@@ -108,10 +112,16 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     }
     wait_until_whole(world)?;
 
-    world.start_clients();
+    if !world.workload.is_running {
+        world.start_clients();
+    }
     if world.scenario.unwitnessed_rollback {
         world.owner.is_active = true;
         nemesis.roll_back_unwitnessed(world)?;
+    }
+    if world.scenario.awkward_snapshots {
+        world.owner.is_active = true;
+        nemesis.roll_back_into_a_split(world)?;
     }
     world.advance_upgrade(UpgradeProgress::Held)?;
     let end = world.now() + TROUBLED_FOR;

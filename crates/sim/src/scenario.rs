@@ -49,6 +49,12 @@ pub struct Scenario {
     pub upgrades: bool,
     /// Whether the first episode rolls a volume back while every witness is down.
     pub unwitnessed_rollback: bool,
+    /// Whether the cluster grows from one server under load, and a volume then goes back to that time.
+    pub grows_from_one: bool,
+    /// Whether volumes also go back to snapshots from amid faults.
+    pub awkward_snapshots: bool,
+    /// Whether servers start without their data, and later with it again.
+    pub displaces_data: bool,
     /// If set, walks are suspended after this many edges, so that replicas change in the middle of
     /// most walks.
     pub slice_edges: Option<usize>,
@@ -96,6 +102,9 @@ impl Scenario {
             zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: matches!(seed % 10, 3 | 9) && !gentle,
+            grows_from_one: seed % 17 >= 14,
+            awkward_snapshots: seed % 19 >= 13 && !gentle,
+            displaces_data: seed % 23 >= 16,
             life_cycle_gap: (seed % 2 == 1)
                 .then(|| Duration::from_millis(rng.pick(&[150, 600, 1500]))),
             growth: rng.chance(0.5).then(|| Growth {
@@ -106,6 +115,11 @@ impl Scenario {
         };
         if scenario.stalls_stop_clocks && scenario.growth.is_some() {
             scenario.fault_kinds.push(Fault::Stall(Stall::Everything));
+        }
+        if scenario.displaces_data {
+            // A server on another volume counts as not having returned, and some restarts wait for that.
+            let is_needed = scenario.servers == 3 || scenario.require_witness;
+            scenario.fault_kinds.push(if is_needed { Fault::MovedAside } else { Fault::Unmounted });
         }
         // Only a few seeds rank by dot product, because under it no search is required to find its
         // own vector, so less is checked.

@@ -7,7 +7,7 @@ use trellis_node::{Refusal, WriteOutcome};
 use trellis_search::Answer;
 
 use super::{Breach, Rule};
-use crate::history::{ClientCall, History, Operation, Response};
+use crate::history::{Calm, ClientCall, History, Operation, Response};
 
 /// How long a reply may take in true time. A server's clock may run 4% slow, and its timers fire a
 /// little late.
@@ -33,16 +33,14 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             continue;
         };
         let obstacles = |item| calm.obstacles(operation, item);
+        let awaited = |item| calm.awaited(operation, item);
         let is_right = |(item, outcome): (usize, &WriteOutcome)| match outcome {
             WriteOutcome::Saved | WriteOutcome::Refused(Refusal::NoSuchPoint) => true,
-            WriteOutcome::Refused(Refusal::NoMajority(_) | Refusal::Overloaded)
-            | WriteOutcome::Unknown
-                if calm.may_wait(operation, item) =>
-            {
-                true
+            WriteOutcome::Refused(Refusal::NoMajority(blamed)) => {
+                obstacles(item).contains(blamed) || awaited(item).contains(blamed)
             }
-            WriteOutcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
-            WriteOutcome::Refused(_) | WriteOutcome::Unknown => false,
+            WriteOutcome::Unknown => !awaited(item).is_empty(),
+            WriteOutcome::Refused(_) => false,
         };
         let served = match response {
             Response::Hits(Answer { partial, missing_partitions: missing, .. }) => {
@@ -54,11 +52,13 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             Response::Got(..) => true,
             Response::Failed(_) | Response::Lost => {
                 matches!(operation.call, ClientCall::Get(_))
-                    && (!obstacles(0).is_empty() || calm.may_wait(operation, 0))
+                    && (!obstacles(0).is_empty() || !awaited(0).is_empty())
             }
         };
         if !served {
-            return Rule::Available.broken(format!("with {:?} lost, {operation:?}", calm.lost));
+            let Calm { lost, waiting, .. } = calm;
+            return Rule::Available
+                .broken(format!("with {lost:?} lost and {waiting:?} waiting, {operation:?}"));
         }
     }
     Ok(())

@@ -11,6 +11,7 @@ use crate::history::{
 };
 
 const LASTING: CollectionId = CollectionId(0);
+const WAITING: PartitionId = PartitionId(9);
 const LOST: PartitionId = PartitionId(1);
 const SAVED: WriteOutcome = WriteOutcome::Saved;
 const UNKNOWN: WriteOutcome = WriteOutcome::Unknown;
@@ -64,14 +65,14 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
 }
 
 /// The rule that these operations break, if any. The history is calm from 100 s on, except that one
-/// partition is lost. A replica is loaded at 50 s.
+/// partition is lost and one waits for notaries. A replica is loaded at 50 s.
 fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
     let calm = vec![Calm {
         from: Time::from_secs(100),
         to: Time::MAX,
         troubled: vec![],
         lost: vec![LOST],
-        ..Calm::default()
+        waiting: vec![WAITING],
     }];
     let reloads = vec![(LASTING, Time::from_secs(50))];
     let history = History { operations: operations.into(), calm, reloads, ..History::default() };
@@ -215,6 +216,21 @@ fn a_lost_partition_excuses_only_a_refusal_that_names_it_of_a_write_that_needs_i
     assert_eq!(broken([write(LOST, blames(LOST))]), None);
     let healthy = PartitionId(2);
     for wrong in [write(healthy, blames(LOST)), write(LOST, blames(healthy)), write(LOST, UNKNOWN)]
+    {
+        assert_eq!(broken([wrong]), Some(Rule::Available));
+    }
+}
+
+#[test]
+fn a_wait_for_notaries_excuses_no_refusal_that_gives_another_reason() {
+    let write =
+        |needs, outcome| Operation { involves: vec![vec![needs]], ..put(101., 1., outcome) };
+    let blames = |partition| WriteOutcome::Refused(Refusal::NoMajority(partition));
+    assert_eq!(broken([write(WAITING, blames(WAITING))]), None);
+    assert_eq!(broken([write(WAITING, UNKNOWN)]), None);
+    let (healthy, overloaded) = (PartitionId(2), WriteOutcome::Refused(Refusal::Overloaded));
+    for wrong in
+        [write(WAITING, overloaded), write(WAITING, blames(healthy)), write(healthy, UNKNOWN)]
     {
         assert_eq!(broken([wrong]), Some(Rule::Available));
     }

@@ -5,6 +5,8 @@
 //! no longer exists, and replacing a voter whose server the planner has found dead. The first includes
 //! rebuilding a voter on the disk that replaced its own, even if its own has since come back: that
 //! change may be in the log by then, and cannot be taken out.
+//!
+//! A partition is checked from when it first has three voters, since redundancy begins there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +34,7 @@ struct PartitionVoters {
     /// The highest index that any replica has applied, and the voters as of that index.
     applied: u64,
     voters: VoterSets,
+    was_redundant: bool,
     /// The incarnation of each member as of that index.
     incarnations: BTreeMap<ServerId, Incarnation>,
     /// The other incarnations in which each voter's server has run since it became that voter.
@@ -70,6 +73,8 @@ impl ZoneSpread {
         };
         partition.applied = applied;
         let before = std::mem::replace(&mut partition.voters, voters);
+        partition.was_redundant |= before.iter().any(|set| set.len() >= REPLICAS);
+        let was_redundant = partition.was_redundant;
         let members = std::mem::replace(&mut partition.incarnations, incarnations());
         let PartitionVoters { incarnations, successors, .. } = partition;
         let has_changed = |(server, _): &_| members.get(server) != incarnations.get(server);
@@ -77,7 +82,7 @@ impl ZoneSpread {
         let rebuilt = ended.iter().filter(|(server, new)| incarnations.get(server) == Some(new));
         let rebuilt = Vec::from_iter(rebuilt.map(|&(server, _)| server));
         let after = &self.partitions[&id].voters;
-        if before.is_empty() || before == *after {
+        if !was_redundant || before == *after {
             return Ok(());
         }
         let [old, new] = [&before, after].map(|sets| BTreeSet::from_iter(sets.iter().flatten()));

@@ -40,6 +40,10 @@ pub enum Fault {
     /// The disk is rolled back to a copy from an earlier episode: either a copy of its files, or an
     /// image of the whole volume.
     OldDisk,
+    /// The server runs on its bare mount point, and then on its volume again.
+    Unmounted,
+    /// The same, but its directory was only moved aside on its volume.
+    MovedAside,
     /// Bits flip in any of the files, or a write to a blob or the log turns out to be lost, whether
     /// or not the server is running.
     Rot,
@@ -105,7 +109,17 @@ impl Fault {
     ];
 
     pub(super) fn loses_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot)
+        matches!(
+            self,
+            Self::EmptyDisk | Self::OldDisk | Self::Unmounted | Self::MovedAside | Self::Rot
+        )
+    }
+
+    /// Whether a server opens its disk anew afterwards, and so needs others to vouch for it.
+    pub(super) fn restarts(self) -> bool {
+        use Fault::{Blackout, Crash, FailingSyncs, Outage, PowerCut, ShutDown};
+        matches!(self, Crash | ShutDown | PowerCut | Blackout | Outage | FailingSyncs)
+            || self.loses_data()
     }
 }
 
@@ -193,6 +207,15 @@ impl Nemesis {
                 world.machines[server].disk = if is_copy { backup.copy() } else { backup.image() };
                 self.losses.rollbacks += u64::from(!is_copy);
             }
+            Fault::Unmounted | Fault::MovedAside => {
+                world.crash(server);
+                disk.set_faults(Faults::default());
+                world.machines[server].displaced.get_or_insert(disk);
+                world.machines[server].volume = (fault == Fault::Unmounted).into();
+                world.machines[server].disk = MemoryDisk::new();
+                world.start(server).expect("a server can start on a new disk");
+                self.losses.unmounted_volumes += 1;
+            }
             Fault::Rot => {
                 self.rotten = Some(server);
                 let mut names = disk.list().expect("a disk in memory can always be listed");
@@ -226,6 +249,13 @@ pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
         Fault::ShutDown => {
             // A supervisor kills a process that has not stopped in time.
             world.crash(server);
+            restart(world, server)?;
+        }
+        Fault::Unmounted | Fault::MovedAside => {
+            world.crash(server);
+            if let Some(own) = world.machines[server].displaced.take() {
+                (world.machines[server].disk, world.machines[server].volume) = (own, 0);
+            }
             restart(world, server)?;
         }
         Fault::Blackout | Fault::Outage => {

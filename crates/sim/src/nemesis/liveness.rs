@@ -1,19 +1,23 @@
 //! Checks that a live majority serves by itself. One server dies amid other faults, and once those have
 //! stopped every partition must serve without it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{PartitionStatus, Reply, Request};
 
-use super::{Fault, Nemesis, expect_calm};
+use super::{CALM_FOR, Fault, GRACE, Nemesis};
 use crate::checks::{Breach, Rule};
-use crate::history::Calm;
+use crate::history::{Calm, Time};
 use crate::run::wait_until_whole;
 use crate::world::World;
 
 const RESUMES_WITHIN: Duration = Duration::from_secs(10);
-/// The longest delay of a disk or a network in the runs whose faults come one at a time.
-const QUICK: Duration = Duration::from_millis(2);
+/// One of three servers that fell silent is needed for a restart until it has been so for this long.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(11);
+/// The longest that a server which has kept pausing is done without, after its last pause.
+const SHUNNED_FOR: Duration = Duration::from_secs(12);
+const POLL_EVERY: Duration = Duration::from_millis(200);
 
 impl Nemesis {
     /// The cluster must be whole beforehand, and is whole again afterwards.
@@ -26,43 +30,87 @@ impl Nemesis {
             !fault.loses_data()
                 && !matches!(fault, Fault::FailingReads | Fault::Drain | Fault::Newcomer)
         }));
-        // With three servers or this setting, a restart just after a death waits for the dead server.
+        // Of three servers, one that restarts just after a death waits for the dead server. So
+        // their restarts come later. With `require_witness` every restart waits for it.
+        let mut early_kinds = kinds.clone();
         if servers == 3 || world.scenario.require_witness {
-            kinds = vec![Fault::Split, Fault::Isolation, Fault::BrokenLinks, Fault::SlowDisk];
+            early_kinds.retain(|fault| !fault.restarts());
+            early_kinds.extend([Fault::Isolation, Fault::BrokenLinks, Fault::SlowDisk]);
         }
         tracing::info!(time = ?world.now(), victim, "a server is about to die for good");
         let mut is_dead = false;
-        self.overlap(world, &kinds, |world| {
+        self.overlap(world, &early_kinds, |world| {
             is_dead |= world.rng.chance(0.4);
             if is_dead {
                 world.cut_power(victim);
             }
         })?;
         world.cut_power(victim);
-
-        let limit = world.now() + RESUMES_WITHIN;
-        // Leaderships go back to the restarted servers, which disturbs writes once more.
-        world.run_for(RESUMES_WITHIN / 3);
-        while let Some(defect) = defect(world.ask((victim + 1) % servers, Request::Status)?) {
-            if world.now() > limit {
-                return Rule::Recovers.broken(format!("at {limit:?}, without {victim}: {defect}"));
-            }
-            world.run_for(Duration::from_millis(200));
+        let given_up_at = world.now() + GIVEN_UP_AFTER;
+        expect_service_without(world, victim)?;
+        if servers == 3 && !world.scenario.require_witness {
+            serve_without(world, victim, world.now(), given_up_at);
+            self.overlap(world, &kinds, |world| world.cut_power(victim))?;
+            expect_service_without(world, victim)?;
         }
-        // With a replica down a write takes three syncs, and short deadlines allow only for quick ones.
-        let is_quick = world.scenario.network_delay.max(world.scenario.disk_delay) <= QUICK;
-        let least_deadline = Duration::from_secs((!is_quick).into());
-        expect_calm(world, Calm { troubled: vec![victim], least_deadline, ..Calm::default() });
         world.start(victim)?;
         wait_until_whole(world)
     }
 }
 
-fn defect(reply: Reply) -> Option<String> {
-    let Reply::Status(status) = reply else { return Some(format!("{reply:?}")) };
+/// Requests must succeed from a grace period after `status` first shows every partition served.
+fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach> {
+    let began = world.now();
+    let limit = began + RESUMES_WITHIN;
+    let broken =
+        |at: Time, defect| Rule::Recovers.broken(format!("at {at:?}, without {victim}: {defect}"));
+    while let Some(defect) = defect(world, victim)? {
+        if world.now() > limit {
+            return broken(limit, defect);
+        }
+        world.run_for(POLL_EVERY);
+    }
+    let from = world.now() + GRACE;
+    // The calm lasts until leaderships have gone back to the restarted servers.
+    let to = from.max(began + RESUMES_WITHIN / 3 + GRACE) + CALM_FOR;
+
+    // A server that its peers shun holds no lease, and so must say that it is not ready.
+    let mut shunned = BTreeSet::new();
+    loop {
+        let live = (0..world.scenario.servers).filter(|&machine| machine != victim);
+        shunned.extend(live.clone().filter(|&machine| is_shunned(world, machine)));
+        let unready =
+            Vec::from_iter(live.filter(|&at| !world.api_view(at).is_some_and(|view| view.ready)));
+        let ready_by =
+            |machine| if shunned.contains(machine) { began + SHUNNED_FOR + GRACE } else { limit };
+        if let Some(late) = unready.iter().find(|&machine| world.now() > ready_by(machine)) {
+            return broken(world.now(), format!("{late} is not ready"));
+        } else if unready.is_empty() && world.now() >= to {
+            break;
+        }
+        world.run_for(POLL_EVERY);
+    }
+    serve_without(world, victim, from, world.now());
+    Ok(())
+}
+
+fn serve_without(world: &mut World, victim: usize, from: Time, to: Time) {
+    world.run_for(to.saturating_sub(world.now()));
+    world.history.calm.push(Calm { from, to, troubled: vec![victim], ..Calm::default() });
+}
+
+fn is_shunned(world: &World, machine: usize) -> bool {
+    let Some(view) = world.api_view(machine) else { return false };
+    let mut nodes = world.machines.iter().filter_map(|peer| peer.process.as_ref()?.node.inspect());
+    nodes.any(|(groups, _)| groups.keeps_spiking(view.server))
+}
+
+fn defect(world: &mut World, victim: usize) -> Result<Option<String>, Breach> {
+    let reply = world.ask((victim + 1) % world.scenario.servers, Request::Status)?;
+    let Reply::Status(status) = reply else { return Ok(Some(format!("{reply:?}"))) };
     let is_down = |p: &&PartitionStatus| p.leader.is_none() || p.serving.len() < 2;
     let down = Vec::from_iter(status.partitions.iter().filter(is_down).map(|p| p.id));
     let is_any_waiting = status.warnings.iter().any(|text| text.contains("--without-witness"));
-    (!down.is_empty() || is_any_waiting)
-        .then(|| format!("{down:?} are down: {:?}", status.warnings))
+    Ok((!down.is_empty() || is_any_waiting)
+        .then(|| format!("{down:?} are down: {:?}", status.warnings)))
 }

@@ -7,7 +7,9 @@
 mod fault;
 mod liveness;
 mod rollback;
+mod volumes;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_cluster::MetadataCommand;
@@ -20,10 +22,12 @@ use self::fault::relieve;
 use crate::checks::Breach;
 use crate::history::Calm;
 use crate::run::wait_until_whole;
+use crate::scenario::Scenario;
 use crate::world::{World, machine_at};
 
 /// How long after a fault or its repair the service may be slow or partial.
 pub const GRACE: Duration = Duration::from_secs(2);
+const CALM_FOR: Duration = Duration::from_millis(1500);
 
 /// How often a disk has silently lost what it had synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,13 +36,19 @@ pub struct DiskLosses {
     pub rollbacks: u64,
     /// Those of them that were started while every witness was down.
     pub unwitnessed_rollbacks: u64,
+    /// Those that went back to when the cluster was founded or grew.
+    pub early_rollbacks: u64,
+    /// Those that went back to when their server was cut off.
+    pub rollbacks_into_splits: u64,
+    /// Starts in an empty directory, after which the data came back.
+    pub unmounted_volumes: u64,
     pub blob_writes: u64,
     pub log_writes: u64,
 }
 
 #[derive(Default)]
 pub struct Nemesis {
-    /// Copies of each disk from the start of every episode so far.
+    /// Copies of each disk from the start of every episode so far, and in some runs from amid faults.
     backups: Vec<Vec<MemoryDisk>>,
     /// The server whose disk has bit rot. Rot can lie unnoticed, so once a disk has some, no other
     /// disk may lose data.
@@ -49,10 +59,7 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn episode(&mut self, world: &mut World) -> Result<(), Breach> {
-        self.backups.resize(world.machines.len(), Vec::new());
-        for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
-            backups.push(machine.disk.image());
-        }
+        self.take_snapshots(world);
         move_read_replicas(world);
         match world.scenario.gentle {
             true => self.one_fault(world),
@@ -116,6 +123,9 @@ impl Nemesis {
         for (at, ends, fault, server) in steps {
             world.run_for((start + at).saturating_sub(world.now()));
             move_read_replicas(world);
+            if ends && world.scenario.awkward_snapshots {
+                self.take_snapshots(world);
+            }
             match ends {
                 false => self.inflict(world, fault, server),
                 true => relieve(world, fault, server)?,
@@ -160,11 +170,12 @@ fn placements(world: &World) -> Vec<(PartitionId, Vec<usize>)> {
 /// Whether more servers are down than the guarantees cover, and over half of a machine's notaries are
 /// among them.
 fn may_lack_notaries(world: &World, machine: usize, down: &[usize]) -> bool {
-    let covered = match world.scenario.servers {
-        ..5 => 1,
-        servers @ 8.. if !world.scenario.upgrades => (servers - 1) / 2,
-        _ => 2,
-    };
+    let Scenario { servers, zones, upgrades, .. } = world.scenario;
+    let live_peers = (0..servers).filter(|peer| *peer != machine && !down.contains(peer));
+    let share_a_zone = zones
+        .is_some_and(|zones| BTreeSet::from_iter(live_peers.map(|peer| peer % zones)).len() == 1);
+    let minority = (servers - 1) / 2;
+    let covered = if upgrades || share_a_zone { minority.min(2) } else { minority };
     let node = world.machines[machine].process.as_ref().and_then(|process| process.node.inspect());
     let (Some((groups, _)), Some(view)) = (node, world.api_view(machine)) else { return false };
     let is_down = |id: &&ServerId| {
@@ -176,6 +187,6 @@ fn may_lack_notaries(world: &World, machine: usize, down: &[usize]) -> bool {
 
 fn expect_calm(world: &mut World, calm: Calm) {
     let from = world.now() + GRACE;
-    world.run_for(GRACE + Duration::from_millis(1500));
+    world.run_for(GRACE + CALM_FOR);
     world.history.calm.push(Calm { from, to: world.now(), ..calm });
 }

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use super::{Nemesis, placements};
+use super::fault::relieve;
+use super::{Fault, Nemesis, placements};
 use crate::checks::Breach;
 use crate::run::wait_until_whole;
 use crate::world::World;
@@ -20,7 +21,7 @@ impl Nemesis {
     pub fn roll_back_unwitnessed(&mut self, world: &mut World) -> Result<(), Breach> {
         let (_, mut replicas) = world.rng.pick(&placements(world));
         world.rng.shuffle(&mut replicas);
-        let (victim, laggard) = (replicas[0], replicas[1]);
+        let (victim, laggard, intact) = (replicas[0], replicas[1], replicas[2]);
         tracing::info!(time = ?world.now(), victim, laggard, "an unwitnessed roll-back begins");
         self.faults += 1;
         self.losses.rollbacks += 1;
@@ -35,7 +36,14 @@ impl Nemesis {
         world.machines[victim].disk = snapshot;
         world.start(victim)?;
         world.start(laggard)?;
+        let is_unmounted = world.scenario.displaces_data;
+        if is_unmounted {
+            self.inflict(world, Fault::Unmounted, intact);
+        }
         world.run_for(if servers <= 4 { UNWITNESSED } else { UNWITNESSED_IN_LARGE_CLUSTER });
+        if is_unmounted {
+            relieve(world, Fault::Unmounted, intact)?;
+        }
 
         (0..servers).try_for_each(|server| world.start(server))?;
         wait_until_whole(world)

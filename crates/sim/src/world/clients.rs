@@ -36,6 +36,12 @@ const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::fr
 /// How many network and disk delays a write that must succeed is allowed. A write is some twenty
 /// messages and syncs in a row, and may queue behind other writes of its id.
 const WRITE_STEPS: u32 = 100;
+/// The writes of one id take turns. Where many are under way, each is allowed this many delays.
+const TURN_STEPS: u32 = 33;
+/// The longest disk delay with which searches keep the default deadline beside a dead server. With a
+/// longer one they are allowed this many, to wait for an overwrite to be notarised (known issue 229).
+const QUICK_DISK: Duration = Duration::from_millis(2);
+const NOTARY_STEPS: u32 = 30;
 
 impl World {
     pub fn start_clients(&mut self) {
@@ -142,7 +148,8 @@ impl World {
         let step = self.scenario.network_delay + self.scenario.disk_delay;
         // Only a write that is required to succeed needs a long enough deadline. It is useful for
         // the others to time out half done.
-        let least = if self.history.calm.is_empty() { Duration::ZERO } else { WRITE_STEPS * step };
+        let steps = WRITE_STEPS.max(TURN_STEPS * (1 + self.writes_ahead_of(collection, &call)));
+        let least = if self.history.calm.is_empty() { Duration::ZERO } else { steps * step };
         let timeout = self.rng.pick(&WRITE_DEADLINES).max(least);
         let to_node = |request| {
             let input = Input::Request(RequestId(operation as u64), request);
@@ -188,6 +195,12 @@ impl World {
                 if (is_shadow || is_exact) && !self.history.calm.is_empty() {
                     deadline = deadline.max(SHADOW_STEPS * self.scenario.disk_delay);
                 }
+                if self.scenario.disk_delay > QUICK_DISK
+                    && !self.history.calm.is_empty()
+                    && self.machines.iter().any(|machine| machine.process.is_none())
+                {
+                    deadline = deadline.max(NOTARY_STEPS * self.scenario.disk_delay);
+                }
                 let mut request =
                     trellis_search::EngineRequest::new(collection, vector, k, deadline);
                 (request.is_shadow, request.is_exact) = (is_shadow, is_exact);
@@ -213,6 +226,20 @@ impl World {
         });
         self.schedule(server, Duration::ZERO, server_event);
         Some(operation)
+    }
+
+    /// The most writes that are under way for any one id that `call` writes.
+    fn writes_ahead_of(&self, collection: CollectionId, call: &ClientCall) -> u32 {
+        let open = self
+            .machines
+            .iter()
+            .flat_map(|machine| &machine.process)
+            .flat_map(|process| &process.operations);
+        let open = open.filter_map(|&number| self.history.operations.get(number));
+        let open = open.filter(|operation| operation.collection == collection);
+        let ids = Vec::from_iter(open.flat_map(|operation| operation.call.written_ids()));
+        let ahead = |id| ids.iter().filter(|&&other| other == id).count() as u32;
+        call.written_ids().into_iter().map(ahead).max().unwrap_or(0)
     }
 
     /// The partitions that each item of a call may need. During a change of generation, a vector

@@ -87,6 +87,9 @@ impl World {
             Output::View(view) => self.set_view(server, view),
             Output::ApiView(api_view) => {
                 if let Some(api_view) = &api_view {
+                    if self.api_view(server).is_none_or(|last| last.ready != api_view.ready) {
+                        tracing::info!(ready = api_view.ready, "readiness");
+                    }
                     self.check_format(&api_view.metadata);
                     self.start_searcher(server, api_view.server);
                     self.spread.learn(&api_view.metadata);
@@ -132,8 +135,12 @@ impl World {
     /// Runs a job, which does all of its work at one instant. Its node gets the result a little
     /// later.
     pub(super) fn run_job(&mut self, server: usize, number: u64) {
-        let Some(job) = self.process(server).jobs.remove(&number) else { return };
-        self.give(server, Input::Done(job.run()));
+        let process = self.process(server);
+        if let Some(job) = process.jobs.remove(&number) {
+            return self.give(server, Input::Done(job.run()));
+        }
+        let spare = process.rescheduled.iter().position(|&job| job == number);
+        process.rescheduled.swap_remove(spare.expect("a job runs once"));
     }
 
     fn schedule_job(&mut self, server: usize, number: u64) {
@@ -154,6 +161,7 @@ impl World {
         machine.disk_delay = self.scenario.disk_delay;
         let under_way = machine.process.iter().flat_map(|process| process.jobs.keys().copied());
         for number in Vec::from_iter(under_way) {
+            self.process(server).rescheduled.push(number);
             self.schedule_job(server, number);
         }
     }

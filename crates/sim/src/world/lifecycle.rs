@@ -54,6 +54,7 @@ impl World {
         config.join = (0..self.scenario.servers).map(|peer| peer.to_string().into()).collect();
         self.set_build(server, &mut config);
         config.server.zone = self.scenario.zones.map(|zones| (server % zones).to_string());
+        config.volume = self.machines[server].volume;
         config.rebuild_after = self.scenario.rebuild_after;
         config.revive = self.is_reviving;
         config.without_witnesses = self.without_witnesses.clone();

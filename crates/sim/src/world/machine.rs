@@ -21,6 +21,10 @@ const MAX_DRIFT: f64 = 0.04;
 
 pub struct Machine {
     pub disk: MemoryDisk,
+    /// The identity of the volume that `disk` is on.
+    pub volume: u64,
+    /// The server's own data, while `disk` only stands in for it.
+    pub displaced: Option<MemoryDisk>,
     pub disk_delay: Duration,
     pub clock: Clock,
     /// How many times the machine's process has been started.
@@ -33,6 +37,8 @@ impl Machine {
     pub fn new(disk_delay: Duration, clock: Clock) -> Self {
         Self {
             disk: MemoryDisk::new(),
+            volume: 0,
+            displaced: None,
             disk_delay,
             clock,
             boots: 0,
@@ -119,6 +125,8 @@ pub struct Process {
     /// The search thread starts once the server knows its id.
     pub searcher: Option<SimSearcher>,
     pub jobs: BTreeMap<u64, Job>,
+    /// Has a job's number once for each further time to end that it was given.
+    pub rescheduled: Vec<u64>,
     pub control_alarm: Time,
     /// How many times in a row the node has asked to be polled again at once.
     pub spins: u32,
@@ -148,6 +156,7 @@ impl Process {
             view: Arc::default(),
             searcher: None,
             jobs: BTreeMap::new(),
+            rescheduled: Vec::new(),
             control_alarm: Time::MAX,
             spins: 0,
             stall: None,

@@ -139,6 +139,13 @@ impl World {
         }
     }
 
+    /// Runs for a random time, which may be an instant or a few seconds.
+    pub fn pause(&mut self) {
+        let longest = Duration::from_millis(self.rng.pick(&[0, 300, 3000]));
+        let span = self.rng.up_to(longest + Duration::from_micros(1));
+        self.run_for(span);
+    }
+
     /// Runs until `ready` returns `Some`. It is a breach if that takes longer than `patience`.
     pub fn wait_for<T>(
         &mut self,

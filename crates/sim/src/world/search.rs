@@ -162,12 +162,14 @@ impl World {
             Output::Send { to, message } => {
                 let peer = self.api_view(server).and_then(|s| s.metadata.servers.get(&to.server));
                 let Some(to) = peer.map(|peer| machine_at(&peer.endpoint)) else { return };
+                tracing::trace!(to, "{message:?}");
                 let bytes = format::encode(&message).into();
                 self.transmit(server, to, SimConnection::Batons, bytes);
             }
             Output::Read { id, record } => {
                 // A read is far quicker than a sync.
                 let delay = self.rng.delay(self.machines[server].disk_delay / 8);
+                tracing::trace!(?delay, "a record is read");
                 self.schedule(server, delay, ServerEvent::Search(SearchEvent::Read(id, record)));
             }
             Output::Answer { ticket, result } => {

@@ -19,9 +19,25 @@ Only a query that is *off the data* scores strays: one that is 0.7 of the way to
 an empty list require one that is empty but for strays. A whole survey reads nearly every slab. That time was not measured.
 Saving strays made the rate limit put off the saving of new groups, which three tests of power cuts caught. They are not saved.
 
-**Still open,** each with an expected failure: a group in the 100 ms before it is listed (0.57), and one that thousands of equally large groups keep off the lists.
-Such searches already scan 37% of the cells, and a third of them never fall back. [Earlier attempts](bug-W6-later-groups.md#what-is-left) to scan everything, or to say partial,
-were not repeated: either makes every search that is unlike the data need every partition. A lone vector is still missed if 128 others of its partition are farther.
+### Outliers that no list has
+
+The [far side](bug-227-blended-queries.md) leads to some of them. If a list of groups is full and the query is off the data, a search scans 48 cells there.
+These are recalls of 200 blends, with the mean codes of ordinary searches in brackets, in thousands.
+
+| Rule | A group not listed yet | A group that 8,000 as large keep off | The same among 1M rows |
+|---|---|---|---|
+| The far side, as for any query | 0.71 (10) | 0.865 (14) | 0.957 (13) |
+| 48 cells there, if off the data. Kept where a list is full | 0.93 (13) | 0.97 (18) | 0.975 (16) |
+| Every cell, if off the data | 1.0 (26) | 1.0 (34) | 1.0 (82) |
+
+By that last mean, about one ordinary search in fifteen scans the whole collection. In a large one those would run out of time, and promise 7 allows one partial reply in a thousand.
+Saying partial without the scan breaks it too. Falling back whenever a list is full gave 1.0, but a search for a stored row then scanned 254,000 codes.
+Scoring all of 80 lists, and not the nearest 48, changed no recall. None of these was kept.
+
+**Test.** `a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists`, which was an expected failure.
+
+**Still open,** each with an expected failure: a group in the 100 ms before it is listed (0.71, but 0.999 among tight clusters), and a lone vector that farther ones keep off the list (0.835).
+Holding a write's acknowledgement until every server has its list would mend the first, and has not been built.
 
 ## A power cut (W6)
 

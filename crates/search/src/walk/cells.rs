@@ -24,7 +24,7 @@ pub(super) const ENTRY_CELLS: usize = 4;
 /// The fallback first ranks so many cells, and four times as many whenever they run out, up to the most.
 const RANKED_CELLS: (usize, usize) = (128, 8192);
 /// Its patience is this many times as long if a list of far groups has had no room for some.
-const PATIENCE_FOR_UNLISTED: usize = 6;
+pub(super) const PATIENCE_FOR_UNLISTED: usize = 6;
 /// It is also longer in proportion if cells have fewer vertices than this.
 const SMALL_CELL: usize = 700;
 /// The gain of all of its cells together. Each one's falls with its rank, so that the baton makes no

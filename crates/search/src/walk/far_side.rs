@@ -9,6 +9,7 @@ use trellis_types::CellId;
 use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
+use super::cells::PATIENCE_FOR_UNLISTED;
 use super::state::WalkState;
 use crate::effort::FEWEST_JUDGED;
 
@@ -43,11 +44,18 @@ impl Walk<'_, '_> {
 
     /// Has the far side's cells scanned, under each router that is in use. Returns whether any is new.
     pub(super) fn check_far_side(&mut self) -> bool {
+        let may_lack_hints = self.may_lack_hints();
         let (layout, walk) = (self.graph.layout, &self.baton.progress.walk);
         let Some(side) = (!walk.effort.is_fixed).then(|| self.far_side()).flatten() else {
             return false;
         };
-        let factor = if side.is_one_sided || walk.cells.is_falling_back() { IN_DOUBT } else { 1.0 };
+        let factor = if may_lack_hints {
+            IN_DOUBT * PATIENCE_FOR_UNLISTED as f32
+        } else if side.is_one_sided || walk.cells.is_falling_back() {
+            IN_DOUBT
+        } else {
+            1.0
+        };
         let (count, mut homes) =
             ((factor * self.notes.counts.rules.far_side_cells) as usize, Vec::new());
         for router in layout.former.iter().map(|former| &former.router).chain([&layout.router]) {

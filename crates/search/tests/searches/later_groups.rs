@@ -261,11 +261,18 @@ fn known_issue_219_a_faint_likeness_finds_a_group_before_the_lists_have_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 219")]
-fn known_issue_219_a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists() {
+fn a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists() {
     let mut collection = Collection::standin().with_groups_of(10);
     collection.crowd_the_lists_with_groups(8000, 10);
-    let recall = collection.recall(&collection.blends(), 10);
+    collection.assert_found(&collection.blends(), 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue 219")]
+fn known_issue_219_a_faint_likeness_finds_a_lone_row_that_farther_ones_keep_off_the_lists() {
+    let mut collection = Collection::standin().with_groups_of(1);
+    collection.crowd_the_lists_with_groups(8000, 1);
+    let recall = collection.recall(&collection.blends(), 1);
     assert!(recall >= 0.95, "known issue 219: {recall}");
 }
 

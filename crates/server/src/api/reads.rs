@@ -25,6 +25,8 @@ pub const PAYLOAD_COPIES: usize = 3;
 pub const BYTES_PER_FLOAT: usize = 20;
 /// This many points fit in the reply to one read, whatever their payloads.
 pub const POINTS_PER_READ: usize = 120;
+/// A get's body that is charged no more than this is part of what any connection takes.
+const SHORT_LIST_BYTES: usize = 64 << 10;
 /// A page of ids ends once it has spent this long on such reads.
 const PAGE_READING_TIME: Duration = Duration::from_millis(250);
 /// Keeps a page of the longest string ids under gRPC's usual limit of 4 MB.
@@ -46,10 +48,16 @@ impl Service {
         };
         let (id, (id_type, schema, keys)) = self.resolve_ids(name, &ids, reply_fits).await?;
         let (id_bytes, floats) = (ids.len() * BYTES_PER_ID, ids.len() * schema.dim);
-        drop(call.take_charge());
+        // Gets that waited with a part of the pool would wait for each other. So a long list of ids keeps
+        // its charge only if the process has nothing to spare for it.
+        let mut charge = call.take_charge();
+        let ids_claim = (charge.bytes() > SHORT_LIST_BYTES)
+            .then(|| charge.memory().claim(charge.bytes() as u64));
+        if !matches!(ids_claim, Some(Err(_))) {
+            charge.resize(0)?;
+        }
         // A reply that is large enough for this to matter is sent in pieces.
         call.claim(id_bytes + floats * size_of::<f32>()).await?;
-        let mut charge = call.new_charge();
         let found = self.read(call, (id, schema), keys, &mut charge).await.map_err(about(name))?;
         call.keep(charge);
         let point = |found| stored_point(found, id_type);

@@ -17,3 +17,15 @@ because it can use that peer's checkpoint only if it keeps up.
 **Tests.** `replicas_whose_checkpoints_fail_stop_their_logs_and_go_on_once_they_succeed`, and `a_replica_with_many_damaged_segments_does_not_keep_the_log_long`, which was an expected failure.
 The first failed before the fix by the size of the log's files. It failed after it too, since a witness's empty batches take a page each, so it now counts the bytes that are not padding.
 The script that first showed the bug on a real server passed both before and after this fix.
+
+## A disk with no inodes
+
+**Found by** an independent test of the core. A server of 160 MiB took 336 when its file system had free bytes but no inodes for over a minute.
+
+**Cause,** by reading. Its log could begin no file, so it counted as full, which lifts the bound above. But a full disk's own bound goes by the free bytes, so it went on taking entries into memory.
+
+**Fix.** A file system with no free inode has no free bytes. In the finder's script that server then peaked at 145 MiB (one run).
+
+**What is left.** A quota that refuses writes while the file system reports room should do the same. That was not tried.
+
+**Test.** `test_a_disk_counts_as_full_while_it_has_no_inodes`, which fails without the fix.

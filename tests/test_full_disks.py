@@ -1,7 +1,9 @@
-"""An import onto disks that it fills."""
+"""Disks that have no room for an import, or for any new file."""
 
 import contextlib
+import itertools
 import json
+import pathlib
 import socket
 import subprocess
 
@@ -11,11 +13,11 @@ import pytest
 from harness import PATIENCE_S, TRELLIS, eventually, fetch, random_vectors
 
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
-MOUNT = 'mount -t tmpfs -o size=256m none "$0"'
+MOUNT = 'mount -t tmpfs -o size=256m,nr_inodes=20000 none "$0"'
 
 
 @contextlib.contextmanager
-def server(data, first):
+def server(data, first, note_pid=lambda _: None):
     """A server whose disk counts as full after 24 MiB."""
     data.mkdir()
     with socket.create_server(("127.0.0.1", 0)) as free:
@@ -25,14 +27,19 @@ def server(data, first):
     command += ["--threads=1", "--memory=512MiB", "--reserve-disk=232MiB"]
     command += ["--join", first] if first else []
     script = f'{MOUNT} && {init} && exec "$@"'
-    with subprocess.Popen([*OWN_MOUNTS, script, data, *command], stdin=subprocess.PIPE):
+    with subprocess.Popen([*OWN_MOUNTS, script, data, *command], stdin=subprocess.PIPE) as process:
+        note_pid(process.pid)
         eventually(lambda: fetch(f"http://{address}/readyz"))
         yield address
 
 
-def test_an_import_that_cannot_be_replicated_fails_and_leaves_nothing(tmp_path):
+@pytest.fixture(autouse=True)
+def small_disks(tmp_path):
     if subprocess.run([*OWN_MOUNTS, MOUNT, tmp_path], check=False).returncode:
         pytest.skip("it needs user namespaces, for small disks")
+
+
+def test_an_import_that_cannot_be_replicated_fails_and_leaves_nothing(tmp_path):
     np.save(tmp_path / "rows.npy", random_vectors(20_000, dim=1024))
     with (
         server(tmp_path / "0", None) as first,
@@ -51,3 +58,17 @@ def test_an_import_that_cannot_be_replicated_fails_and_leaves_nothing(tmp_path):
         assert done.returncode == 1 and "does not fit on the disks" in done.stderr, done
         assert json.loads(fetch(f"http://{first}/v1/collections"))["collections"] == []
         eventually(lambda: "full disk" not in fetch(f"http://{first}/v1/cluster"))
+
+
+def test_a_disk_counts_as_full_while_it_has_no_inodes(tmp_path):
+    pids = []
+    with server(tmp_path / "0", None, pids.append) as address:
+        folder = pathlib.Path(f"/proc/{pids[0]}/root{tmp_path}/0")
+        assert "full disk" not in fetch(f"http://{address}/v1/cluster")
+        with pytest.raises(OSError, match="No space"):
+            for number in itertools.count():
+                (folder / f"empty-{number}").touch()
+        eventually(lambda: "full disk" in fetch(f"http://{address}/v1/cluster"))
+        for file in list(folder.glob("empty-*")):
+            file.unlink()
+        eventually(lambda: "full disk" not in fetch(f"http://{address}/v1/cluster"))

@@ -217,7 +217,9 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> Result<u64> {
         let usage = rustix::fs::fstatvfs(&self.directory).map_err(io::Error::from);
         let usage = usage.map_err(failure_of(self.path.display()))?;
-        Ok(usage.f_bavail * usage.f_frsize)
+        // Free blocks are of no use if no file can be made. Some file systems count no inodes at all.
+        let lacks_inodes = usage.f_files > 0 && usage.f_favail == 0;
+        Ok(if lacks_inodes { 0 } else { usage.f_bavail * usage.f_frsize })
     }
 
     /// Hashes the inode number and the time of creation. Copying tools cannot preserve that time,

@@ -390,6 +390,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-507-deletes-on-a-full-disk.md](bug-507-deletes-on-a-full-disk.md): deleting everything left full disks full.
 - [bug-508-deleted-payloads-stay-in-memory.md](bug-508-deleted-payloads-stay-in-memory.md): saved and deleted payloads stayed in RAM, and upserts stayed refused.
 - [bug-509-failing-checkpoints.md](bug-509-failing-checkpoints.md): a replica that could not checkpoint grew without bound.
+- [leads-on-memory-and-disks.md](leads-on-memory-and-disks.md): the suspicions about memory and disks, panics, and floods of every route.
 - [bug-510-nearly-full.md](bug-510-nearly-full.md): nearly full memory and disks, in part.
 - [bug-511-no-room-to-catch-up.md](bug-511-no-room-to-catch-up.md): a volume that was over half full could not catch up.
 - [bug-512-counts-stall-other-calls.md](bug-512-counts-stall-other-calls.md): four counts stalled a server's other calls.

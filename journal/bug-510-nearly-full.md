@@ -21,9 +21,34 @@
 **What failed.** Making batches claim memory from 3 MiB, and not from 6, left the peak at 153 and 155 in two runs, so it was taken out again. What remains has no one large part: the batch,
 the unsaved vectors, a fold's slab and linking take about 5 MiB each. Copies of slabs are still not claimed. So [H13](bug-H13-small-servers-exceed-memory.md) stays open.
 
-**Not fixed.** Importing 4M equal rows took a server of 512 MiB to 515. `check` then peaked at 505, and at 118 on a nearly full server of 128 MiB, with no writes beside it.
-
 **Cost.** A nearly full server plans cells from a quarter of the sample, and a small one faults more pages in. Neither was measured. These four changes have no test, since peaks depend on timing.
+
+H13's two expected failures last peaked at 153 and 130 MiB, in one run each. No further fix has been tried.
+
+## Imports and `check`
+
+A lone server imported nearly as many equal rows as it admits, which all fall in one cell, and then checked them. Each figure is one run's peak in MiB.
+
+| `--memory`, rows | Import, before | After | `check`, before | After |
+|---|---|---|---|---|
+| 512, 4.33M | 523 | 500 | 521 | 494 |
+| 1,024, 9.1M | 1,029 | 977 | 1,032 | 968 |
+
+**Cause.** Four lists had an entry for each row of a partition, beside its graph. A full server has room for none.
+- Assembling held a cell's slots. They now wait on disk, a piece at a time.
+- The directory was sorted while the graph was held. It now follows it.
+- A search for orphans listed the vertices that it had yet to follow. Beyond 65,536 they now take a bit each.
+- `check` listed each record's place. It now lists runs.
+
+**A wrong guess.** The second and fourth were mended first. That left the imports at 522 and 1,027, and took `check` only to 513 and 1,013.
+
+Imports of random rows, with 8 to 768 dimensions or payloads of 60 KB, kept within 128 and 256 MiB even before. `check` beside writes still has slabs copied, which was not measured.
+
+**Tests.** `every_reached_vertex_is_followed_once_though_few_are_listed_at_a_time`, written after its fix. The peaks need millions of rows, so they have none. **Cost:** not measured.
+
+## The ssd profile
+
+It is a benchmark's choice of `--memory`. A server whose tombstones use up its margin of 3% refuses upserts, as any full one must. It has not been run again at 100M.
 
 ## Disks
 
@@ -31,3 +56,5 @@ the unsaved vectors, a fold's slab and linking take about 5 MiB each. Copies of 
   Test: `a_merge_that_turns_out_not_to_fit_is_put_off_and_the_rest_is_saved`.
 - An erasure that had no room to fold the layers counted as done, though deleted vectors' codes remained. It now counts as cramped, so the next round repeats it.
   Test: `an_erasure_that_has_no_room_to_fold_the_layers_asks_to_be_repeated`.
+- A full disk was rewritten after deletes, but not after changes of payload. So the payloads that had been cleared before it filled kept it full until the next erasure. They now count too.
+  Test, seen to fail: `a_full_disk_is_freed_of_payloads_that_were_replaced_before_it_filled`. The count is in memory, so a restart forgets changes that a checkpoint has saved.

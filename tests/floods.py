@@ -65,7 +65,7 @@ def call(caller: Caller, request: Request) -> int | str:
                 is_saved &= b'"refused"' not in chunk and b'"unknown"' not in chunk
         except (OSError, http.client.HTTPException) as error:
             return type(error).__name__
-    return reply.status if is_saved else "unsaved"
+    return reply.status if is_saved or method == "GET" else "unsaved"
 
 
 def trellis(*words: object) -> str:
@@ -143,7 +143,7 @@ def watch(caller: Caller, waits: SynchronizedArray, is_over: Event) -> None:
     """Records the longest waits for a search and for `/healthz`, and then how many failed."""
     search = json.dumps({"vector": [0, 0], "deadline_ms": 1000}).encode()
     asked = [("POST", "/v1/collections/other/search", search), ("GET", "/healthz", None)]
-    while not is_over.wait(0.02):
+    while not is_over.wait(0.02) and multiprocessing.parent_process().is_alive():
         for kind, request in enumerate(asked):
             began = time.monotonic()
             waits[2] += call(caller, request) != 200

@@ -8,7 +8,8 @@
 
 | Cause | Fix |
 |---|---|
-| A server was slow if its disk took twice as long as the majority's just then. Slow disks do that in turn, so leaders were deposed every few seconds. An election that took over 2 s ended all that waited for it. | The measure is at least ten times the majority's median wait in the last 32 ticks (`consensus/src/disk_waits.rs`). A disk that has hung for 2 s is not excused. |
+| A server was slow if its disk took twice as long as the majority's just then. Slow disks do that in turn, so leaders were deposed every few seconds. | The measure is at least ten times the majority's median wait in the last 32 ticks (`consensus/src/disk_waits.rs`). A disk that has hung for 2 s is not excused. |
+| An election that took over 2 s counted as a lost majority, and ended all that waited for it. This was left at first, until another schedule showed one of 3 s. | It may take 8 s if most of the partition's disks have lately been slow. New writes are held back meanwhile, so that they can still be refused. |
 | An item that ran out of time was blamed on the majority if its partition was between leaders at that moment, or had once waited for hung disks. | It is overloaded if that partition saved another write in the second half of its wait. |
 | No item began in the last quarter of the deadline, which is 6.25 s of 25. | That reserve is at most 4 s. |
 
@@ -23,6 +24,6 @@ These are eight simulated runs of 12,000 upserts, which is more than fit in the 
 **Tests.** `what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority` has the first four of those runs. `a_larger_write_to_slow_disks_is_not_refused_before_its_deadline` was the expected failure.
 The case was not run again on real servers.
 
-**Cost.** Where most disks usually take over some tens of milliseconds, writes wait for longer before a hung disk is done without, by up to 1.7 s. A slow link is found less readily there too.
+**Cost.** Where most disks usually take over some tens of milliseconds, writes wait for longer before a hung disk is done without, by up to 1.7 s. A slow link is found less readily there too, and a partition that can elect nobody refuses writes later.
 
-**What is left.** An election that does take over 2 s still counts as a lost majority, and ends the items that wait for it.
+**What is left.** Leaders can still be deposed in the first two seconds of slowness. A candidate's time-out does not grow with its disk's waits, so an election can take several terms.

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::peer_latency::undue;
+
 const SAMPLES: usize = 32;
 /// A wait is ordinary up to this many times the median.
 const SPREAD: u32 = 10;
@@ -25,6 +27,11 @@ impl DiskWaits {
         let mut all = [Duration::ZERO; SAMPLES];
         all.iter_mut().zip(&self.waits).for_each(|(slot, &wait)| *slot = wait);
         self.ordinary = all.select_nth_unstable(SAMPLES / 2).1.saturating_mul(SPREAD);
+    }
+
+    /// Whether any recent wait was longer than a healthy disk's.
+    pub fn has_been_slow(&self) -> bool {
+        self.waits.iter().any(|&wait| !undue(wait).is_zero())
     }
 
     /// The longest wait that is ordinary for this disk. One short stall does not raise it.

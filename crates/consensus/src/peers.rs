@@ -351,6 +351,13 @@ impl Peers {
         outages.filter(move |(id, _)| *id == server).map(|&(_, ticks)| ticks)
     }
 
+    pub fn slow_disks(&self) -> impl Iterator<Item = ServerId> {
+        let all = self.peers.iter().map(|(&id, peer)| (id, &peer.disk_waits));
+        all.chain([(self.me, &self.own_disk_waits)])
+            .filter(|it| it.1.has_been_slow())
+            .map(|it| it.0)
+    }
+
     pub fn suspect(&mut self, server: ServerId) {
         self.peers.entry(server).and_modify(|peer| peer.has_hung_up = true);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {

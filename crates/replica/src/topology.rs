@@ -10,6 +10,9 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::Refusal;
 
+/// An election waits for several syncs in turn, so it may take this many times as long on slow disks.
+const SLOW_ELECTION_FACTOR: u32 = 4;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     pub partitions: BTreeMap<PartitionId, KnownPlacement>,
@@ -23,6 +26,8 @@ pub struct Topology {
     /// The servers that are up but shutting down, and are finishing the requests that they have
     /// taken.
     pub leaving: BTreeSet<ServerId>,
+    /// The servers whose disks have been slow in the last few seconds.
+    pub disk_slow: BTreeSet<ServerId>,
     /// The servers that are up, but whose logs have long been waiting for their disks.
     pub disk_hung: BTreeSet<ServerId>,
     /// Those among them that have waited for as long as a write does.
@@ -55,6 +60,8 @@ pub(crate) struct TopologyCache {
     /// The partitions that have had no leader for longer than an election takes. They count as
     /// having no majority.
     stranded: BTreeSet<PartitionId>,
+    /// Those that would be stranded, but for the slowness of most of their disks.
+    electing_slowly: BTreeSet<PartitionId>,
     /// Until when each partition's linking is taken to be behind.
     busy_until: BTreeMap<PartitionId, Moment>,
     /// Until when each partition is taken to have no room for more records.
@@ -100,7 +107,12 @@ impl TopologyCache {
 
     pub fn watch_elections(&mut self, now: Moment) {
         let overdue = self.electing_since.iter().filter(|&(_, &at)| now >= at + LONGEST_ELECTION);
-        self.stranded = overdue.map(|(&partition, _)| partition).collect();
+        let is_excused = |id: &PartitionId| {
+            let slow = self.live_replicas(*id).filter(|s| self.topology.disk_slow.contains(s));
+            slow.count() >= self.majority(*id)
+                && now < self.electing_since[id] + SLOW_ELECTION_FACTOR * LONGEST_ELECTION
+        };
+        (self.electing_slowly, self.stranded) = overdue.map(|(&id, _)| id).partition(is_excused);
     }
 
     pub fn set_busy(&mut self, partition: PartitionId, until: Moment) {
@@ -216,14 +228,13 @@ impl TopologyCache {
         live().filter(|server| !hung.contains(server)).count() < self.majority(partition)
     }
 
-    /// Whether `partition` has its majority only if a hung disk resumes. A new write is then held
-    /// back, so that it can still be refused if none does.
+    /// Whether `partition` has its majority only if a hung disk resumes, or slow ones finish an
+    /// election. A new write is then held back, so that it can still be refused if they do not.
     pub fn awaits_hung_disk(&self, partition: PartitionId) -> bool {
         let hung = &self.topology.disk_hung;
         let sound = || self.live_replicas(partition).filter(|server| !hung.contains(server));
-        !hung.is_empty()
-            && sound().count() < self.majority(partition)
-            && self.has_majority(partition)
+        let needs_hung = !hung.is_empty() && sound().count() < self.majority(partition);
+        (needs_hung || self.electing_slowly.contains(&partition)) && self.has_majority(partition)
     }
 
     /// Whether every replica of `partition` has the memory for another vector.

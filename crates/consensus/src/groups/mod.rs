@@ -577,6 +577,11 @@ impl Groups {
         self.peers.least_clocks(now)
     }
 
+    /// The servers whose disks have been slow in the last few seconds in which they were heard.
+    pub fn slow_disks(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.slow_disks()
+    }
+
     /// Whether several servers keep stalling for a moment, as they do on a starved host.
     pub fn is_unsteady(&self) -> bool {
         self.peers.is_unsteady

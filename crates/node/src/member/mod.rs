@@ -141,7 +141,7 @@ pub struct Member {
 
     /// The versions of `Groups`' view and of the liveness table at the last refresh.
     seen_versions: (u64, u64),
-    seen_hung_disks: [BTreeSet<ServerId>; 2],
+    seen_late_disks: [BTreeSet<ServerId>; 3],
     rounds_at: Moment,
     review_at: Moment,
     ending: Option<MemberEnding>,
@@ -191,7 +191,7 @@ impl Member {
             summaries: summaries::Summaries::new(hints),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
-            seen_hung_disks: Default::default(),
+            seen_late_disks: Default::default(),
             rounds_at: now,
             review_at: now,
             ending: None,
@@ -339,9 +339,9 @@ impl Member {
         cx.groups.stalled_links(cx.now).for_each(|to| routes.avoid_stalled(to, cx.now));
         routes.delayed = cx.groups.delayed_links().collect();
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
-        let hung_disks = publish::hung_disks(cx);
+        let late_disks = publish::late_disks(cx);
         cx.is_stale |=
-            std::mem::replace(&mut self.seen_hung_disks, hung_disks) != self.seen_hung_disks;
+            std::mem::replace(&mut self.seen_late_disks, late_disks) != self.seen_late_disks;
         if cx.disk_watch.has_overdue_job(cx.now) {
             cx.groups.probe_disk();
         }

@@ -100,7 +100,7 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
         replicas: voters(id).unwrap_or_else(|| likely_voters(id)),
         leader: cx.groups.leader(id),
     };
-    let [disk_hung, disk_long_hung] = hung_disks(cx);
+    let [disk_slow, disk_hung, disk_long_hung] = late_disks(cx);
     let up = || cx.liveness.live_servers().into_iter();
     let generations = (cx.metadata.collections.iter())
         .filter_map(|(&id, collection)| Some((id, collection.layout.as_ref()?.version.generation)));
@@ -112,6 +112,7 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
+        disk_slow,
         disk_hung,
         disk_long_hung,
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
@@ -123,9 +124,10 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
     });
 }
 
-/// The servers whose disks have hung, and those whose disks have long been hung.
-pub fn hung_disks(cx: &MemberContext) -> [BTreeSet<ServerId>; 2] {
-    [LEASE, REQUEST_TIMEOUT].map(|span| cx.groups.hung_disks(span, cx.now).collect())
+/// The servers whose disks have lately been slow, have hung, and have long been hung.
+pub fn late_disks(cx: &MemberContext) -> [BTreeSet<ServerId>; 3] {
+    let hung_for = |span| cx.groups.hung_disks(span, cx.now).collect();
+    [cx.groups.slow_disks().collect(), hung_for(LEASE), hung_for(REQUEST_TIMEOUT)]
 }
 
 fn loads(cx: &MemberContext) -> BTreeMap<ServerId, f32> {

@@ -22,6 +22,7 @@ These are eight simulated runs of 12,000 upserts, which is more than fit in the 
 | With ten times, and the smaller entries tried for [612](bug-612-stalls-and-slow-recovery.md) | 0 to 3 | 0 | 0 |
 
 **Tests.** `what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority` has the first four of those runs. `a_larger_write_to_slow_disks_is_not_refused_before_its_deadline` was the expected failure.
+Its 8,000 upserts are about as many as fit: in 3 of 12 other seeds, up to 414 were not saved after 21 s or more, the first of them for overload.
 The case was not run again on real servers.
 
 **Cost.** Where most disks usually take over some tens of milliseconds, writes wait for longer before a hung disk is done without, by up to 1.7 s. A slow link is found less readily there too, and a partition that can elect nobody refuses writes later.

@@ -27,3 +27,5 @@ The rule covers a server from its first boot in this build, since 54b9b63d named
 
 **Tests.** `a_server_on_another_volume_vouches_for_no_old_disk`, `a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk` and the others in `kept_replicas.rs`. On real volumes,
 `test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk` and `test_a_bind_mount_of_a_bare_mount_point_vouches_for_no_old_disk`, which are the two that were seen to fail.
+
+**A second reader checked** what cannot be had, and it holds. It also covers a snapshot of A from any time after C fell silent, since that is a dead server, a power cut and one lost disk.

@@ -21,3 +21,16 @@ A notary's going down or returning costs a sync.
 **Tests.** `two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other`, and `known_issue_109_*` for what is left.
 
 **It caused [613](bug-613-stopped-in-turn.md),** whose fix narrowed the rule.
+
+## A second reading
+
+A reader who had not written the rule looked for runs that lose a write, and whose disks no power cut could have left.
+
+**One was found.** A notary whose disk hung was up, and so was never logged as absent, but a power cut took all that it had heard. Snapshots from long after the hang lost writes. A notary that has been unable to save for 2 s
+is now logged too. Test: `two_old_disks_that_knew_a_notarys_disk_to_hang_do_not_vouch_for_each_other`, seen to fail.
+
+**The rest holds,** and so does 613's first row. Logging an absence moves a position, which the other disk saves. So of snapshots from either side of it, or of servers that were restarted one by one, the later shows the earlier to be old.
+What remains is a set of disks that agree with each other, byte for byte as after a power cut or a stop of all.
+
+**That is wider than a moment.** An idle server's position stands still, so the snapshots may be from hours before R stopped, if nothing was logged meanwhile. A position that moved every second would narrow that. It was not built, because
+snapshots of an idle cluster that were taken a few seconds apart could then no longer be restored together: the last would call all others old.

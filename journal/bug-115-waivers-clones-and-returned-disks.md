@@ -27,3 +27,6 @@ In each row, the servers that run have the same disks and settings, and hear the
 
 The third row is why fencing the named servers does not help. The fence would be on A's disk, which is away, and on B's, which has lost it. Once C or D has heard from either, it knows B's later
 position, and needs no fence.
+
+**A second reader checked** the four rows, and they hold. A clone can see that its volume or address is new, but so can a cluster that has moved. A directory that `cp` restores in the same boot does not
+renew a flag, since the flag's file names the directory's identity too.

@@ -6,7 +6,7 @@ import time
 
 from lab import known_issue, old_build, points, promised, within
 
-from harness import TRELLIS, random_vectors
+from harness import TRELLIS, eventually, random_vectors
 
 
 @known_issue(606)
@@ -93,3 +93,23 @@ def test_servers_that_stopped_in_turn_do_without_the_last(lab):
     for server in range(3):
         lab.start(server)
     promised(within(15, lambda: lab.is_ready(0, 1, 2)))
+
+
+def test_searches_reach_servers_that_move_while_the_metadata_has_no_majority(lab):
+    lab.up(7, memory="256MiB")
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.await_whole()
+    lab.kill(2, 3, 4)
+    lab.save("upsert", points([2]))
+    eventually(lambda: "the metadata has no leader" in str(lab.status()["warnings"]))
+    for server in [0, 1]:
+        lab.ports[server] += 100
+        lab.restart(server)
+        lab.await_ready(0, 1)
+
+    def finds_both():
+        status, reply = lab.post("search", {"vector": [1, 1], "deadline_ms": 2000}, via=6)
+        return status == 200 and len(reply["hits"]) == 2
+
+    eventually(finds_both)

@@ -112,6 +112,17 @@ impl Witness {
         DiskVerdict { boot_id: claim.boot_id, lacks }
     }
 
+    /// Notes a server's own claim, which shows no old disk. A disk that was missing for a while counts as the
+    /// newest again once it takes part.
+    pub fn note_running(&mut self, server: ServerId, claim: Claim) {
+        let incarnations = self.claims.entry(server).or_default();
+        let place = incarnations.iter().position(|known| *known == claim);
+        if let Some(place @ 1..) = place.filter(|_| claim.synced > claim.started_at) {
+            incarnations[..=place].rotate_right(1);
+            self.unsaved.insert(server);
+        }
+    }
+
     /// Remembers a claim that another witness passes on. So a notary that has lost claims gets them back
     /// although their servers are down, and one that is drained leaves them behind.
     pub fn overhear(&mut self, server: ServerId, claim: Claim) {

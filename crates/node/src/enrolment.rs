@@ -70,6 +70,8 @@ pub struct Recovered {
     pub waivers: BTreeSet<Waiver>,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
+    /// The server has had no log since it was enrolled, not even a damaged one.
+    pub is_new: bool,
     pub kept: BTreeMap<u32, Option<KeptNote>>,
     pub seed: u64,
 }
@@ -144,7 +146,9 @@ pub fn recover(
     migration::check_readable(config, enrolment.metadata.format())?;
     migration::check_trusted(config, marked, &enrolment.metadata)?;
     let open = || open_log(config, disk, enrolment.server, seed, now);
-    let (log, groups) = match open() {
+    let opened = open();
+    let is_new = opened.as_ref().is_ok_and(|(_, groups)| !groups.has_restarted());
+    let (log, groups) = match opened {
         Err(damage @ (Error::Damaged { .. } | Error::ReadFailed { .. })) => {
             // A group of fewer than three has no majority without this server, so it could not
             // rebuild the replica.
@@ -154,7 +158,8 @@ pub fn recover(
                 return Err(OpenError::Irreplaceable(damage.to_string()));
             }
             if matches!(damage, Error::ReadFailed { .. }) && !may_give_up_log {
-                return Err(OpenError::UnreadLog(damage, UnreadLog::new(&enrolment, now).into()));
+                let unread = UnreadLog::new(&enrolment, &Blobs::owners(&**disk)?, now);
+                return Err(OpenError::UnreadLog(damage, unread.into()));
             }
             // With no log the server has a new incarnation, and its groups rebuild it. The blobs
             // stay, since those that are sound need not be copied again.
@@ -172,7 +177,7 @@ pub fn recover(
     let waivers = waivers::in_force(config, disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
     let kept = kept::load(disk)?;
-    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, kept, seed }))
+    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, is_new, kept, seed }))
 }
 
 /// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server

@@ -84,4 +84,12 @@ pub struct ApiView {
     pub ready: bool,
     /// The servers that are about to stop, and that clients should turn away from.
     pub leaving: Vec<ServerId>,
+    /// The new addresses that the metadata lacks, as it does for as long as it has no majority.
+    pub moved: BTreeMap<ServerId, Endpoint>,
+}
+
+impl ApiView {
+    pub fn endpoint_of(&self, server: ServerId) -> Option<&Endpoint> {
+        self.moved.get(&server).or(self.metadata.servers.get(&server).map(|it| &it.endpoint))
+    }
 }

@@ -26,8 +26,12 @@ pub struct UnreadLog {
 }
 
 impl UnreadLog {
-    pub fn new(Enrolment { server, metadata }: &Enrolment, now: Moment) -> Self {
-        let own = metadata.groups().filter(|&group| metadata.placement(group).contains(server));
+    /// `stored` are the partitions that have files here. The server may vote in them although the placement
+    /// has given it up.
+    pub fn new(enrolment: &Enrolment, stored: &[PartitionId], now: Moment) -> Self {
+        let Enrolment { server, metadata } = enrolment;
+        let is_own = |&id: &_| stored.contains(&id) || metadata.placement(id).contains(server);
+        let own = metadata.groups().filter(is_own);
         Self { cluster: metadata.cluster, since: now, led_at: own.map(|id| (id, None)).collect() }
     }
 

@@ -108,6 +108,7 @@ impl Groups {
         if verdict.lacks.is_some() {
             return false;
         }
+        self.witness.note_running(from, *claim);
         if let Some(&(server, claim)) = hearsay
             && server != self.config.server
         {

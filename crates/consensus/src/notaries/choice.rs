@@ -21,6 +21,8 @@ const BRIEF_TICKS: u32 = 2;
 /// It is logged as absent after this long, and a deputy is dropped. That is more than a power cut takes to
 /// reach every server.
 const AWAY_TICKS: u32 = 5;
+/// So is one that is up, but has been unable to save for this long.
+const UNABLE_TICKS: u32 = 20;
 /// With nobody to take its place it is kept for this long, since it may return as another fails.
 const LONG_TICKS: u32 = 100;
 
@@ -99,7 +101,12 @@ impl Choice {
         best
     }
 
-    pub fn is_away(&self, server: ServerId) -> bool {
+    /// Whether a notary's disk is missing what this server does.
+    pub fn is_absent(&self, server: ServerId) -> bool {
+        self.is_away(server) || self.outage(server).unable_ticks >= UNABLE_TICKS
+    }
+
+    fn is_away(&self, server: ServerId) -> bool {
         self.outage(server).down_ticks >= AWAY_TICKS
     }
 
@@ -112,7 +119,9 @@ impl Choice {
         let Candidates { peers, partners, required, is_gone, .. } = candidates;
         let RequiredWitnesses { draining, dispensable, .. } = required;
         // The first committee takes silent servers too, lest all depend on the first that is heard.
-        let others = peers.listed().filter(|&id| peers.is_up(id) || current.members.is_empty());
+        let is_expected =
+            |id| current.members.is_empty() && candidates.outages.down_ticks(id) < LONG_TICKS;
+        let others = peers.listed().filter(|&id| peers.is_up(id) || is_expected(id));
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
         // A draining notary is a spare for as long as it runs. Its removal must leave a quorum, though.
         let has_spares =

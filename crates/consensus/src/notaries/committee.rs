@@ -111,7 +111,7 @@ impl Committee {
 pub(crate) struct Committees {
     pub current: Committee,
     pub next: Option<Committee>,
-    /// The current members that are down, if this server goes on without them.
+    /// The current members that are down or cannot save, if this server goes on without them.
     #[serde(with = "Since::<8>")]
     pub absent: BTreeSet<ServerId>,
 }

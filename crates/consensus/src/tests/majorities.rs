@@ -325,3 +325,16 @@ fn it_serves_after_two_die_long_apart_although_all_others_restarted_in_between()
     cluster.kill(2);
     assert!(cluster.write() < RESUMES_WITHIN);
 }
+
+#[test]
+fn a_server_that_is_emptied_after_most_have_died_one_by_one_gets_notaries() {
+    let mut cluster = at_rest(6, None, 1);
+    for server in 3..6 {
+        cluster.kill(server);
+        cluster.run_for(LONG);
+    }
+    cluster.restart_with(1, Default::default());
+    cluster.run_for(LONG);
+    cluster.kill(2);
+    assert!(cluster.write() < RESUMES_WITHIN);
+}

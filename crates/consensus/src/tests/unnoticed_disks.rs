@@ -1,5 +1,7 @@
 //! Old disks that their own notaries cannot tell from current ones.
 
+use trellis_types::ServerId;
+
 use super::cluster::{Cluster, GROUP, ms};
 use super::host::Disk;
 use crate::Urgency;
@@ -102,6 +104,32 @@ fn two_old_disks_that_knew_a_notary_to_be_away_do_not_vouch_for_each_other() {
     cluster.run_for(ms(1000));
     let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
     roll_two_back(&mut cluster, snapshots);
+}
+
+#[test]
+fn two_old_disks_that_knew_a_notarys_disk_to_hang_do_not_vouch_for_each_other() {
+    let mut cluster = four_at_rest();
+    let hung = cluster.servers[2].disk.clone();
+    let quick = std::mem::replace(&mut cluster.servers[2].sync_time, ms(1_000_000));
+    cluster.write();
+    cluster.run_for(ms(4000));
+    let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
+    cluster.kill(2);
+    (cluster.servers[2].disk, cluster.servers[2].sync_time) = (hung, quick);
+    roll_two_back(&mut cluster, snapshots);
+}
+
+#[test]
+fn a_volume_that_came_back_empty_and_then_as_itself_is_remembered_as_itself() {
+    let mut cluster = four_at_rest();
+    let incarnation = cluster.groups(3).incarnation();
+    cluster.kill(3);
+    for disk in [Disk::new(), cluster.servers[3].disk.clone()] {
+        cluster.restart_with(3, disk);
+        cluster.run_for(ms(3000));
+    }
+    cluster.cut_power(|server| server == 3);
+    assert_eq!(cluster.groups(0).last_incarnation_of(ServerId(3)), Some(incarnation));
 }
 
 /// The three disks are just what a power cut would leave, from which server 1 does not return.

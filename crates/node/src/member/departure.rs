@@ -36,8 +36,8 @@ pub struct Departure {
 }
 
 impl Departure {
-    pub fn new(cx: &MemberContext) -> Self {
-        Self { since: None, is_answering: false, may_have_stale_id: !cx.groups.has_restarted() }
+    pub fn new(may_have_stale_id: bool) -> Self {
+        Self { since: None, is_answering: false, may_have_stale_id }
     }
 
     pub fn confirm_id(&mut self, cx: &MemberContext, gossip: &Gossip) {

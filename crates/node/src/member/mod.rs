@@ -155,7 +155,8 @@ impl Member {
         was_only_server: bool,
         now: Moment,
     ) -> Self {
-        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, kept, seed } = found;
+        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, is_new, kept, seed } =
+            found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
@@ -167,7 +168,7 @@ impl Member {
             strangers: Default::default(),
             witnesses: witnesses::Witnesses::new(waivers),
             lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
-            departure: departure::Departure::new(&cx),
+            departure: departure::Departure::new(is_new),
             upgrade: Default::default(),
             changes: changes::MetadataChanges::new(cx.me, seed),
             metadata_voter: Default::default(),

@@ -61,16 +61,21 @@ impl Published {
     pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
         let versions = || cx.collections.iter().map(|(&id, open)| (id, open.layout.version));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
+        let moved = BTreeMap::from_iter(cx.metadata.servers.iter().filter_map(|(&id, listed)| {
+            let heard = cx.messenger.endpoint_of(id)?;
+            (*heard != listed.endpoint && cx.liveness.is_up(id)).then(|| (id, heard.clone()))
+        }));
         let is_current = |last: &Arc<ApiView>| {
             (last.ready, last.metadata.version) == (ready, cx.metadata.version)
-                && last.leaving == leaving
+                && (&last.leaving, &last.moved) == (&leaving, &moved)
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.version)).eq(versions())
         };
         if !self.api_view.as_ref().is_some_and(is_current) {
             let layouts =
                 cx.collections.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
             let (server, metadata) = (cx.me, cx.metadata.clone());
-            self.api_view = Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving }));
+            self.api_view =
+                Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving, moved }));
             cx.outputs.push(Output::ApiView(self.api_view.clone()));
         }
     }

@@ -82,11 +82,21 @@ impl Readiness {
             && has_settled_in
             && self.troubles.is_empty()
             && unopened.is_empty()
+            && !partitions.iter().any(|&id| may_miss_this_server(cx, id))
             && idle.iter().all(|&id| has_lost_majority(cx, id));
         self.was_ever_ready
             && takes_part
             && self.troubles.values().all(|&since| cx.now < since + GRACE)
     }
+}
+
+/// A replica that a draining server has lost is not rebuilt there, so only its successor makes up for it.
+fn may_miss_this_server(cx: &MemberContext, partition: PartitionId) -> bool {
+    let voters = cx.metadata.voters(partition);
+    cx.metadata.draining.contains(&cx.me)
+        && cx.groups.status(partition).is_none()
+        && voters.iter().all(|&voter| cx.down_for(voter) < Some(AWAIT_PEERS_FOR))
+        && cx.servers_serving(partition).count() < voters.len()
 }
 
 fn has_lost_majority(cx: &MemberContext, partition: PartitionId) -> bool {

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, Input, Node, WriteOutcome};
+use trellis_cluster::MetadataCommand;
+use trellis_node::{Config, Input, Node, Request, WriteOutcome};
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES, Pages};
-use trellis_types::{CollectionId, Moment};
+use trellis_types::{CollectionId, Moment, ServerId};
 
 use crate::cluster::{Cluster, alone, config, upsert};
+use crate::serving::restarted_during_a_drain;
 
 const FIRST_FILE: &str = "log-000000000000";
 
@@ -129,16 +131,42 @@ fn a_server_whose_log_stays_unreadable_is_rebuilt() {
 #[test]
 fn read_errors_in_most_servers_logs_are_waited_out() {
     let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    fail_reads_for_a_while(&mut cluster);
+    assert_eq!(cluster.stored("b", collection), [1]);
+}
+
+#[test]
+fn read_errors_are_waited_out_by_voters_that_the_placement_has_given_up() {
+    let (mut cluster, collection) = restarted_during_a_drain();
+    fail_reads_for_a_while(&mut cluster);
+    cluster.run_for(5);
+    assert_eq!(cluster.write("d", collection, upsert(1)), WriteOutcome::Saved);
+}
+
+#[test]
+fn a_drained_server_with_a_damaged_log_does_not_join_again() {
+    let (mut cluster, _) = with_a_write(&["a", "b", "c", "d"]);
+    let disk = cluster.kill("d");
+    cluster.ask("a", Request::Change(MetadataCommand::Drain(ServerId(3))));
+    cluster.until("it is removed", |cluster| cluster.metadata("a").has_removed(ServerId(3)));
+    names(&disk, "log-0").iter().for_each(|name| disk.flip_bit(name, 200));
+    cluster.start("d", config("d"), disk);
+    cluster.run_for(20);
+    assert_eq!(cluster.metadata("a").servers.len(), 3);
+}
+
+fn fail_reads_for_a_while(cluster: &mut Cluster) {
     let disks = ["b", "c"].map(|address| {
         let disk = cluster.kill(address);
-        disk.set_unreadable(FIRST_FILE, true);
+        names(&disk, "log-0").iter().for_each(|name| disk.set_unreadable(name, true));
         cluster.start(address, config(address), disk.clone());
         disk
     });
     cluster.run_for(30);
-    disks.iter().for_each(|disk| disk.set_unreadable(FIRST_FILE, false));
+    for disk in disks {
+        names(&disk, "log-0").iter().for_each(|name| disk.set_unreadable(name, false));
+    }
     cluster.until_ready("b");
-    assert_eq!(cluster.stored("b", collection), [1]);
 }
 
 #[test]

@@ -41,8 +41,8 @@ fn with_endless_copies(others: &[&str], rebuild_after_s: u64) -> (Cluster, Colle
     (cluster, collection)
 }
 
-#[test]
-fn replicas_are_searched_and_written_through_a_rolling_restart_during_a_drain() {
+/// Servers a, b and c are still the only voters, although the placement has given them up.
+pub fn restarted_during_a_drain() -> (Cluster, CollectionId) {
     let (mut cluster, collection) = with_endless_copies(&["d", "e", "f"], 300);
     for server in (0..3).map(ServerId) {
         cluster.ask("d", Request::Change(MetadataCommand::Drain(server)));
@@ -57,6 +57,22 @@ fn replicas_are_searched_and_written_through_a_rolling_restart_during_a_drain() 
         cluster.run_for(3);
     }
     assert_eq!(cluster.metadata("d").replicas_on(ServerId(0)), 0);
+    (cluster, collection)
+}
+
+/// To replace the next disk too would leave one replica.
+#[test]
+fn a_voter_that_is_emptied_during_its_drain_is_not_ready_while_its_replica_is_missed() {
+    let (mut cluster, _) = restarted_during_a_drain();
+    cluster.kill("c");
+    cluster.start("c", config("c"), Arc::default());
+    cluster.run_for(20);
+    assert!(cluster.hosts["c"].api_view.is_some() && !is_ready(&cluster, "c"));
+}
+
+#[test]
+fn replicas_are_searched_and_written_through_a_rolling_restart_during_a_drain() {
+    let (mut cluster, collection) = restarted_during_a_drain();
     let searched = &cluster.hosts["d"].view.collections[&collection].layout.partitions[0].servers;
     assert_eq!(searched.len(), 3);
 

@@ -109,6 +109,7 @@ impl Service {
             };
             shares.entry(server).or_default().push(partition.id.0);
         }
+        let api_view = self.handle.api_view()?;
         let (transport, generation) =
             (&self.handle.transport, layout.version.searched_generation());
         let part = |(server, partitions)| {
@@ -120,7 +121,7 @@ impl Service {
                 let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
                 return Some(Part { server, steps, replies });
             }
-            let url = transport.url(&metadata.servers.get(&server)?.endpoint);
+            let url = transport.url(api_view.endpoint_of(server)?);
             let mut client = self.peers.client(transport, &url)?;
             let opened = async move {
                 Ok::<_, tonic::Status>(client.scan_replicas(sent).await?.into_inner())

@@ -115,10 +115,10 @@ impl Links {
     pub fn send(&self, to: ThreadId, message: &SearchMessage) {
         let mut current = self.current.borrow_mut();
         if !current.contains_key(&to)
-            && let Ok(metadata) = self.handle.metadata()
-            && let Some(server) = metadata.servers.get(&to.server)
+            && let Ok(api_view) = self.handle.api_view()
+            && let Some(address) = api_view.endpoint_of(to.server).cloned()
         {
-            let (links, address) = (self.clone(), server.endpoint.clone());
+            let links = self.clone();
             let link = current.entry(to).or_default().clone();
             spawn_local(async move {
                 let stream = links.dial(&address, to).await;

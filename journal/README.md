@@ -414,6 +414,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-616-finalized-on-return.md](bug-616-finalized-on-return.md): An upgrade was finalized as soon as a crashed server returned.
 - [bug-617-votes-for-a-dead-candidate.md](bug-617-votes-for-a-dead-candidate.md): Voters waited four seconds for a candidate that had died.
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
+- [bug-623-cut-taken-for-a-stop.md](bug-623-cut-taken-for-a-stop.md): a cut of a few seconds was taken for a stop.
 - [bug-622-leader-taken-for-resigned.md](bug-622-leader-taken-for-resigned.md): a rebuilt replica never followed its leader.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.

@@ -61,7 +61,7 @@ struct Peer {
     /// The link counts as having just stalled until then.
     stalled_until: Moment,
     suspected: bool,
-    /// The connection has closed since the latest heartbeat.
+    /// The peer has closed or refused the connection since the latest heartbeat.
     has_hung_up: bool,
     /// This server's verdict on whether the peer's disk is old.
     verdict: Option<DiskVerdict>,
@@ -160,7 +160,7 @@ impl Peers {
         peer.is_some_and(|peer| peer.recent_heartbeat().is_some() && !peer.has_hung_up)
     }
 
-    /// Whether a server's connection has closed since it was last heard, or it is no peer any more.
+    /// Whether a server has closed its connection since it was last heard, or it is no peer any more.
     pub fn has_hung_up(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_none_or(|peer| peer.has_hung_up)
     }
@@ -358,8 +358,8 @@ impl Peers {
             .map(|it| it.0)
     }
 
-    pub fn suspect(&mut self, server: ServerId) {
-        self.peers.entry(server).and_modify(|peer| peer.has_hung_up = true);
+    pub fn suspect(&mut self, server: ServerId, has_hung_up: bool) {
+        self.peers.entry(server).and_modify(|peer| peer.has_hung_up |= has_hung_up);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
             peer.suspected = true;
             self.refresh();

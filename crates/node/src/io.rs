@@ -16,8 +16,12 @@ use crate::{Done, Job, Reply, Request};
 pub enum Input {
     /// A message from another node. It may be late, repeated or garbage.
     Message(Bytes),
-    /// The connection to this address was closed or refused, so its server has probably stopped.
-    Disconnected(Endpoint),
+    /// The connection to this address has ended, or could not be made. If the other end closed or refused
+    /// it, its server has probably stopped. Otherwise that may only be cut off.
+    Disconnected {
+        endpoint: Endpoint,
+        has_hung_up: bool,
+    },
     Request(RequestId, Request),
     Done(Done),
     /// A search could not read this blob.

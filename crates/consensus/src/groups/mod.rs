@@ -495,9 +495,9 @@ impl Groups {
     }
 
     /// Marks a server as down until its next heartbeat. Call it when the server's connection has
-    /// closed.
-    pub fn suspect(&mut self, server: ServerId) {
-        self.peers.suspect(server);
+    /// closed, and say whether that was the server's doing.
+    pub fn suspect(&mut self, server: ServerId, has_hung_up: bool) {
+        self.peers.suspect(server, has_hung_up);
     }
 
     /// Stops taking part in all groups and releases the leases, so that writes need not wait for

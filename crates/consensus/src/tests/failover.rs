@@ -783,7 +783,7 @@ fn a_server_that_speaks_but_cannot_hear_is_down() {
 #[test]
 fn a_suspected_server_is_down_until_it_is_heard_again() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    cluster.act(1, |process| process.groups.suspect(ServerId(0)));
+    cluster.act(1, |process| process.groups.suspect(ServerId(0), true));
     assert_eq!(cluster.groups(1).leader(GROUP), None);
     cluster.run_for(ms(110));
     assert_eq!(cluster.groups(1).leader(GROUP), Some(ServerId(0)));

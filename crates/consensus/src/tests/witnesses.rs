@@ -21,7 +21,7 @@ impl Cluster {
         for peer in
             (0..self.servers.len()).filter(|&peer| self.is_running(peer)).collect::<Vec<_>>()
         {
-            self.act(peer, |process| process.groups.suspect(ServerId(server as u32)));
+            self.act(peer, |process| process.groups.suspect(ServerId(server as u32), true));
         }
     }
 

@@ -23,10 +23,10 @@ impl Member {
             Input::Message(bytes) => self.handle_envelope(&bytes, true),
             Input::Request(id, request) => self.handle_request(id, request),
             Input::Done(Done(job_result)) => self.handle_job_result(*job_result),
-            Input::Disconnected(endpoint) => {
+            Input::Disconnected { endpoint, has_hung_up } => {
                 let is_direct = |&to: &ServerId| cx.messenger.relay_routes.relay_for(to).is_none();
                 let servers = cx.messenger.servers_at(&endpoint).filter(is_direct);
-                servers.for_each(|to| cx.groups.suspect(to))
+                servers.for_each(|to| cx.groups.suspect(to, has_hung_up))
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),

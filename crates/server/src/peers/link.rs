@@ -38,6 +38,8 @@ pub struct PeerLink {
     pub began: Instant,
     /// Whether its address has been written to since the link was last due for a check.
     pub is_used: bool,
+    /// The other end has closed or refused the connection, which a broken network does not do.
+    pub has_hung_up: bool,
     decoder: Decoder,
     /// `None` until the other end's first frame has arrived, and then the nonce in that frame, if
     /// it had one.
@@ -55,6 +57,7 @@ impl PeerLink {
             queue: SendQueue::new(queue),
             began: Instant::now(),
             is_used: false,
+            has_hung_up: false,
             decoder: Decoder::default(),
             introduction: None,
         }
@@ -86,10 +89,20 @@ impl PeerLink {
             match socket.write(bytes) {
                 Ok(written) => self.queue.advance(written),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return error.kind() == ErrorKind::WouldBlock,
+                Err(error) => return self.survives(&error),
             }
         }
-        !socket.flush().is_err_and(|error| error.kind() != ErrorKind::WouldBlock)
+        socket.flush().err().is_none_or(|error| self.survives(&error))
+    }
+
+    /// Notes an error of the connection or its dial. Returns whether the connection is still good.
+    pub fn survives(&mut self, error: &io::Error) -> bool {
+        use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        self.has_hung_up |= matches!(
+            error.kind(),
+            BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof
+        );
+        error.kind() == ErrorKind::WouldBlock
     }
 
     /// Delivers what has arrived. Returns whether the connection is still good.
@@ -109,7 +122,7 @@ impl PeerLink {
         };
         loop {
             match socket.read(buffer) {
-                Ok(0) => return false,
+                Ok(0) => return self.survives(&ErrorKind::UnexpectedEof.into()),
                 Ok(len) => {
                     if let Err(violation) =
                         self.decoder.feed(&buffer[..len], Instant::now, &mut take)
@@ -128,7 +141,7 @@ impl PeerLink {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
                 Err(error) => {
                     report_if_refused(socket.tcp.peer_addr().ok(), &error);
-                    return false;
+                    return self.survives(&error);
                 }
             }
         }
@@ -137,10 +150,11 @@ impl PeerLink {
 
 /// Resolves and connects. It blocks, so it needs a thread of its own.
 pub fn dial(endpoint: &str, transport: &Transport) -> io::Result<Socket> {
-    let mut addresses = endpoint.to_socket_addrs()?;
-    let mut stream = addresses
-        .find_map(|address| std::net::TcpStream::connect_timeout(&address, DIAL_TIMEOUT).ok())
-        .ok_or(ErrorKind::NotConnected)?;
+    let mut stream = Err(io::Error::from(ErrorKind::NotConnected));
+    for address in endpoint.to_socket_addrs()? {
+        stream = stream.or_else(|_| std::net::TcpStream::connect_timeout(&address, DIAL_TIMEOUT));
+    }
+    let mut stream = stream?;
     // Dialling a local port that nobody listens on can connect a socket to itself, which would
     // keep the port from the server that is about to come back.
     if stream.local_addr()? == stream.peer_addr()? {

@@ -147,7 +147,8 @@ impl PeerConnections {
 
     pub fn handle_dialed(&mut self, token: Token, socket: io::Result<Socket>) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        if socket.and_then(|socket| link.open(socket, &self.registry, token)).is_err() {
+        if let Err(error) = socket.and_then(|socket| link.open(socket, &self.registry, token)) {
+            link.survives(&error);
             self.close(token);
         }
     }
@@ -213,14 +214,15 @@ impl PeerConnections {
 
     /// Forgets a link that has ended or was refused. If it was this server's own, tells the node.
     fn close(&mut self, token: Token) {
-        self.links.remove(&token);
+        let has_hung_up = self.links.remove(&token).is_some_and(|link| link.has_hung_up);
         self.accepted.remove(&token);
         self.shared.retain(|_, shared| *shared != token);
         for ((endpoint, channel), route) in &mut self.routes {
             if matches!(route, DialState::Linked(own) if *own == token) {
                 *route = DialState::Closed { dial_at: Instant::now() + REDIAL_AFTER };
                 if *channel == Channel::Control {
-                    self.inbox.input(Input::Disconnected(endpoint.clone()));
+                    let endpoint = endpoint.clone();
+                    self.inbox.input(Input::Disconnected { endpoint, has_hung_up });
                 }
             }
         }

@@ -131,3 +131,19 @@ fn checks_leave_a_connection_that_is_right_alone() {
     }
     assert!(sender.peers.links.contains_key(&Token(WAKE_TOKEN.0 + 1)));
 }
+
+#[test]
+fn only_the_other_end_hangs_up() {
+    use io::ErrorKind::{ConnectionRefused, HostUnreachable, TimedOut};
+    for (kind, expected) in [(TimedOut, false), (HostUnreachable, false), (ConnectionRefused, true)]
+    {
+        let (mut one, other) = (End::new(1), End::new(2));
+        let token = one.peers.route(other.address(), Channel::Control).unwrap();
+        one.peers.handle_dialed(token, Err(kind.into()));
+        let told = one.peers.inbox.take().into_iter().find_map(|event| match event {
+            InboxEvent::Input(Input::Disconnected { has_hung_up, .. }) => Some(has_hung_up),
+            _ => None,
+        });
+        assert_eq!(told, Some(expected), "{kind}");
+    }
+}

@@ -123,7 +123,8 @@ impl World {
             let [Some(delay), _] = self.network.carry(server, peer, &mut self.rng) else {
                 continue;
             };
-            let closed = Input::Disconnected(server.to_string().into());
+            let closed =
+                Input::Disconnected { endpoint: server.to_string().into(), has_hung_up: true };
             let lost = id.map(|id| ServerEvent::Search(SearchEvent::PeerLost(id)));
             for server_event in
                 lost.into_iter().chain([ServerEvent::Control(ControlEvent::Input(closed))])

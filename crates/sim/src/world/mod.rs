@@ -268,9 +268,12 @@ impl World {
     /// Tells `server`, after a delay, that its connection to `peer` has closed.
     fn close(&mut self, server: usize, peer: usize, connection: SimConnection, after: Duration) {
         let server_event = match (connection, self.api_view(peer)) {
-            (SimConnection::Control, _) => ServerEvent::Control(ControlEvent::Input(
-                Input::Disconnected(peer.to_string().into()),
-            )),
+            (SimConnection::Control, _) => {
+                ServerEvent::Control(ControlEvent::Input(Input::Disconnected {
+                    endpoint: peer.to_string().into(),
+                    has_hung_up: false,
+                }))
+            }
             (SimConnection::Batons, Some(peer)) => {
                 ServerEvent::Search(SearchEvent::PeerLost(peer.server))
             }

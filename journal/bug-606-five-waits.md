@@ -16,7 +16,7 @@ Test: `it_serves_after_two_of_five_die_while_a_third_is_being_drained`, seen to 
 `consensus/src/tests/dilemmas.rs` stages the runs. No partition in them has two bad disks.
 
 **Of three servers, B stops, C's disk then hangs, and B returns.** A had dropped B, and only C can save that it takes B back. Suppose that A and B went on. The power fails, A goes back to before B's return, and B stays away.
-A and C then have just the disks that they would have if B had stopped for good and the power had failed. They must serve in that run. To keep B for longer would swap this wait for that one, which takes one fault fewer.
+A and C then have just the disks that they would have if B had stopped for good and the power had failed. They must serve in that run. To keep B for longer would swap this wait for a wait in that run, which 54b9b63d serves.
 
 **Of four servers, D has long been down, and after a power cut C returns empty.** A's notaries are B and C. In the harmful run, B was cut off and D returned. The partition moved from C to D, and A and D saved writes. Then A went back,
 and C, which had no replica by then, was emptied. A, B and C have the same disks in both runs, and only D knows. A drain of D rules the second run out, so `status` urges one.

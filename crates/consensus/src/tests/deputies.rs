@@ -1,10 +1,13 @@
 //! Half of all servers stand in for a server's notaries, and a restart asks over half.
 
+use rand::RngExt;
+use rand::seq::SliceRandom;
 use trellis_types::format::FormatVersion;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
 use super::majorities::{RESUMES_WITHIN, at_rest};
+use super::random::seeds;
 
 /// Every way to choose `count` of `size` servers that takes server 2, and spares servers 0 and 1.
 fn choices(size: usize, count: usize) -> impl Iterator<Item = Vec<usize>> {
@@ -67,6 +70,39 @@ fn a_deputy_without_its_disk_vouches_for_nothing() {
         cluster.servers[7].volume = volume;
         cluster.restart_with(7, Disk::new());
         cluster.assert_waits(1, awaited);
+    }
+}
+
+/// Two replicas work on one side of a split. One of them goes back, and meets the other side, and perhaps a
+/// server of its own side that has been emptied.
+#[test]
+fn a_volume_that_goes_back_and_changes_sides_never_loses_a_write() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let size = 7 + seed as usize % 5;
+        let mut cluster = at_rest(size, [None, Some(3)][seed as usize % 2], seed);
+        let mut others = Vec::from_iter(3..size);
+        others.shuffle(&mut cluster.rng);
+        others.truncate(size / 2 - cluster.rng.random_range(1..3));
+        let mut snapshots = vec![cluster.servers[1].disk.clone(); 3];
+        cluster.cut_off(&[&others[..], &[0, 1]].concat());
+        for _ in 0..4 {
+            let patience = ms(cluster.rng.random_range(0..2000));
+            cluster.try_write(GROUP, patience);
+            snapshots.push(cluster.servers[1].disk.clone());
+        }
+        cluster.cut_power(|_| true);
+        cluster.run_for(ms(100));
+        if let Some(emptied) = others.pop_if(|_| cluster.rng.random()) {
+            cluster.servers[emptied].disk = Disk::new();
+        }
+        cluster.servers[1].disk = snapshots.swap_remove(cluster.rng.random_range(0..7));
+        cluster.cuts.clear();
+        cluster.cut_off(&[&others[..], &[0]].concat());
+        (0..size).for_each(|server| cluster.start(server));
+        cluster.try_write(GROUP, ms(4000));
+        cluster.cuts.clear();
+        cluster.write();
     }
 }
 

@@ -31,7 +31,8 @@ it takes a bare majority that saves writes, two of those going back, and all the
 
 **What failed.** At first a notary that a small committee had given up stayed on as a deputy, and two existing tests of restarts waited for it.
 
-**Evidence.** The four tests of random rollbacks passed 800 seeds each, and the simulator 150 with seven to nine servers.
+**Evidence.** The four tests of random rollbacks passed 800 seeds each, and the simulator 150 with seven to nine servers. That showed less than it seemed: with restarts that ignored deputies, the one for large clusters still passed 400.
+So `a_volume_that_goes_back_and_changes_sides_never_loses_a_write` aims at them, with old and emptied disks. It catches that bug at its fourth seed, and passes 3,000 without it.
 
 **Tests.** `consensus/src/tests/deputies.rs`, of which four were seen to fail, `a_volume_that_goes_back_among_deputies_never_loses_a_write`, the simulator's
 `outages_and_bad_disks_lose_nothing_among_servers_that_have_deputies`, and the planted bug `unasked-deputies`. On real processes,

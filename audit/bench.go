@@ -33,15 +33,15 @@ func (r *recording) loadBench() error {
 // runBench holds the main job, a minute at a time, until ctx is done. A run that cannot start,
 // because of some fault, is tried again through the next server.
 func (r *recording) runBench(ctx context.Context) {
-	deadline := "1000" // so that a busy host still gives replies to check
-	if r.timely {
-		deadline = "50"
-	}
 	if r.benchRows == "" || r.benchRate == 0 {
 		return
 	}
 	judged := 0
 	for turn := 0; ctx.Err() == nil; turn++ {
+		deadline := "50"
+		if !r.timely && turn%2 == 0 { // so that a busy host also gives replies to check
+			deadline = "1000"
+		}
 		out, err := r.bench(r.urls[turn%len(r.urls)], "run", "--rate", fmt.Sprint(r.benchRate), "--seconds", "60", "--deadline-ms", deadline, "--json")
 		if err != nil && len(out) > 0 { // it made its report, and saw a wrong answer
 			r.log.Mishap(3, fmt.Sprintf("the main job saw a wrong answer; see bench.log: %v", err))

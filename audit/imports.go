@@ -1,6 +1,6 @@
 package main
 
-// This file imports from several senders, and runs `trellis check`, while the faults and the writes go on.
+// This file imports from several senders or against other writers, and runs `trellis check`, while the faults and the writes go on.
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"trellis/audit/history"
 	"trellis/audit/load"
 	"trellis/audit/parallel"
+	"trellis/audit/races"
 )
 
 const senderRows = 8000
@@ -74,6 +75,13 @@ func (r *recording) importTogether(ctx context.Context) {
 	}
 	if log.Printf("imports from %d senders: %d whole, %d absent", r.senders, whole, absent); whole == 0 {
 		r.log.Unstaged(history.LifeCyclePromise, "no import from several senders succeeded")
+	}
+}
+
+func (r *recording) raceWriters(ctx context.Context) {
+	if r.races {
+		c := races.Clients{Log: r.log, Space: history.NewSpace(r.seed), Servers: r.urls, Binary: r.binary, Dir: r.dir, Prefix: r.name(history.TransientRole)}
+		c.Run(ctx)
 	}
 }
 

@@ -105,14 +105,45 @@ func (r *recording) noteUsage() {
 	}
 }
 
-// watchHost records each time that the recorder wakes much later than it asked to, until ctx is done.
-func (r *recording) watchHost(ctx context.Context) {
-	const nap, notable = 10 * time.Millisecond, 20 * time.Millisecond
+// watchHost returns what ends the watch. It must outlast every recorded call, or those would seem to have had a quiet host.
+func (r *recording) watchHost() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go func() {
+		together(func() { r.watchCPU(ctx) }, func() { r.watchDisk(ctx) })
+		close(ended)
+	}()
+	return func() {
+		cancel()
+		<-ended
+	}
+}
+
+// watchCPU records each time that the recorder wakes much later than it asked to, until ctx is done.
+func (r *recording) watchCPU(ctx context.Context) {
+	const nap, notable = 2 * time.Millisecond, 7 * time.Millisecond
 	for ctx.Err() == nil {
-		began := r.log.Now()
-		time.Sleep(nap)
-		if late := r.log.Now() - began - nap; late > notable {
-			r.log.Add(history.Entry{Pause: &history.Pause{At: began, For: late}})
-		}
+		r.notePause(notable, func() { time.Sleep(nap) })
+	}
+}
+
+// watchDisk records each time that the servers' disk is slow to sync, until ctx is done.
+func (r *recording) watchDisk(ctx context.Context) {
+	const notable = 30 * time.Millisecond
+	file, err := os.OpenFile(filepath.Join(r.dir, "disk-probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o644)
+	defer file.Close()
+	for ; err == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		r.notePause(notable, func() { _, err = file.Write([]byte{0}) })
+	}
+	if err != nil {
+		r.log.Unstaged(4, "the disk could not be watched: "+err.Error())
+	}
+}
+
+func (r *recording) notePause(notable time.Duration, step func()) {
+	began := r.log.Now()
+	step()
+	if took := r.log.Now() - began; took > notable {
+		r.log.Add(history.Entry{Pause: &history.Pause{At: began, For: took}})
 	}
 }

@@ -33,8 +33,8 @@ const usage = `Usage: audit COMMAND -dir DIR [flags]
   check     check the record in DIR again
   promises  make many runs at once, and give a verdict on each promise of PROMISE-LIST.md
 
-The exit status is 1 if a promise was breached, and 2 if the audit could not be made, or did
-not bring about a fault or a load that it was meant to.
+The exit status is 1 if a promise was breached or a target missed, and 2 if the audit could not
+be made, or did not bring about a fault or a load that it was meant to.
 
 `
 
@@ -76,6 +76,8 @@ type settings struct {
 	aliases        int
 	senders        int
 	checks         bool
+	races          bool
+	balancer       bool
 	census         bool
 	exact          bool
 	requireWitness bool
@@ -144,6 +146,8 @@ func (s *settings) flags() *flag.FlagSet {
 	f.IntVar(&s.backups, "backups", 0, "keep backing up the collections of -filters and -census, and restore this many of the former's backups")
 	f.IntVar(&s.aliases, "aliases", 0, "aliases to keep switching, while clients use them through every server")
 	f.IntVar(&s.senders, "senders", 0, "keep importing collections, each from this many senders")
+	f.BoolVar(&s.races, "races", false, "keep racing writes by filter, and imports that append, against other writers of their ids")
+	f.BoolVar(&s.balancer, "balancer", false, "add a client that goes only to servers that are ready")
 	f.BoolVar(&s.checks, "checks", false, "keep auditing the graphs while they are written")
 	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
@@ -158,7 +162,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.StringVar(&s.faults, "faults", "all", "all, none, or some of "+strings.Join(names, ","))
 	f.DurationVar(&s.hold, "hold", 8*time.Second, "the longest that a fault lasts")
 	f.DurationVar(&s.calm, "calm", 3*time.Second, "the pause between faults")
-	f.BoolVar(&s.timely, "timely", false, "also fail if a target of timeliness is missed")
+	f.BoolVar(&s.timely, "timely", false, "the host is idle, so take every figure that falls short of its target as a miss")
 	f.IntVar(&s.examples, "examples", 5, "breaches to print for each promise; report.txt has all")
 	f.Usage = func() {
 		fmt.Fprint(f.Output(), usage)
@@ -280,7 +284,7 @@ func judge(s *settings) error {
 	if err != nil {
 		return err
 	}
-	report := check.Check(h)
+	report := check.Check(h, s.timely)
 	breaches, misses := report.Count()
 	fmt.Printf("Seed %d. Times are seconds after %s.\n", h.Setup.Seed, h.Setup.Started.Format(time.RFC3339Nano))
 	report.Print(os.Stdout, s.examples)
@@ -296,7 +300,7 @@ func judge(s *settings) error {
 	if err := writeOutcome(s.dir, h, report); err != nil {
 		return err
 	}
-	if breaches > 0 || misses > 0 && s.timely {
+	if breaches+misses > 0 {
 		return errFailed
 	}
 	if unstaged := report.Unstaged(); len(unstaged) > 0 {

@@ -6,7 +6,7 @@ package main
 // part is one run, on a cluster of its own.
 type part struct {
 	name  string
-	timed bool // it judges time too, and so needs a host with cores to spare
+	timed bool // every figure that falls short fails it, so it needs a host with cores to spare
 	args  string
 }
 
@@ -44,7 +44,12 @@ var parts = []part{
 	{name: "changes", args: ordinary + "-servers 6 -zones 3 -metric dot -odd-batches -faults drain,replace,drain-in-storm,zone-loss-in-drain,rolling-restart,restart-drained"},
 	{name: "standing", args: ordinary + "-own-network -own-disks -grow 20 -chase 3 -faults standing,standing,flurries"},
 	{name: "wedge-5", args: drill + "-own-network -metric cosine -faults split-then-death,rollback-after-split,rollback-after-split,split-then-death,rollback-after-split"},
-	{name: "wedge-3", args: drill + "-servers 3 -own-network -own-disks -faults restart-beside-hung,rollback-beside-hung,rollback-beside-hung,flurries"},
+	{name: "wedge-3", args: drill + "-servers 3 -own-network -own-disks -faults restart-beside-hung,rollback-beside-hung,rollback-beside-hung,flurries,standing"},
+	{name: "standing-3", args: ordinary + "-servers 3 -own-network -own-disks -faults standing,standing,standing,not-all-return,one-of-two-returns"},
+	{name: "no-metadata-7", args: drill + "-servers 7 -aliases 1 -faults no-metadata,no-metadata,no-creates"},
+	{name: "no-creates", args: drill + "-servers 9 -zones 3 -racks -metric cosine -aliases 1 -faults no-creates,no-creates,no-creates"},
+	{name: "orchestrated", args: ordinary + "-for 6m -servers 6 -balancer -faults stale-names,reused-addresses,empty-at-reused-address,restart-in-drain,rolling-restart,replace,kill-all,isolate,empty-disk"},
+	{name: "races", args: ordinary + "-rate 10 -races " + jolts + ",kill,kill-all,kill-majority"},
 	{name: "standing-4", args: ordinary + "-servers 4 -own-network -own-disks -metric dot -faults standing"},
 	{name: "long-vectors", args: ordinary + "-servers 7 -rate 30 -metric dot -threads 2 -grow 40 -long-vectors " + jolts},
 	{name: "census", args: ordinary + "-servers 6 -rate 30 -threads 3 -chase 5 -census " + jolts},
@@ -69,7 +74,7 @@ var parts = []part{
 	{name: "zones", args: drill + "-servers 9 -zones 3 -racks -metric cosine -aliases 1 -faults kill-each-zone,no-metadata,no-metadata,no-metadata"},
 	{name: "rollback-5", args: drill + "-metric cosine -faults rollback-alone,old-alone,rollback-alone"},
 	{name: "dead-witness", args: drill + "-faults rollback-beside-dead,rollback-to-absence,return-beside-dead,rollback-beside-dead,rollback-to-absence,return-beside-dead"},
-	{name: "long-loss", args: drill + "-hold 40s -own-disks -list 3 -chase 3 -faults kill-majority,freeze-majority,two-hung-disks"},
+	{name: "long-loss", args: drill + "-hold 40s -balancer -own-disks -list 3 -chase 3 -faults kill-majority,freeze-majority,two-hung-disks"},
 	{name: "rollback-3", args: drill + "-servers 3 -faults rollback-alone,old-alone,rollback-alone,rollback-alone,overlap,overlap"},
 	{name: "upgrade", args: drill + "-servers 4 -serve --finalize-after-s=3 -faults upgrade,kill-all,rollback-alone,empty-disk -from"},
 	{name: "revive-behind", args: revival + "-faults revive-behind"},
@@ -94,6 +99,7 @@ var parts = []part{
 	{name: "costly", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 256MiB -data costly -for 20s -faults none"},
 	{name: "bad-network", timed: true, args: timed + "-hold 12s -servers 6 -zones 3 -own-network -own-disks -faults lossy-server,lossy-link,lossy-zone,hung-disk,cut-link"},
 	{name: "long-lossy-link", timed: true, args: timed + "-hold 42s -own-network -faults lossy-link,lossy-link"},
+	{name: "readiness", timed: true, args: timed + "-rows 20000 -hold 30s -balancer -faults kill-majority,isolate"},
 	{name: "one-down", timed: true, args: timed + "-hold 9s -k 1 -k 100 -faults kill,freeze,slow,pausing,rolling-restart,kill-majority"},
 }
 
@@ -112,15 +118,15 @@ var safety = []int{1, 3, 5, 8, 13}
 const notChecked = "-"
 
 var promiseList = []promise{
-	{1, "Saved means saved", "disks overlaps half-hour notaries-4 notaries-5 notaries-6 notaries-7 rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
+	{1, "Saved means saved", "disks overlaps half-hour notaries-4 notaries-5 notaries-6 notaries-7 rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers races", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
 	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census million", nil, "a machine paused with its clock"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
 	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
 	{6, "Full replies keep the target recall", "numbers dot dated long-vectors exact million", nil, "overload; tight groups that come while a collection grows"},
 	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down half-rated", nil, "60% of the rated load; more than 1,500,000 vectors"},
-	{8, "No majority, no writes; service resumes", "names overlaps half-hour long-outage long-loss standing standing-4 wedge-3 wedge-5 notaries-4 notaries-6", nil, "that a server which waits says so; full memory; every address changing at once"},
-	{9, "Searches that need a lost partition are partial", "names zones dot-loss", nil, ""},
+	{8, "No majority, no writes; service resumes", "names overlaps half-hour long-outage long-loss standing standing-3 standing-4 orchestrated wedge-3 wedge-5 notaries-4 notaries-6", nil, "full memory; every address changing at once"},
+	{9, "Searches that need a lost partition are partial", "names zones no-metadata-7 no-creates dot-loss", nil, ""},
 	{10, "Throughput rises with servers", notChecked, nil, "it needs a benchmark on separate machines"},
 	{11, "Few hand-offs", notChecked, nil, "it needs a benchmark"},
 	{12, "No hot spot", notChecked, nil, "it needs a benchmark"},
@@ -141,8 +147,8 @@ var promiseList = []promise{
 	{29, "Everything within the limits works", "numbers changes dated", []int{2, 5, 6, 24}, "a batch of 32 MiB; writes under faults at a dim other than 32"},
 	{30, "A get returns the stored vector", "overlaps changes", []int{1}, ""},
 	{31, "A bad disk is rebuilt with no operator", "disks overlaps", []int{1, 8}, "a server that is silent for rebuild_after_s"},
-	{32, "/readyz tells the truth", "one-down", []int{23}, "only through a rolling restart; not the 503 after 3 s"},
-	{33, "Servers can be added and drained", "changes", []int{8}, "a drain below three servers; servers of unequal memory"},
+	{32, "/readyz tells the truth", "one-down orchestrated readiness", []int{23}, "a wrong answer that lasts under 13 s"},
+	{33, "Servers can be added and drained", "changes orchestrated", []int{8}, "a drain below three servers; servers of unequal memory"},
 	{34, "An import is whole or absent", "names senders", []int{14, 16}, "Parquet columns"},
 	{35, "A collection that is created empty grows", "disks", safety, "that it spreads, and that rebalancing ends"},
 	{36, "A drop finishes by itself", "names", []int{14}, "force"},

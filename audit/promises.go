@@ -199,7 +199,7 @@ func readOutcomes(root string) (all []outcome) {
 }
 
 // findings are those that count against one promise. Each list has the first of each run.
-type findings struct{ breaches, misses, lacking []string }
+type findings struct{ breaches, misses, known, lacking []string }
 
 func (p promise) findings(outcomes []outcome) (f findings) {
 	whole := map[string]bool{}
@@ -208,15 +208,14 @@ func (p promise) findings(outcomes []outcome) (f findings) {
 		if p.isNeeded(o.part) {
 			checks = append(checks, p.like...)
 		}
-		var breaches, misses []string
+		var breaches, misses, known []string
 		for _, number := range checks {
 			if v := o.Report.Of(number); v != nil {
-				if breaches = append(breaches, v.Breaches...); o.part.timed {
-					misses = append(misses, v.Misses...)
-				}
+				breaches, misses, known = append(breaches, v.Breaches...), append(misses, v.Misses...), append(known, v.Known...)
 			}
 		}
 		f.breaches, f.misses = addFirst(f.breaches, o.dir, breaches), addFirst(f.misses, o.dir, misses)
+		f.known = addFirst(f.known, o.dir, known)
 		whole[o.part.name] = whole[o.part.name] || o.failure == "" && !o.Stuck && len(o.Report.Unstaged()) == 0
 	}
 	for _, name := range strings.Fields(p.needs) {
@@ -243,6 +242,8 @@ func (p promise) verdict(f findings) string {
 		return "BROKEN"
 	case len(f.misses) > 0:
 		return "MISSED"
+	case len(f.known) > 0:
+		return "KNOWN ISSUE"
 	case len(f.lacking) == len(strings.Fields(p.needs)):
 		return "NOT CHECKED"
 	case len(f.lacking) > 0:
@@ -256,12 +257,9 @@ func summarize(out io.Writer, outcomes []outcome) error {
 	requests, dealt, flawed := 0, 0, 0
 	for _, o := range outcomes {
 		breaches, misses := o.Report.Count()
-		text := fmt.Sprintf("%7d requests, %3d faults, %d breaches", o.Requests, o.Faults, breaches)
+		text := fmt.Sprintf("%7d requests, %3d faults, %d breaches, %d misses", o.Requests, o.Faults, breaches, misses)
 		if o.Stuck {
 			text += ", no recovery"
-		}
-		if o.part.timed {
-			text += fmt.Sprintf(", %d misses", misses)
 		}
 		if unstaged := o.Report.Unstaged(); len(unstaged) > 0 {
 			text, flawed = text+"; NOT STAGED: "+unstaged[0], flawed+1
@@ -285,6 +283,9 @@ func summarize(out io.Writer, outcomes []outcome) error {
 		for _, line := range f.misses {
 			fmt.Fprintln(out, "      miss in", line)
 		}
+		for _, line := range f.known {
+			fmt.Fprintln(out, "      known issue in", line)
+		}
 		if len(f.lacking) > 0 && p.needs != notChecked {
 			fmt.Fprintln(out, "      parts not made in full:", strings.Join(f.lacking, ", "))
 		}
@@ -293,7 +294,7 @@ func summarize(out io.Writer, outcomes []outcome) error {
 		}
 	}
 	fmt.Fprintf(out, "\n%d runs, %d requests, %d faults.\n", len(outcomes), requests, dealt)
-	for _, verdict := range []string{"BROKEN", "MISSED", "INCOMPLETE", "NOT CHECKED", "held"} {
+	for _, verdict := range []string{"BROKEN", "MISSED", "KNOWN ISSUE", "INCOMPLETE", "NOT CHECKED", "held"} {
 		fmt.Fprintf(out, "%s: %v\n", verdict, byVerdict[verdict])
 	}
 	switch {

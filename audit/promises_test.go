@@ -57,8 +57,8 @@ func TestOnlyWholeAndCleanRunsPass(t *testing.T) {
 		return summarize(io.Discard, []outcome{{part: part{name: "any", timed: timed}, Report: check.Report{v}}})
 	}
 	late := check.Verdict{Promise: 4, Misses: []string{"late"}}
-	if err := sum(false, late); err != nil {
-		t.Errorf("a part that judges safety failed on time: %v", err)
+	if !errors.Is(sum(false, late), errFailed) {
+		t.Error("a part that judges safety passed with a miss")
 	}
 	if !errors.Is(sum(true, late), errFailed) {
 		t.Error("a part that judges time passed with a miss")

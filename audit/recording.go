@@ -23,17 +23,18 @@ import (
 // recording is a run against some servers: its collections, its clients and its history.
 type recording struct {
 	*settings
-	urls        []string
-	log         *history.Log
-	loads       []*load.Load // of the imported collection, and of the one created empty
-	sets        []*datasets.Set
-	nodes       []*cluster.Node                     // of a local cluster
-	stuck       bool                                // the cluster has failed to recover, which is a breach already
-	placements  func() ([]cluster.Placement, error) // of a local cluster
-	exportsMu   sync.Mutex
-	exports     []export
-	transients  *lifecycle.Clients
-	readOnlyKey string // of a secured local cluster
+	urls         []string
+	log          *history.Log
+	loads        []*load.Load // of the imported collection, and of the one created empty
+	sets         []*datasets.Set
+	nodes        []*cluster.Node                     // of a local cluster
+	stuck        bool                                // the cluster has failed to recover, which is a breach already
+	placements   func() ([]cluster.Placement, error) // of a local cluster
+	exportsMu    sync.Mutex
+	exports      []export
+	transients   *lifecycle.Clients
+	stopWatching func()
+	readOnlyKey  string // of a secured local cluster
 }
 
 // begin makes the collections and starts the history.
@@ -79,6 +80,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 	if r.log, err = history.Begin(s.historyFile(), history.Setup{Seed: s.seed, Form: s.form, Servers: urls, Collections: collections}); err != nil {
 		return nil, err
 	}
+	r.stopWatching = r.watchHost()
 	for _, c := range collections {
 		l := load.New(load.Client{Log: r.log, Space: space, Servers: urls, Collection: c.Name}, c.Rows)
 		l.OtherKs = s.otherKs
@@ -102,8 +104,8 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 		others = append(others, func(ctx context.Context) { r.loads[0].Intrude(ctx, r.readOnlyKey) })
 	}
 	var workers sync.WaitGroup
-	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.searchWithFilters, r.loads[1].KeepCounting,
-		r.switchAliases, r.searchExactly, r.importTogether, r.checkBesideWrites,
+	for _, work := range append(others, r.watchLayout, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.searchWithFilters, r.loads[1].KeepCounting,
+		r.switchAliases, r.searchExactly, r.importTogether, r.checkBesideWrites, r.raceWriters, r.goToReady,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },
@@ -197,6 +199,7 @@ func (r *recording) finish() error {
 		r.log.Mishap(history.LimitsPromise, fmt.Sprintf("replies gave %d ids of 2^53 or more as numbers, which many parsers round", bare))
 	}
 	r.noteUsage()
+	r.stopWatching()
 	return r.log.Close()
 }
 

@@ -107,6 +107,7 @@ type Status struct {
 	Servers    []Server
 	Partitions []Partition
 	Format     int
+	Warnings   []string
 }
 
 // Server is one server of a Status.

@@ -1,7 +1,7 @@
 // Package check holds a recorded history against each promise.
 //
-// A breach is a wrong answer, which no load on the host can excuse. A miss is a target of
-// timeliness that was not met, and means something only on a host with cores to spare.
+// A breach is a wrong answer, which no load on the host can excuse. A miss is a target for time, or for a
+// share of calls, that was not met: evidence.go says when a run shows that.
 package check
 
 import (
@@ -18,12 +18,14 @@ const grace = 2 * time.Second
 
 // Verdict is what a history shows about one promise.
 type Verdict struct {
-	Promise  int
-	Title    string
-	Breaches []string
-	Misses   []string
-	Unstaged []string // what the run was meant to bring about, and did not
-	Figures  []string
+	Promise      int
+	Title        string
+	Breaches     []string
+	Misses       []string
+	Known        []string // the findings that known.go expects
+	Inconclusive []string // figures that fall short, as chance or a busy host may have made them
+	Unstaged     []string // what the run was meant to bring about, and did not
+	Figures      []string
 }
 
 func (v *Verdict) breach(format string, args ...any) {
@@ -34,15 +36,6 @@ func (v *Verdict) figure(format string, args ...any) {
 	v.Figures = append(v.Figures, fmt.Sprintf(format, args...))
 }
 
-// target records a figure of timeliness, as a miss unless it was met.
-func (v *Verdict) target(met bool, format string, args ...any) {
-	if met {
-		v.figure(format, args...)
-	} else {
-		v.Misses = append(v.Misses, fmt.Sprintf(format, args...))
-	}
-}
-
 // run is a history, indexed for the checkers.
 type run struct {
 	*history.History
@@ -51,6 +44,8 @@ type run struct {
 	registers     []*register
 	reassignments []history.Time
 	reshaped      map[string]bool // by collection
+	busy          map[int]bool    // the seconds in which the host may have held the servers up
+	isHostIdle    bool
 }
 
 var promises = []struct {
@@ -81,6 +76,7 @@ var promises = []struct {
 	{history.NothingWrittenPromise, "A batch with an invalid item writes nothing", recordedOnly},
 	{history.OutcomesPromise, "Each item has its own outcome, in time", checkWriteTimes},
 	{history.LimitsPromise, "Everything within the limits works", recordedOnly},
+	{history.ReadyPromise, "/readyz tells the truth", recordedOnly},
 	{history.RevivalPromise, "A revival brings partitions back, and loses only what their last replica lacked", describeForfeits},
 	{history.BudgetPromise, "A server stays up, and within its memory and a bounded disk", checkUsage},
 	{history.SignalPromise, "Only the listed signals stop a server", recordedOnly},
@@ -90,10 +86,10 @@ var promises = []struct {
 // Report is a verdict for each promise.
 type Report []Verdict
 
-// Check judges a history.
-func Check(h *history.History) (report Report) {
+// Check judges a history. If the host was idle, every figure that falls short is a miss.
+func Check(h *history.History, isHostIdle bool) (report Report) {
 	sort.SliceStable(h.Ops, func(i, j int) bool { return h.Ops[i].Sent < h.Ops[j].Sent })
-	r := &run{History: h, reassignments: reassignmentTimes(h.Layouts), reshaped: map[string]bool{}}
+	r := &run{History: h, reassignments: reassignmentTimes(h.Layouts), reshaped: map[string]bool{}, busy: busySeconds(h.Pauses), isHostIdle: isHostIdle}
 	for _, setup := range h.Setup.Collections {
 		c := index(h, setup)
 		r.collections = append(r.collections, c)
@@ -126,10 +122,14 @@ func Check(h *history.History) (report Report) {
 		}
 	}
 	r.checkProbes(report)
+	r.checkWaits(report)
+	for i := range report {
+		report[i].setKnownApart()
+	}
 	return report
 }
 
-// recordedOnly is for a promise whose every finding is a mishap.
+// recordedOnly is for a promise whose every finding is a mishap or a wait.
 func recordedOnly(*run, *Verdict) {}
 
 // Of returns the verdict on a promise, or nil if the audit has none.
@@ -160,7 +160,9 @@ func (r Report) Count() (breaches, misses int) {
 
 // Print writes the report, with at most the given number of breaches for each promise.
 func (r Report) Print(out io.Writer, examples int) {
+	known, inconclusive := 0, 0
 	for _, v := range r {
+		known, inconclusive = known+len(v.Known), inconclusive+len(v.Inconclusive)
 		state := "no breach"
 		if len(v.Breaches) > 0 {
 			state = fmt.Sprintf("BREACHED %d times", len(v.Breaches))
@@ -168,6 +170,12 @@ func (r Report) Print(out io.Writer, examples int) {
 		fmt.Fprintf(out, "%2d. %s: %s\n", v.Promise, v.Title, state)
 		for _, figure := range v.Figures {
 			fmt.Fprintln(out, "      "+figure)
+		}
+		for _, figure := range v.Inconclusive {
+			fmt.Fprintln(out, "      INCONCLUSIVE: "+figure)
+		}
+		for _, finding := range v.Known {
+			fmt.Fprintln(out, "      KNOWN ISSUE "+finding)
 		}
 		for _, miss := range v.Misses {
 			fmt.Fprintln(out, "      MISSED: "+miss)
@@ -180,7 +188,7 @@ func (r Report) Print(out io.Writer, examples int) {
 		}
 	}
 	breaches, misses := r.Count()
-	fmt.Fprintf(out, "Safety: %d breaches. Timeliness: %d targets missed.\n", breaches, misses)
+	fmt.Fprintf(out, "Breaches: %d. Targets missed: %d. Expected failures: %d. Inconclusive: %d.\n", breaches, misses, known, inconclusive)
 }
 
 func overlaps(op *history.Op, from, to history.Time) bool { return op.Done >= from && op.Sent <= to }

@@ -105,6 +105,13 @@ var honest = map[string]func(*story){
 		s.live[1] = Key(last.ID)
 		s.step(Upsert, Item{ID: 1, Vector: s.live[1], Outcome: Saved}).Sent = search.Sent - time.Microsecond
 	},
+	"a write that one fault stalls in its grace, and then the next": func(s *story) {
+		s.fault(Fault{Name: "kill", Servers: []int{1}}, func() {})
+		s.upsert(1, Saved)
+		s.now += 1500 * time.Millisecond
+		s.Ops[len(s.Ops)-1].Done = s.now + 1500*time.Millisecond
+		s.fault(Fault{Name: "isolate", Servers: []int{1}}, func() {})
+	},
 	"exact answers in a hard collection": func(s *story) { s.probe(0) },
 	"a partial reply that names what it lacks": func(s *story) {
 		s.without(oddPartition, func() {
@@ -284,11 +291,9 @@ var doctored = []struct {
 	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {
 		s.without(oddPartition, func() { s.search(Own, 1, 1, 1) })
 	}},
-	{"full under dot, far from a lost partition", 9, "full under dot", func(s *story) {
+	{"full under dot, without a neighbour in a lost partition", 9, "full under dot", func(s *story) {
 		s.Setup.Form.Metric = "dot"
-		s.get(1).Items[0].Partition = 3
-		s.without(3, func() { s.ask(0) })
-		s.get(1).Items[0].Partition = 3
+		s.without(oddPartition, func() { s.ask(K) })
 	}},
 	{"served by a minority", 9, "was full, with id", func(s *story) {
 		s.without(oddPartition, func() { s.ask(0) })
@@ -366,6 +371,10 @@ var doctored = []struct {
 		s.without(homePartition, func() { s.count() })
 	}},
 
+	{"servers that are all unready for long", ReadyPromise, "MISSED: nobody", func(s *story) {
+		s.Waits = []Wait{{Span: Span{To: time.Minute}, Promise: ReadyPromise, What: "nobody", Limit: time.Second}}
+	}},
+
 	{"a stranger let in", AccessPromise, "not denied", func(s *story) { s.Intrusions = []Intrusion{{What: "get with no key"}} }},
 
 	{"an unclean stop", PlannedPromise, "SIGTERM", func(s *story) { s.Mishaps = []Mishap{{Promise: PlannedPromise, What: "SIGTERM"}} }},
@@ -379,7 +388,7 @@ var doctored = []struct {
 func judge(tell func(*story)) Report {
 	s := newStory()
 	tell(s)
-	return Check(s.end())
+	return Check(s.end(), true)
 }
 
 func text(report Report) string {

@@ -69,6 +69,16 @@ func (r *run) excusesProbe(layout history.Layout, partition int) bool {
 	return false
 }
 
+// isAmbiguous reports whether a layout may give one server's former address, which another now has.
+func (r *run) isAmbiguous(layout history.Layout) bool {
+	for _, f := range r.Faults {
+		if f.Readdressed && f.Began <= layout.At && layout.At <= f.Settled+grace {
+			return true
+		}
+	}
+	return false
+}
+
 // spreadWithin is how long a partition that was created while a zone was down has to spread to it.
 const spreadWithin = 30 * time.Second
 
@@ -77,7 +87,7 @@ const spreadWithin = 30 * time.Second
 func checkZones(r *run, v *Verdict) {
 	layouts, reported := 0, map[string]bool{}
 	for _, layout := range r.Layouts {
-		if !hasZoneToSpare(layout.Zones) {
+		if !hasZoneToSpare(layout.Zones) || r.isAmbiguous(layout) {
 			continue
 		}
 		layouts++
@@ -142,8 +152,8 @@ func (r *run) checkWithoutMetadata(v *Verdict) {
 			}
 			for server := range r.Setup.Servers {
 				if !contains(f.Servers, server) && !(saved[server] && full[server]) {
-					v.breach("without the metadata, server %d stopped serving in the %v before %.3f (a write saved: %t, a search full: %t)",
-						server, outageWindow, to.Seconds(), saved[server], full[server])
+					v.breach("without the metadata, with %d of %d servers dead, server %d stopped serving in the %v before %.3f (a write saved: %t, a search full: %t)",
+						len(f.Servers), len(r.Setup.Servers), server, outageWindow, to.Seconds(), saved[server], full[server])
 				}
 			}
 		}

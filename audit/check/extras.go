@@ -17,7 +17,7 @@ func checkExports(r *run, v *Verdict) {
 	for _, c := range r.collections {
 		for _, op := range c.exports {
 			if whole.add(op.Error == ""); op.Error != "" {
-				v.target(!r.majoritiesLive(op), "%s failed: %s", op, op.Error)
+				r.target(v, !r.majoritiesLive(op), true, "%s failed: %s", op, op.Error)
 				continue
 			}
 			inFault.add(r.inFault(op))
@@ -75,7 +75,8 @@ const countAge = 5 * time.Second
 // checkCounts holds that a count which is called current leaves no vector out, that it is not
 // called so while a partition is lost, and that it is exact once all is still.
 func checkCounts(r *run, v *Verdict) {
-	var current, despiteLoss share
+	var current share
+	var despiteLoss trials
 	for _, c := range r.collections {
 		live, _ := c.liveIn(0, history.Never)
 		least := make([]int, len(c.counts))
@@ -94,16 +95,13 @@ func checkCounts(r *run, v *Verdict) {
 			if op.ReadBack && (!op.Current || math.Abs(float64(op.Count-c.readBack())) > float64(c.forfeits())) {
 				v.breach("%s gave %d (current: %t), but %d ids were read back", op, op.Count, op.Current, c.readBack())
 			}
-			for _, partition := range r.lostDuring(op, grace) {
-				if c.partitions[partition] {
-					despiteLoss.add(op.Current)
-					break
-				}
+			if r.shareIn(r.lostDuring(op, grace), c.name) > 0 {
+				despiteLoss.add(op, op.Current)
 			}
 		}
 	}
 	v.figure("counts that were called current: %s", current)
-	v.target(despiteLoss.some == 0, "called current though a partition was lost: %s", despiteLoss)
+	r.atMost(v, 0, despiteLoss, "called current though a partition was lost")
 }
 
 // checkAccess holds that a secured cluster denies every request that lacks the right.
@@ -119,7 +117,7 @@ func checkAccess(r *run, v *Verdict) {
 // checkPlanned holds that a server which is asked to stop does so cleanly, which the recorder
 // reports as it happens, and that clients of the other servers do not notice planned changes.
 func checkPlanned(r *run, v *Verdict) {
-	searches, writes := map[string]share{}, map[string]share{}
+	searches, writes := map[string]trials{}, map[string]trials{}
 	for _, f := range r.Faults {
 		if !f.Planned {
 			continue
@@ -130,17 +128,17 @@ func checkPlanned(r *run, v *Verdict) {
 				continue
 			}
 			if op.Kind == history.Search {
-				degraded.add(!op.Full() || op.Late())
+				degraded.add(op, !op.Full() || op.Late())
 			}
 			for i := 0; op.Writes() && i < len(op.Items); i++ {
-				unsaved.add(op.Items[i].Outcome != history.Saved)
+				unsaved.add(op, op.Items[i].Outcome != history.Saved)
 			}
 		}
 		searches[f.Name], writes[f.Name] = degraded, unsaved
 	}
 	for _, name := range sortedKeys(searches) {
-		v.target(searches[name].atMost(0.001), "%s: searches partial, late or errors: %s", name, searches[name])
-		v.target(writes[name].atMost(0.001), "%s: writes not saved: %s", name, writes[name])
+		r.atMost(v, failureShare, searches[name], name+": searches partial, late or errors")
+		r.atMost(v, failureShare, writes[name], name+": writes not saved")
 	}
 }
 

@@ -121,7 +121,7 @@ type collection struct {
 	exports    []*history.Op
 	counts     []*history.Op
 	listings   []*history.Op
-	partitions map[int]bool // those that its writes have named
+	partitions map[int]bool // those that its writes and gets have named
 }
 
 func index(h *history.History, setup history.Collection) *collection {
@@ -206,6 +206,9 @@ func (c *collection) add(space *history.Space, op *history.Op) {
 		if op.Kind == history.Get {
 			if op.Error == "" {
 				r.reads = append(r.reads, read{op, item.Found, item.Partition})
+			}
+			if item.Found != 0 {
+				c.partitions[item.Partition] = true
 			}
 			continue
 		}

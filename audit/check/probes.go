@@ -25,7 +25,7 @@ type question struct {
 // score is how the searches of one sort and one k went.
 type score struct {
 	full, sent mean
-	degraded   share
+	degraded   trials
 	counted    map[int]bool // a query that is asked again is not a new sample
 }
 
@@ -42,7 +42,7 @@ func (r *run) checkProbes(report Report) {
 
 func (r *run) checkSet(set *datasets.Set, probes []*history.Probe, report Report) {
 	truths, scores := exactDistances(set, probes), map[string]*score{}
-	var late share
+	var late trials
 	var fullOnly, delivered mean
 	for _, p := range probes {
 		asked, truth := set.Queries()[p.Sort][p.Index], truths[question{p.Sort, p.Index}]
@@ -68,9 +68,9 @@ func (r *run) checkSet(set *datasets.Set, probes []*history.Probe, report Report
 		if r.viaVictim(&p.Op) {
 			continue
 		}
-		if late.add(p.Late()); r.majoritiesLive(&p.Op) {
+		if late.add(&p.Op, p.Late()); r.majoritiesLive(&p.Op) {
 			if s.sent.add(recall); !r.inGrace(&p.Op) {
-				s.degraded.add(!p.Full() || p.Late())
+				s.degraded.add(&p.Op, !p.Full() || p.Late())
 			}
 		}
 	}
@@ -84,10 +84,10 @@ func (r *run) checkSet(set *datasets.Set, probes []*history.Probe, report Report
 		if s.full.n < minSample && s.sent.n < minSample {
 			report.Of(6).Unstaged = append(report.Of(6).Unstaged, name+" was asked too seldom to be judged")
 		}
-		report.Of(7).target(!s.sent.below(recallTarget) && s.degraded.atMost(0.001),
+		r.target(report.Of(7), !s.sent.below(recallTarget) && s.degraded.atMost(failureShare), r.proves(s.degraded),
 			"%s: %.0f searches have recall %.4f; partial, late or an error outside grace: %s", name, s.sent.n, s.sent.value(), s.degraded)
 	}
-	report.Of(4).target(late.some == 0, "%s: late replies from unharmed servers: %s", set.Collection(), late)
+	r.atMost(report.Of(4), 0, late, set.Collection()+": late replies from unharmed servers")
 	for _, e := range r.Estimates {
 		if e.Collection != set.Collection() {
 			continue
@@ -95,7 +95,7 @@ func (r *run) checkSet(set *datasets.Set, probes []*history.Probe, report Report
 		if v := report.Of(history.TruthPromise); fullOnly.below(e.Recall - estimateSlack) {
 			v.breach("%s: server %d measured a recall of %.3f, and full replies had %.3f", e.Collection, e.Server, e.Recall, fullOnly.value())
 		} else {
-			v.target(!delivered.below(e.Recall-estimateSlack), "%s: server %d measured a recall of %.3f, and clients got %.3f", e.Collection, e.Server, e.Recall, delivered.value())
+			r.target(v, !delivered.below(e.Recall-estimateSlack), r.proves(late), "%s: server %d measured a recall of %.3f, and clients got %.3f", e.Collection, e.Server, e.Recall, delivered.value())
 		}
 	}
 }

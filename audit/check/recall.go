@@ -37,7 +37,8 @@ func checkComplete(r *run, v *Verdict) {
 		if all.below(recallTarget) {
 			v.breach("%s: all %.0f full replies together have recall %.4f", c.name, all.n, all.value())
 		}
-		v.target(!(lowest < recallTarget), "%s: %.0f full replies have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
+		// A shortfall beyond the sampling error is one of the breaches above.
+		r.target(v, !(lowest < recallTarget), false, "%s: %.0f full replies have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
 	}
 }
 
@@ -46,13 +47,13 @@ func checkComplete(r *run, v *Verdict) {
 func checkRecall(r *run, v *Verdict) {
 	for _, c := range r.byK() {
 		recalls := windows{}
-		var degraded share
+		var degraded trials
 		for _, s := range c.searches {
 			if s.Query.Deadline != history.DefaultDeadline || !r.majoritiesLive(s.Op) || r.viaVictim(s.Op) {
 				continue
 			}
 			if !r.inGrace(s.Op) {
-				degraded.add(!s.Full() || s.Late())
+				degraded.add(s.Op, !s.Full() || s.Late())
 			}
 			switch {
 			case !s.fresh():
@@ -63,8 +64,8 @@ func checkRecall(r *run, v *Verdict) {
 			}
 		}
 		all, lowest := recalls.summary()
-		v.target(!(lowest < recallTarget), "%s: %.0f searches have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
-		v.target(degraded.atMost(0.001), "%s: partial, late or an error outside grace: %s", c.name, degraded)
+		r.target(v, !(lowest < recallTarget), r.proves(degraded), "%s: %.0f searches have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
+		r.atMost(v, failureShare, degraded, c.name+": partial, late or an error outside grace")
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // shown, holds it every time. With noise added it does so 99 times in 100. A partial reply that
 // lacks it counts against timeliness.
 func checkFound(r *run, v *Verdict) {
-	var own, excused share
+	var own share
+	var excused trials
 	var noisy mean
 	for _, c := range r.collections {
 		for _, s := range c.searches {
@@ -21,7 +22,7 @@ func checkFound(r *run, v *Verdict) {
 			}
 			found := s.holds(w)
 			if s.Query.Aim == history.Own && r.majoritiesLive(s.Op) && !r.inGrace(s.Op) && !r.viaVictim(s.Op) {
-				excused.add(!found && !s.Full())
+				excused.add(s.Op, !found && !s.Full())
 			}
 			switch {
 			case !s.Full():
@@ -40,7 +41,7 @@ func checkFound(r *run, v *Verdict) {
 		v.breach("with noise, only %.0f of %.0f full replies held the vector", noisy.sum, noisy.n)
 	}
 	v.figure("full replies that held the vector: %s; with noise, %.0f of %.0f", own, noisy.sum, noisy.n)
-	v.target(excused.some == 0, "outside grace, not found because partial or an error: %s", excused)
+	r.atMost(v, 0, excused, "outside grace, not found because partial or an error")
 }
 
 // holds reports whether a reply has the vector, or else K others that are at least as near.
@@ -72,14 +73,15 @@ func checkReplies(r *run, v *Verdict) {
 			v.breach("%s: %s", op, op.Error)
 		}
 	}
-	var late, lateInCalm share
+	var late trials
+	var lateInCalm share
 	var worst time.Duration
 	var times []time.Duration
 	for _, s := range r.searches {
 		if r.viaVictim(s.Op) {
 			continue
 		}
-		late.add(s.Late())
+		late.add(s.Op, s.Late())
 		if by := s.Done - s.Sent - s.Query.Deadline; by > worst {
 			worst = by
 		}
@@ -88,7 +90,7 @@ func checkReplies(r *run, v *Verdict) {
 			times = append(times, s.Done-s.Sent)
 		}
 	}
-	v.target(late.some == 0, "late replies from unharmed servers: %s, the worst by %v", late, worst.Round(time.Millisecond))
+	r.atMost(v, 0, late, "late replies from unharmed servers, by up to "+worst.Round(time.Millisecond).String())
 	r.describePauses(v)
 	if len(times) > 0 {
 		sort.Slice(times, func(i, j int) bool { return times[i] < times[j] })
@@ -129,39 +131,27 @@ func checkHits(r *run, v *Verdict) {
 	v.figure("%d replies, %d of them to a search for duplicates", replies, duplicates)
 }
 
-type holding struct {
-	collection string
-	partition  int
-}
-
-// holdings returns from when until when gets showed each partition to hold vectors of a collection.
-func (r *run) holdings() map[holding]history.Span {
-	spans := map[holding]history.Span{}
-	for _, op := range r.Ops {
-		for _, item := range op.Items {
-			if op.Kind != history.Get || item.Found == 0 {
-				continue
+// shareIn returns the share of a collection's partitions that are among these.
+func (r *run) shareIn(partitions []int, collection string) (among float64) {
+	for _, c := range r.collections {
+		for _, partition := range partitions {
+			if c.name == collection && c.partitions[partition] {
+				among += 1 / float64(len(c.partitions))
 			}
-			key := holding{op.Collection, item.Partition}
-			span, isKnown := spans[key]
-			if span.To = op.Sent; !isKnown {
-				span.From = op.Done
-			}
-			spans[key] = span
 		}
 	}
-	return spans
+	return among
 }
 
 // checkMarking is promise 9. A search needs a partition, for certain, if it is for a vector stored
 // there or returns one. Once that partition has been without a majority for the grace period, the
-// search must be partial, and must name it unless it may have run out of time first. Under dot,
-// every search needs every partition.
+// search must be partial, and must name it unless it may have run out of time first. Under dot, where
+// the best hits may be anywhere, a search also needs the partition of each true neighbour.
 func checkMarking(r *run, v *Verdict) {
 	r.checkWithoutMetadata(v)
 	var needing, moving, farFull, allFull share
-	var rest mean
-	isDot, inUse := r.Setup.Form.Metric == "dot", r.holdings()
+	var rest, restIfQuiet, farFullOrSlow, lostShares mean
+	isDot := r.Setup.Form.Metric == "dot"
 	for _, s := range r.searches {
 		lost := r.lostDuring(s.Op, grace)
 		if lost == nil || s.Error != "" {
@@ -174,11 +164,6 @@ func checkMarking(r *run, v *Verdict) {
 				v.breach("%s was full, but sought id %d in lost partition %d", s.Op, w.id, r.locate(w, s.Op))
 			} else if !named && s.Done-s.Sent < s.Query.Deadline/2 {
 				v.breach("%s named %v, but sought id %d in lost partition %d", s.Op, s.Query.Missing, w.id, r.locate(w, s.Op))
-			}
-		}
-		for _, partition := range lost {
-			if span := inUse[holding{s.Collection, partition}]; isDot && s.Full() && span.From < s.Sent && s.Done < span.To {
-				v.breach("%s was full under dot, though partition %d was lost", s.Op, partition)
 			}
 		}
 		// Wherever a moving vector is, a reply that had time to spare holds it or names what it lacks.
@@ -197,25 +182,37 @@ func checkMarking(r *run, v *Verdict) {
 			continue
 		}
 		allFull.add(s.Full())
-		far := true
+		far, held := true, mean{}
 		for _, w := range s.truth.nearest {
 			if p := r.locate(w, s.Op); p == history.NoPartition || contains(lost, p) {
-				far = false
-			} else if s.Query.Partial && s.holds(w) {
-				rest.add(1)
+				if far = false; isDot && s.Full() && p != history.NoPartition {
+					v.breach("%s was full under dot, though its neighbour %d was in lost partition %d", s.Op, w.id, p)
+				}
 			} else if s.Query.Partial {
-				rest.add(0)
+				rest.add(oneIf(s.holds(w)))
+				held.add(oneIf(s.holds(w)))
 			}
 		}
-		if far {
+		if held.n > 0 && r.busyFor(s.Sent, s.Done) == 0 {
+			restIfQuiet.add(held.value())
+		}
+		if lostShare := r.shareIn(lost, s.Collection); far && lostShare > 0 {
+			lostShares.add(lostShare)
 			farFull.add(s.Full())
+			farFullOrSlow.add(oneIf(s.Full() || s.Done-s.Sent >= s.Query.Deadline/2))
 		}
 	}
 	if allFull.all > 0 {
 		v.figure("searches for a vector in a lost partition that were partial and named it: %s", needing)
 		v.figure("searches that lacked a vector which may have moved, and named a partition: %s", moving)
 		v.figure("fresh searches that stayed full: %s", allFull)
-		v.target(isDot || !farFull.atMost(0.5) || farFull.all == 0, "of those with no true neighbour in a lost partition: %s", farFull)
-		v.target(!rest.below(recallTarget), "partial replies held %.4f of the true neighbours in other partitions", rest.value())
+		what := "far searches that stayed full, with no true neighbour in a lost partition"
+		if isDot {
+			what = "under dot, " + what
+		} else if lostShares.value() > 0.2 {
+			what = "with over a fifth of the partitions lost, " + what
+		}
+		r.target(v, !farFull.atMost(0.5) || farFull.all == 0, farFullOrSlow.surelyBelow(0.5), "%s: %s", what, farFull)
+		r.target(v, !rest.below(recallTarget), restIfQuiet.surelyBelow(recallTarget), "partial replies held %.4f of the true neighbours in other partitions", rest.value())
 	}
 }

@@ -100,6 +100,13 @@ type mean struct{ n, sum, squares float64 }
 
 func (m *mean) add(x float64) { m.n, m.sum, m.squares = m.n+1, m.sum+x, m.squares+x*x }
 
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
 func (m mean) value() float64 { return m.sum / m.n }
 
 // below reports whether the average is under a target by more than three standard errors.

@@ -37,24 +37,11 @@ func checkUsage(r *run, v *Verdict) {
 // checkWriteTimes is the part of promise 28 that promise 4 does not check: a write is answered in
 // 5 s, plus 2 ms for each item. The reply is allowed a little more time to arrive.
 func checkWriteTimes(r *run, v *Verdict) {
-	var late share
+	var late trials
 	for _, op := range r.Ops {
 		if op.Writes() && !r.viaVictim(op) {
-			late.add(op.Done-op.Sent > 5200*time.Millisecond+time.Duration(2*len(op.Items))*time.Millisecond)
+			late.add(op, op.Done-op.Sent > 5200*time.Millisecond+time.Duration(2*len(op.Items))*time.Millisecond)
 		}
 	}
-	v.target(late.some == 0, "writes through unharmed servers that were answered late: %s", late)
-}
-
-// describePauses says how busy the host was. That excuses no miss, but may explain one.
-func (r *run) describePauses(v *Verdict) {
-	var longest time.Duration
-	for _, pause := range r.Pauses {
-		if pause.For > longest {
-			longest = pause.For
-		}
-	}
-	if len(r.Pauses) > 0 {
-		v.figure("the recorder itself was held up %d times, for up to %v", len(r.Pauses), longest.Round(time.Millisecond))
-	}
+	r.atMost(v, 0, late, "writes through unharmed servers that were answered late")
 }

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"fmt"
+
 	"trellis/audit/history"
 )
 
@@ -38,7 +40,7 @@ func checkSaved(r *run, v *Verdict) {
 			for _, url := range urls {
 				distinct[url] = true
 			}
-			if len(distinct) < 3 {
+			if len(urls) < 3 || len(distinct) < 3 && !r.isAmbiguous(layout) {
 				v.breach("at %.3f partition %d was on %v", layout.At.Seconds(), partition, urls)
 			}
 		}
@@ -76,7 +78,9 @@ func checkRefusals(r *run, v *Verdict) {
 			}
 		}
 	}
-	var saved, unknown, blameless share
+	var saved share
+	var unknown trials
+	blameless := map[string]trials{} // by how many servers were down
 	for _, reg := range r.registers {
 		for _, got := range reg.reads {
 			if w := reg.source(got); w != nil && w.outcome == history.Refused {
@@ -89,15 +93,20 @@ func checkRefusals(r *run, v *Verdict) {
 			}
 			if lost := r.lostWhenSent(w.op); lost != nil && !r.viaVictim(w.op) {
 				saved.add(w.outcome == history.Saved)
-				unknown.add(w.outcome == history.Unknown)
-				blameless.add(w.outcome == history.Refused && !contains(lost, w.partition))
+				unknown.add(w.op, w.outcome == history.Unknown)
+				down := fmt.Sprintf("with %d of %d servers down", r.harmedAt(w.op.Sent), len(r.Setup.Servers))
+				writes := blameless[down]
+				writes.add(w.op, w.outcome == history.Refused && !contains(lost, w.partition))
+				blameless[down] = writes
 			}
 		}
 	}
 	if saved.all > 0 {
 		v.figure("writes while some partition had no majority: %s saved", saved)
-		v.target(unknown.some == 0, "of those, neither saved nor refused: %s", unknown)
-		v.target(blameless.some == 0, "of those, refused without naming such a partition: %s", blameless)
+		r.atMost(v, 0, unknown, "of those, neither saved nor refused")
+		for _, down := range sortedKeys(blameless) {
+			r.atMost(v, 0, blameless[down], down+", refused without naming such a partition")
+		}
 	}
 	r.timeResumption(v)
 }
@@ -105,6 +114,15 @@ func checkRefusals(r *run, v *Verdict) {
 // lostWhenSent returns the partitions that had had no majority for the grace period when op was sent.
 func (r *run) lostWhenSent(op *history.Op) []int {
 	return r.lostDuring(&history.Op{Sent: op.Sent, Done: op.Sent}, grace)
+}
+
+func (r *run) harmedAt(at history.Time) (servers int) {
+	for _, f := range r.Faults {
+		if f.Struck < at && at < f.Lifted {
+			return len(f.Servers)
+		}
+	}
+	return 0
 }
 
 // checkGraph is promise 13. The servers' own audit must be clean, and must count as many live

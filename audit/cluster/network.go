@@ -19,6 +19,7 @@ type Network struct {
 	healed  *sync.Cond
 	links   map[link]time.Duration // the delay of each harmed link
 	losses  map[link]int           // with OwnNetwork, the percentage of packets that each drops
+	leadsTo map[*Node]*Node        // the server that new connections to each one's address reach, if not itself
 	err     error
 }
 
@@ -27,7 +28,7 @@ type link struct{ from, to *Node }
 const severed = time.Duration(-1)
 
 func newNetwork(c *Cluster) *Network {
-	n := &Network{cluster: c, links: map[link]time.Duration{}, losses: map[link]int{}}
+	n := &Network{cluster: c, links: map[link]time.Duration{}, losses: map[link]int{}, leadsTo: map[*Node]*Node{}}
 	n.healed = sync.NewCond(&n.mu)
 	return n
 }
@@ -50,6 +51,22 @@ func (n *Network) Delay(from, to []*Node, delay time.Duration) {
 			n.links[link{a, b}] = delay
 		}
 	}
+}
+
+// Misdirect has new connections to one server's address reach another, as a stale name does. Open ones stay as they are.
+func (n *Network) Misdirect(meant, reached *Node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.leadsTo[meant] = reached
+}
+
+func (n *Network) resolve(meant *Node) *Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if reached := n.leadsTo[meant]; reached != nil {
+		return reached
+	}
+	return meant
 }
 
 // Heal ends every cut, delay and loss.
@@ -94,7 +111,7 @@ func (n *Network) proxy(server *Node) (io.Closer, error) {
 			if err != nil {
 				return
 			}
-			go n.relay(conn, server)
+			go n.relay(conn, n.resolve(server))
 		}
 	}()
 	return listener, nil
@@ -106,17 +123,31 @@ func (n *Network) relay(front net.Conn, server *Node) {
 	if err != nil {
 		return
 	}
-	caller := n.caller(front)
-	go n.pump(front, back, link{server, caller})
-	n.pump(back, front, link{caller, server})
+	// Finding the caller can take longer than a search's deadline, so bytes wait for that only while some link is harmed.
+	var caller *Node
+	found := make(chan struct{})
+	go func() {
+		caller = n.caller(front)
+		close(found)
+	}()
+	go n.pump(front, back, func() link { <-found; return link{server, caller} })
+	n.pump(back, front, func() link { <-found; return link{caller, server} })
 }
 
-func (n *Network) pump(to, from net.Conn, l link) {
+func (n *Network) isHarmed() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.links) > 0
+}
+
+func (n *Network) pump(to, from net.Conn, over func() link) {
 	defer to.Close()
 	buffer := make([]byte, 256<<10)
 	for {
 		size, readErr := from.Read(buffer)
-		n.cross(l)
+		if n.isHarmed() {
+			n.cross(over())
+		}
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
 			return
 		}

@@ -126,6 +126,11 @@ func (n *Node) arguments(bootstrapServer bool) []string {
 // Address is the host and port at which the server listens.
 func (n *Node) Address() string { return n.listen }
 
+// SwapAddresses gives each of two servers, which must be down and Proxied, the address that the other advertised.
+func (n *Node) SwapAddresses(other *Node) {
+	n.advertise, other.advertise = other.advertise, n.advertise
+}
+
 // Signal sends the server a signal, if it is running.
 func (n *Node) Signal(signal syscall.Signal) {
 	if p := n.process.Load(); p != nil {

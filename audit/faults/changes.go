@@ -102,6 +102,75 @@ func restartDrained(s *strike) {
 	})
 }
 
+// restartInDrain drains as many of a partition's servers as can be spared, and restarts each of them while
+// copies are too slow to end. The others must serve before the drains go on.
+func restartInDrain(s *strike) {
+	s.victims(s.Nodes...)
+	leaving := s.spared(s.anyPartition())
+	staying := s.others(leaving...)
+	s.restartInTurn(staying, "--rebuild-rate", "1KiB")
+	for _, node := range leaving {
+		s.beginDrain(node, staying[0])
+	}
+	s.pause(2000)
+	s.restartInTurn(leaving)
+	time.Sleep(statusDelay)
+	s.awaitService(leaving...)
+	wedge := s.err
+	s.err = nil // so that the drains are seen through
+	s.restartInTurn(staying)
+	for _, node := range leaving {
+		s.try(api.Await(recoveryLimit, func() error {
+			if !node.Exited() {
+				return fmt.Errorf("server %d is still being drained", node.Index)
+			}
+			return nil
+		}))
+	}
+	for _, node := range leaving {
+		s.discard(node)
+		s.try(node.Start())
+	}
+	for _, node := range leaving {
+		s.awaitReplica(node)
+	}
+	s.awaitLastMove()
+	s.try(wedge)
+}
+
+// spared returns those of some servers without which three servers are left, and every zone.
+func (s *strike) spared(candidates nodes) (spared nodes) {
+	for _, node := range candidates {
+		isLastOfZone := s.Zones > 0 && count(s.zone(node.Zone()), s.others(spared...)...) == 1
+		if len(s.Nodes)-len(spared) > 3 && !isLastOfZone {
+			spared = append(spared, node)
+		}
+	}
+	if spared == nil {
+		s.unstaged(history.PlannedPromise, "no server could be drained")
+	}
+	return spared
+}
+
+// restartInTurn is a rolling restart of some servers, with these flags. One that has been drained stays out.
+func (s *strike) restartInTurn(servers nodes, flags ...string) {
+	for _, node := range servers {
+		if node.Leaving {
+			_ = node.Terminate() // it may have exited, or be about to
+		} else {
+			s.terminate(node)
+		}
+		node.Flags = flags
+		s.try(node.Start())
+		s.try(api.Await(recoveryLimit, func() error {
+			if node.Leaving && node.Exited() {
+				return nil
+			}
+			return api.Ready(node.URL())
+		}))
+	}
+}
+
 // remove drains a server, calls meanwhile once that has begun, and empties the server's disk.
 func (s *strike) remove(node *cluster.Node, meanwhile func()) {
 	s.drainFully(node, meanwhile)
@@ -110,23 +179,28 @@ func (s *strike) remove(node *cluster.Node, meanwhile func()) {
 
 // drainFully drains a server, calls meanwhile once that has begun, and waits until it is removed.
 func (s *strike) drainFully(node *cluster.Node, meanwhile func()) {
-	via := s.others(node)[0].URL()
-	var id int
-	node.Leaving = true
-	s.try(api.Await(recoveryLimit, func() (err error) {
-		if id, err = node.ID(via); err == nil {
-			_, err = api.Drain(via, id)
-		}
-		return err
-	}))
+	via := s.others(node)[0]
+	id := s.beginDrain(node, via)
 	meanwhile()
 	s.try(api.Await(recoveryLimit, func() error {
-		removed, err := api.Drain(via, id)
+		removed, err := api.Drain(via.URL(), id)
 		if err == nil && !removed {
 			return fmt.Errorf("server %d is still being drained", node.Index)
 		}
 		return err
 	}))
+}
+
+// beginDrain returns the number by which the cluster knows the server.
+func (s *strike) beginDrain(node, via *cluster.Node) (id int) {
+	node.Leaving = true
+	s.try(api.Await(recoveryLimit, func() (err error) {
+		if id, err = node.ID(via.URL()); err == nil {
+			_, err = api.Drain(via.URL(), id)
+		}
+		return err
+	}))
+	return id
 }
 
 // discard ends a server that has been drained, and empties its disk.
@@ -143,13 +217,21 @@ func (s *strike) join(node *cluster.Node, meanwhile func()) {
 	if s.try(node.Start()); s.err != nil {
 		return
 	}
+	s.awaitReplica(node)
+	meanwhile()
+	s.awaitLastMove()
+}
+
+func (s *strike) awaitReplica(node *cluster.Node) {
 	s.awaitPlacements(func(placements []cluster.Placement) error {
 		if replicasOn(node, placements) > 0 {
 			return nil
 		}
 		return fmt.Errorf("server %d has been given no replica", node.Index)
 	})
-	meanwhile()
+}
+
+func (s *strike) awaitLastMove() {
 	var last map[int]int
 	var since time.Time
 	s.awaitPlacements(func(placements []cluster.Placement) error {

@@ -3,10 +3,12 @@ package faults
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"log"
 	"math"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"trellis/audit/api"
@@ -14,8 +16,8 @@ import (
 	"trellis/audit/load"
 )
 
-// erasure deletes, overwrites and changes points, and drops a collection. After random faults it looks
-// for their old bytes in every server's files, and for rotated vectors. The servers need --erase-within-s=30.
+// erasure deletes, overwrites and changes points, and drops a collection. After random faults and restarts
+// it looks for their old bytes in every server's files, and for rotated vectors. The servers need --erase-within-s=30.
 func erasure(s *strike) {
 	const dim, ids, eraseWithin = 8, 3000, 30 * time.Second
 	f := s.newFiller(s.Nodes[0], dim)
@@ -67,6 +69,7 @@ func erasure(s *strike) {
 			s.try(api.Call(http.MethodDelete, dropped.url(), time.Minute, nil, nil))
 		}
 		s.rage(10)
+		s.kill(s.Nodes[s.random.Intn(len(s.Nodes)):]...)
 		s.repair()
 		s.awaitService()
 		time.Sleep(eraseWithin)
@@ -77,7 +80,7 @@ func erasure(s *strike) {
 	}
 	for what, gone := range map[string]*marked{"deleted": deleted, "dropped": dropped} {
 		if paths := s.filesWhere(gone.isIn); paths != nil {
-			s.log.Mishap(history.ErasurePromise, fmt.Sprintf("a %s vector, or its rotation, was still in %v after %v", what, paths, eraseWithin))
+			s.log.Mishap(history.ErasurePromise, fmt.Sprintf("a %s vector, its rotation or its payload was still in %v after %v", what, paths, eraseWithin))
 		}
 	}
 }
@@ -96,12 +99,13 @@ func (s *strike) filesWith(patterns ...[]byte) []string {
 
 func (s *strike) filesWhere(matches func(contents []byte) bool) (paths []string) {
 	for _, node := range s.Nodes {
-		for _, path := range node.Disk.Files("*") {
-			contents, _ := os.ReadFile(path) // none, if the server has just removed it
+		_ = filepath.WalkDir(node.Disk.Files(".")[0], func(path string, _ fs.DirEntry, _ error) error {
+			contents, _ := os.ReadFile(path) // none, if it is a directory or the server has just removed it
 			if matches(contents) {
 				paths = append(paths, path)
 			}
-		}
+			return nil
+		})
 	}
 	return paths
 }

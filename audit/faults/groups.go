@@ -27,6 +27,8 @@ const (
 	// How long the metadata is then left so, before a restart and again after it. It is meant to
 	// outlast any lease on the metadata.
 	metadataOutage = 15 * time.Second
+
+	tripleTries = 60 // sets of three servers to kill, in search of one that stops creates
 )
 
 // zoneLossInDrain kills a whole zone while replicas move off a server, and notes every partition that
@@ -117,12 +119,32 @@ func noMetadata(s *strike) {
 		return
 	}
 	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	down := voters[:len(voters)/2+1]
+	if !s.stopCreates(voters[:len(voters)/2+1]) {
+		s.unstaged(9, "a collection could still be created")
+	}
+}
+
+// noCreates does the same to any three servers whose death stops creates, whether they vote or vouch for a voter.
+func noCreates(s *strike) {
+	for tries := 0; tries < tripleTries && s.err == nil; tries++ {
+		order := s.random.Perm(len(s.Nodes))
+		if s.stopCreates(nodes{s.Nodes[order[0]], s.Nodes[order[1]], s.Nodes[order[2]]}) {
+			return
+		}
+		s.repair()
+		s.awaitWhole()
+		s.awaitPlacements(func([]cluster.Placement) error { return nil })
+		s.nextRecord()
+	}
+	s.unstaged(9, "no three servers stopped creates")
+}
+
+// stopCreates kills some servers, and reports whether that stops creates. If so, it holds them down through a restart of another.
+func (s *strike) stopCreates(down nodes) bool {
 	rest := s.others(down...)
 	s.kill(s.victims(down...)...)
 	if s.during(func() { s.record.NoMetadata = !s.canCreate(rest[0]) }); !s.record.NoMetadata {
-		s.unstaged(9, "a collection could still be created")
-		return
+		return false
 	}
 	s.holdWithoutMetadata(down)
 	s.record.Lifted = s.log.Now()
@@ -133,6 +155,7 @@ func noMetadata(s *strike) {
 	s.kill(restarted)
 	s.try(restarted.Start())
 	s.during(func() { s.holdWithoutMetadata(down) })
+	return true
 }
 
 // holdWithoutMetadata lets an outage pass. In that time every partition that has two live replicas must save a
@@ -167,7 +190,7 @@ func (s *strike) holdWithoutMetadata(down nodes) {
 		return nil
 	})
 	if err != nil {
-		s.log.Mishap(9, fmt.Sprintf("for %v without the metadata, %v", metadataOutage, err))
+		s.log.Mishap(9, fmt.Sprintf("for %v without the metadata, with %d of %d servers dead, %v%s", metadataOutage, len(down), len(s.Nodes), err, s.excuse(down)))
 	} else {
 		log.Printf("without the metadata, all %d partitions with two live replicas had saved writes after %.1f s", able, time.Since(began).Seconds())
 	}

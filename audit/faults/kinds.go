@@ -22,7 +22,7 @@ func ownDisks(o cluster.Options) bool    { return o.OwnDisks }
 func ownClocks(o cluster.Options) bool   { return o.Faketime != "" }
 func spareServer(o cluster.Options) bool { return o.Servers > 3 }
 func twoAreFew(o cluster.Options) bool   { return o.Servers > 4 }
-func threeAreFew(o cluster.Options) bool { return o.Servers >= 9 }
+func threeAreFew(o cluster.Options) bool { return o.Servers > 6 }
 
 func proxied(o cluster.Options) bool      { return !o.OwnNetwork }
 func ownNetwork(o cluster.Options) bool   { return o.OwnNetwork }
@@ -104,14 +104,19 @@ var Kinds = []Kind{
 	{"keyless-flood", secured, keylessFlood},
 	{"signals", nothing, signals},
 	{"flurries", nothing, flurries},
-	{"standing", spareServer, standing}, // promise 8 excepts a cluster of three
+	{"standing", nothing, standing},
 	{"split-then-death", twoAreFew, splitThenDeath},
 	{"restart-beside-hung", ownDisks, restartBesideHung},
 	{"rollback-after-split", twoAreFew, rolledBackAfterSplit},
 	{"rollback-beside-hung", ownDisks, rolledBackBesideHung},
-	{"not-all-return", spareServer, notAllReturn},
-	{"one-of-two-returns", spareServer, oneOfTwoReturns},
+	{"not-all-return", nothing, notAllReturn},
+	{"one-of-two-returns", nothing, oneOfTwoReturns},
 	{"rollback-among-few", nothing, rolledBackAmongFew},
+	{"no-creates", threeAreFew, noCreates},
+	{"stale-names", proxied, staleNames},
+	{"reused-addresses", proxied, reusedAddresses},
+	{"empty-at-reused-address", proxied, emptyAtReusedAddress},
+	{"restart-in-drain", spareServer, restartInDrain},
 }
 
 // Drills are dealt only if they are named, since each needs a run that is set up for it.

@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"bytes"
+	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -29,7 +31,7 @@ func (s *strike) newMarked(length float64) *marked {
 		if id == 0 {
 			m.vector, length = vector, 1
 		}
-		points := []any{map[string]any{"id": id, "vector": vector}}
+		points := []any{map[string]any{"id": id, "vector": vector, "payload": map[string]string{"secret": m.secret(id)}}}
 		s.try(api.Call(http.MethodPost, m.url()+"/upsert", time.Minute, map[string]any{"points": points}, nil))
 	}
 	for _, x := range m.vector {
@@ -38,8 +40,10 @@ func (s *strike) newMarked(length float64) *marked {
 	return m
 }
 
+func (m *marked) secret(id int) string { return fmt.Sprint("secret-", id, "-of-", m.name) }
+
 func (m *marked) isIn(contents []byte) bool {
-	return m.find(contents, func([markedDim]float32) bool { return true })
+	return bytes.Contains(contents, []byte(m.secret(0))) || m.find(contents, func([markedDim]float32) bool { return true })
 }
 
 func (m *marked) isRotatedIn(contents []byte) bool {

@@ -3,6 +3,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand"
@@ -94,6 +95,10 @@ func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 	kind.apply(s)
 	if s.record.Struck == 0 { // a fault that never holds still is one long disturbance
 		s.record.Struck, s.record.Lifted = in.Log.Now(), in.Log.Now()
+	}
+	if errors.Is(s.err, errWedged) { // the repair may end it, and then the run can go on
+		in.Log.Mishap(8, fmt.Sprintf("%s: %v", s.record.Name, s.err))
+		s.err = nil
 	}
 	s.repair()
 	s.record.Ended = in.Log.Now()

@@ -4,38 +4,71 @@ package faults
 // server, as the other faults do when they end, would mend most of those. So these demand service first.
 
 import (
+	"errors"
 	"fmt"
-	"log"
+	"strings"
 	"syscall"
 	"time"
 
 	"trellis/audit/api"
 	"trellis/audit/cluster"
+	"trellis/audit/parallel"
 )
 
 // giveUpWithin is more than servers take to go on without one that is silent, or whose disk hangs.
 const giveUpWithin = 15 * time.Second
 
-// awaitService waits until all but the given servers are ready, save writes and give full replies.
+// serveWithin is how soon a live majority must serve. After recoveryLimit it counts as wedged.
+const serveWithin = 10 * time.Second
+
+var errWedged = errors.New("no service")
+
+// awaitService waits until all but the given servers save writes and give full replies, and are ready.
 func (s *strike) awaitService(harmed ...*cluster.Node) {
-	if s.err != nil {
-		return
-	}
-	began := time.Now()
-	s.try(api.Await(recoveryLimit, func() error {
-		for _, node := range s.others(harmed...) {
-			if err := s.clients.Serves(node.URL()); err != nil {
-				return fmt.Errorf("every partition had a live majority, but through server %d %w", node.Index, err)
-			}
-			if err := api.Ready(node.URL()); err != nil {
+	began := s.log.Now()
+	for _, stage := range []struct {
+		what  string
+		holds func(url string) error
+	}{
+		{"served", s.clients.Serves},
+		{"was ready", func(url string) error {
+			if err := api.Ready(url); err != nil {
 				return err
 			}
+			return s.clients.Serves(url)
+		}},
+	} {
+		if s.err != nil {
+			return
 		}
-		return nil
-	}))
-	if s.err == nil {
-		log.Printf("%s: all but %d served after %.1f s", s.record.Name, len(harmed), time.Since(began).Seconds())
+		if err := api.Await(recoveryLimit, func() error { return onEach(s.others(harmed...), stage.holds) }); err != nil {
+			s.try(fmt.Errorf("%w among %d servers for %v, though every partition had a live majority: %v%s", errWedged, len(s.Nodes), recoveryLimit, err, s.excuse(harmed)))
+		} else {
+			s.log.Waited(8, s.record.Name+", until every unharmed server "+stage.what, began, serveWithin)
+		}
 	}
+}
+
+// onEach asks some servers at once, and returns the first one's error.
+func onEach(servers nodes, ask func(url string) error) error {
+	errs := make([]error, len(servers))
+	parallel.AtMost(len(servers), len(servers), func(i int) { errs[i] = ask(servers[i].URL()) })
+	for i, err := range errs {
+		if err != nil {
+			return fmt.Errorf("through server %d, %w", servers[i].Index, err)
+		}
+	}
+	return nil
+}
+
+// excuse says whether the status of an unharmed server owns up to a wait, which tells the known wedges from new ones.
+func (s *strike) excuse(harmed nodes) string {
+	for _, node := range s.others(harmed...) {
+		if status, err := api.GetStatus(node.URL()); err == nil && strings.Contains(strings.Join(status.Warnings, " "), "--without-witness") {
+			return "; the status says that a server waits for a witness"
+		}
+	}
+	return "; the status names no wait"
 }
 
 // splitThenDeath cuts two servers off together. One dies for good, and the network heals.

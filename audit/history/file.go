@@ -25,6 +25,7 @@ type Entry struct {
 	Probe     *Probe     `json:",omitempty"`
 	Estimate  *Estimate  `json:",omitempty"`
 	Pause     *Pause     `json:",omitempty"`
+	Wait      *Wait      `json:",omitempty"`
 }
 
 // Log writes a history to a file as it happens, and owns the run's clock.
@@ -73,6 +74,11 @@ func (l *Log) Mishap(promise int, what string) {
 // Miss records that a target of timeliness was not met.
 func (l *Log) Miss(promise int, what string) {
 	l.Add(Entry{Mishap: &Mishap{At: l.Now(), Promise: promise, What: what, Gravity: Miss}})
+}
+
+// Waited records a wait that has just ended.
+func (l *Log) Waited(promise int, what string, since Time, limit time.Duration) {
+	l.Add(Entry{Wait: &Wait{Span{since, l.Now()}, promise, what, limit}})
 }
 
 // Unstaged records that the run shows less about a promise than it was meant to.
@@ -141,6 +147,8 @@ func (h *History) add(entry Entry) {
 		h.Estimates = append(h.Estimates, *entry.Estimate)
 	case entry.Pause != nil:
 		h.Pauses = append(h.Pauses, *entry.Pause)
+	case entry.Wait != nil:
+		h.Waits = append(h.Waits, *entry.Wait)
 	case entry.Mishap != nil:
 		h.Mishaps = append(h.Mishaps, *entry.Mishap)
 	}

@@ -30,6 +30,7 @@ type History struct {
 	Probes     []*Probe
 	Estimates  []Estimate
 	Pauses     []Pause
+	Waits      []Wait
 }
 
 // Three of the numbered promises of docs/guarantees.md.
@@ -55,6 +56,7 @@ const (
 	NothingWrittenPromise = 27
 	OutcomesPromise       = 28
 	LimitsPromise         = 29
+	ReadyPromise          = 32
 	RevivalPromise        = 38
 	BudgetPromise         = 39
 	SignalPromise         = 41
@@ -209,9 +211,10 @@ type Fault struct {
 	Severe  bool  `json:",omitempty"` // more than one server was affected
 	Planned bool  `json:",omitempty"` // it is no failure, and has no grace period
 
-	NoMetadata bool  `json:",omitempty"` // no collection could be created, so the metadata had no majority
-	ZoneLost   bool  `json:",omitempty"` // a whole zone was down in the middle of a drain
-	Down       []int `json:",omitempty"` // the partitions that stayed down while that zone was
+	NoMetadata  bool  `json:",omitempty"` // no collection could be created, so the metadata had no majority
+	Readdressed bool  `json:",omitempty"` // servers took each other's addresses, so a status may list two at one
+	ZoneLost    bool  `json:",omitempty"` // a whole zone was down in the middle of a drain
+	Down        []int `json:",omitempty"` // the partitions that stayed down while that zone was
 
 	Forfeit *Span `json:",omitempty"` // two disks were lost, and the third replica may lack the writes of this span
 }
@@ -279,8 +282,16 @@ type Usage struct {
 	Panics            []string `json:",omitempty"`
 }
 
-// Pause is a time for which the recorder itself could not run, and so a sign of a busy host.
+// Pause is a time for which the recorder itself could not run or sync a file, and so a sign of a busy host.
 type Pause struct{ At, For Time }
+
+// Wait is a time for which clients went without something that is promised within a limit.
+type Wait struct {
+	Span
+	Promise int
+	What    string
+	Limit   time.Duration
+}
 
 // Probe is a search in a collection of package datasets, which nobody writes.
 type Probe struct {

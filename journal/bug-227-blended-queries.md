@@ -26,7 +26,7 @@ All but the first row had an early form of the fix of [228](bug-228-runs-of-near
 
 | Data | Rows | Under 0.95 before, after | Worst after |
 |---|---|---|---|
-| Twelve sets on which the rules were chosen, with MiniLM sentences, `composed-04`, `composed-06` and `normalised-02` | 144 | 14, 0 | 0.970 |
+| Twelve sets on which the rules were chosen, on four servers, with MiniLM sentences, `composed-04`, `composed-06` and `normalised-02` | 144 | 14, 0 | 0.970 |
 | 14 drawn sets, run after that, on ten servers | 252 | 1, 0 | over 0.975 |
 | Three of the twelve, grown by upserts | 54 | not run, 0 | over 0.965 |
 
@@ -40,4 +40,10 @@ All but the first row had an early form of the fix of [228](bug-228-runs-of-near
 | In sparse regions, k = 10 | 354, 355 | 20, 24 | 31, 333 | 2.86, 2.92 |
 | Between two rows, k = 10 | 370, 370 | 35, 45 | 528, 655 | 2.53, 2.70 |
 
-**Test.** `test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes`, which was an expected failure. `python -m hard run --set fifth` has more kinds.
+At 4M, 5,000 ordinary searches for ten took 144 steps both times, and 9,500 codes before and 11,500 after. Those that scanned over 200,000 codes went from 6 to 18,
+and those over a million stayed at 2. Partial replies at 10M were not measured again.
+
+**A sibling.** On ten servers, one kind of `composed-06` still had 0.915 at k = 1. Its results were scattered over 160 small cells, so spot checks held few of them.
+A long walk now falls back once it has cost as much as a scan of the whole collection. That gives 0.990. The tables above were measured without this rule.
+
+**Tests.** `test_a_long_walk_finds_its_nearest_among_many_small_cells`, and `test_a_blend_of_two_rows_finds_its_nearest_among_clusters_of_uneven_sizes`, which was an expected failure. `python -m hard run --set fifth` has more kinds.

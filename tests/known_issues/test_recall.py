@@ -3,6 +3,8 @@
 import numpy as np
 from lab import promised
 
+from hard import catalog
+
 ROWS, QUERIES = 200_000, 2000
 
 
@@ -10,9 +12,9 @@ def unit(rows):
     return np.float32(rows / np.linalg.norm(rows, axis=-1, keepdims=True))
 
 
-def recall(lab, rows, queries, k):
-    lab.up(4)
-    lab.load(rows, "--metric=dot")
+def recall(lab, rows, queries, k, metric="dot", servers=4):
+    lab.up(servers)
+    lab.load(rows, f"--metric={metric}")
     shares = []
     for batch in np.array_split(queries, len(queries) // 50):
         searches = [{"vector": query, "k": k, "deadline_ms": 60_000} for query in batch.tolist()]
@@ -43,4 +45,10 @@ def test_a_sparse_query_finds_its_nearest_among_runs_of_near_duplicates(lab):
     rows = rng.permutation(frames) @ np.float32(np.linalg.qr(rng.normal(size=(dim, dim)))[0])
     queries = unit(rng.choice(np.eye(dim), (QUERIES, 3)).sum(axis=1))
     found = recall(lab, rows, queries, k=10)
+    promised(found >= 0.95, found)
+
+
+def test_a_long_walk_finds_its_nearest_among_many_small_cells(lab):
+    case = catalog.make("composed-06")
+    found = recall(lab, unit(case.rows), unit(case.queries["nothing"]), 1, "cosine", servers=10)
     promised(found >= 0.95, found)

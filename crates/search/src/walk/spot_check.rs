@@ -7,8 +7,8 @@
 
 use trellis_types::CellId;
 
-use super::Walk;
 use super::cells::Near;
+use super::{EARLY_PARTS, Walk};
 use crate::budget::slots_per_step;
 use crate::effort::FEWEST_JUDGED;
 
@@ -65,8 +65,11 @@ impl Walk<'_, '_> {
         let Some(tally) = self.tally() else { return false };
         let (rules, cells) = (&self.notes.counts.rules, &self.baton.progress.walk.cells);
         let slots = cells.mean_slots() * self.graph.layout.router.cells_in_use() as f32;
-        if slots <= rules.most_steps as f32 * slots_per_step(self.point.len()) {
-            return tally.missed_share(0) > rules.missed_share;
+        let scan_steps = (slots / slots_per_step(self.point.len())).ceil() as usize;
+        if scan_steps <= rules.most_steps {
+            // A long walk's results are scattered, so its check has few of them. The scan is better evidence.
+            let has_paid_for_scan = self.steps() >= scan_steps.max(rules.most_steps / EARLY_PARTS);
+            return has_paid_for_scan || tally.missed_share(0) > rules.missed_share;
         }
         tally.lacking_share(1) > rules.missed_share && self.unchecked().next().is_none()
     }

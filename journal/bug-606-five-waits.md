@@ -11,6 +11,9 @@ Test: `it_serves_after_two_die_long_apart_although_all_others_restarted_in_betwe
 **A drain took a notary away early,** so five servers bore two deaths no better than four. A draining notary that nobody can replace now stays until it is removed, or until the others are no quorum without it.
 Test: `it_serves_after_two_of_five_die_while_a_third_is_being_drained`, seen to fail.
 
+**An independent test broke both fixes.** Counts were taken over only at the twentieth tick of a boot, which a late network or quick restarts missed. They are now taken whenever they come
+(`an_outage_outlasts_restarts_that_come_quickly_or_before_the_network`). And after two deaths the draining notary was to go, though the rest were no quorum, so the committee never shrank and a restart waited. It now stays. Both tests were seen to fail.
+
 ## Kept, because going on can lose a saved write
 
 `consensus/src/tests/dilemmas.rs` stages the runs. No partition in them has two bad disks.

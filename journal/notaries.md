@@ -27,7 +27,7 @@ In the first column, a voter that forgets might as well never have spoken, since
 
 **Changing the committee.** The log names the old and the new one, and once W of each have saved that position, only the new. A disk from before the change is
 known for old by the old committee, and a disk from the middle asks both. A change begins only if it can end, since a restart in the middle needs more servers.
-If notaries have been removed, or an operator has waived them, all that are left must save the change. A disk that names too few notaries that still remember waits for every server.
+If notaries have been removed, or an operator has waived them, all that are left must save the change, and after a removal [every server](bug-117-drained-notaries.md). A disk that names too few notaries that still remember waits for every server.
 
 **The first start after a migration** needs no code of its own. A former set of witnesses is a committee with W = 1, so R is all of it, and the usual change replaces it.
 

@@ -1,7 +1,7 @@
 //! For how long each server has been down, even from before this one started.
 //!
-//! Heartbeats carry the counts, and a server that has just started takes them over. Otherwise every restart
-//! would put off the moment at which a dead server is given up.
+//! Heartbeats carry the counts, and a server takes over those of the outages whose beginning it missed.
+//! Otherwise every restart would put off the moment at which a dead server is given up.
 
 use std::collections::BTreeMap;
 
@@ -9,35 +9,47 @@ use trellis_types::ServerId;
 
 use crate::peers::Peers;
 
-/// By this tick of a boot, every running server has been heard.
-const ADOPTING_TICK: u64 = 20;
+/// After so long among peers, a count that none of them has bettered is the best that there is.
+const SETTLING_TICKS: u32 = 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Outage {
+    ticks: u32,
+    began_before_boot: bool,
+    /// Other servers may take the count over.
+    is_reported: bool,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Outages {
-    down_ticks: BTreeMap<ServerId, u32>,
-    has_adopted: bool,
+    outages: BTreeMap<ServerId, Outage>,
+    /// The ticks of this boot in which some peer was up.
+    accompanied_ticks: u32,
 }
 
 impl Outages {
-    /// `tick` counts from the start of this boot.
-    pub fn tick(&mut self, tick: u64, peers: &Peers) {
+    pub fn tick(&mut self, is_first: bool, peers: &Peers) {
+        let is_accompanied = peers.listed().any(|server| peers.is_up(server));
+        self.accompanied_ticks = self.accompanied_ticks.saturating_add(is_accompanied.into());
         let count = |server| {
-            let own = self.down_ticks(server).saturating_add(1);
-            let adopts = tick == ADOPTING_TICK && u64::from(own) == tick;
+            let new = Outage { ticks: 0, began_before_boot: is_first, is_reported: !is_first };
+            let mut outage = self.outages.get(&server).copied().unwrap_or(new);
             // A longer count may come of a broken link.
-            let least = adopts.then(|| peers.reported_outages(server).min()).flatten();
-            (server, own.max(least.unwrap_or(0)))
+            let least = outage.began_before_boot.then(|| peers.reported_outages(server).min());
+            let least = least.flatten();
+            outage.ticks = outage.ticks.saturating_add(1).max(least.unwrap_or(0));
+            outage.is_reported |= least.is_some() || self.accompanied_ticks >= SETTLING_TICKS;
+            (server, outage)
         };
-        self.down_ticks = peers.listed().filter(|&id| !peers.is_up(id)).map(count).collect();
-        self.has_adopted = tick >= ADOPTING_TICK;
+        self.outages = peers.listed().filter(|&id| !peers.is_up(id)).map(count).collect();
     }
 
     pub fn down_ticks(&self, server: ServerId) -> u32 {
-        self.down_ticks.get(&server).copied().unwrap_or(0)
+        self.outages.get(&server).map_or(0, |outage| outage.ticks)
     }
 
-    /// The counts that other servers may take over.
     pub fn report(&self) -> Vec<(ServerId, u32)> {
-        self.down_ticks.iter().filter(|_| self.has_adopted).map(|(&id, &n)| (id, n)).collect()
+        let reported = self.outages.iter().filter(|(_, outage)| outage.is_reported);
+        reported.map(|(&server, outage)| (server, outage.ticks)).collect()
     }
 }

@@ -145,7 +145,7 @@ impl Groups {
         let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
         self.peers.tick(self.ticks, &neighbours);
         self.peers.judge_steadiness(now);
-        self.outages.tick(self.ticks, &self.peers);
+        self.outages.tick(self.ticks == 1, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) && !self.is_disk_full {
             self.save_witness();

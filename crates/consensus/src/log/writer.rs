@@ -84,6 +84,11 @@ impl LogBatcher {
         self.leaps += 1;
     }
 
+    /// Makes the next step pass every position that an old disk could reach, even in many boots.
+    pub fn leap_far(&mut self) {
+        self.leaps += 256;
+    }
+
     /// The position that this boot's first step passes.
     pub fn leap_position(&self) -> u64 {
         self.leaps << BATCH_BITS

@@ -123,10 +123,12 @@ impl Choice {
             |id| current.members.is_empty() && candidates.outages.down_ticks(id) < LONG_TICKS;
         let others = peers.listed().filter(|&id| peers.is_up(id) || is_expected(id));
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
-        // A draining notary is a spare for as long as it runs. Its removal must leave a quorum, though.
-        let has_spares =
-            current.has_write_quorum(|id| peers.can_save(id) && !draining.contains(&id));
-        let stays = |id| partners.contains(&id) || has_spares && current.members.contains_key(&id);
+        // A draining notary is a spare for as long as it runs. It goes sooner if its removal would leave no
+        // quorum, and the others would be a quorum of their own.
+        let able = |id| peers.can_save(id) && !draining.contains(&id);
+        let is_kept = current.has_write_quorum(able)
+            || 2 * current.count(able) < current.count(|id| !draining.contains(&id));
+        let stays = |id| partners.contains(&id) || is_kept && current.members.contains_key(&id);
         pool.retain(|&id| !is_gone(id) && (!draining.contains(&id) || stays(id)));
 
         // Partners give way to other servers only if that lets the dispensable ones be lost.

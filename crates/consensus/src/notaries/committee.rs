@@ -85,14 +85,13 @@ impl Committee {
     }
 
     /// Whether enough members have saved the record that names this committee's successor. If too few
-    /// are left for a quorum, all of those must have.
+    /// are left for a quorum, all of the `heirs` must have.
     pub fn may_retire(
         &self,
         has_saved: impl Fn(ServerId) -> bool,
-        is_gone: impl Fn(ServerId) -> bool,
+        heirs: &BTreeSet<ServerId>,
     ) -> bool {
-        self.servers().all(|server| has_saved(server) || is_gone(server))
-            || self.has_write_quorum(has_saved)
+        heirs.iter().all(|&server| has_saved(server)) || self.has_write_quorum(has_saved)
     }
 
     /// Whether every write quorum of `next` is one of this committee too.

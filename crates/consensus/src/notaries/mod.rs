@@ -16,7 +16,7 @@
 mod choice;
 mod committee;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
@@ -68,8 +68,10 @@ pub(crate) struct Notaries {
     record: Record,
     choice: Choice,
     progress: BTreeMap<ServerId, Progress>,
-    /// The notaries that will never answer, as of the last tick.
-    gone: Vec<ServerId>,
+    /// The servers that can retire the committee together, even if they are no quorum. See `name_heirs`.
+    heirs: BTreeSet<ServerId>,
+    /// The removed notaries for want of which the log has leapt.
+    leapt_for: BTreeSet<ServerId>,
     notarised: u64,
     /// For how long messages have waited without any further position's being notarised.
     waited_ticks: u32,
@@ -77,7 +79,8 @@ pub(crate) struct Notaries {
 
 impl Notaries {
     pub fn new(committees: Option<Committees>) -> Self {
-        Self { committees, ..Self::default() }
+        let heirs = committees.iter().flat_map(|both| both.current.servers()).collect();
+        Self { committees, heirs, ..Self::default() }
     }
 
     pub fn committees(&self) -> Option<&Committees> {
@@ -111,12 +114,10 @@ impl Notaries {
         let is_up = |server| candidates.peers.is_up(server);
         let current = self.committees.as_ref().map(|both| both.current.clone()).unwrap_or_default();
         let best = self.choice.successor(&current, candidates);
-        self.gone =
-            current.servers().filter(|&id| (candidates.is_gone)(id) && !is_up(id)).collect();
+        self.name_heirs(&current, candidates, log);
 
         // A change that cannot end would only give a restart more servers to wait for.
-        let can_end =
-            best.has_write_quorum(is_up) && current.may_retire(is_up, |id| self.gone.contains(&id));
+        let can_end = best.has_write_quorum(is_up) && current.may_retire(is_up, &self.heirs);
         // To drop a notary in one step may be safe, but only two show that the rest have working disks.
         let is_immediate = current.covers(&best)
             && (best.members.len() == current.members.len() || candidates.is_leaving);
@@ -148,12 +149,32 @@ impl Notaries {
         }
     }
 
+    /// The heirs are the notaries that are not gone. But one that was removed may only be cut off, know nothing
+    /// of that, and vouch for an old disk. So if the rest are no quorum, every server is an heir, and saves a
+    /// position by which it will refuse that disk although it takes part.
+    fn name_heirs(&mut self, current: &Committee, candidates: &Candidates, log: &mut LogBatcher) {
+        let Candidates { peers, required, is_gone, .. } = candidates;
+        let is_left = |&id: &ServerId| peers.is_up(id) || !is_gone(id);
+        self.heirs = current.servers().filter(is_left).collect();
+        let removed = current.servers().filter(|id| !is_left(id) && !required.waived.contains(id));
+        let removed = BTreeSet::from_iter(removed);
+        if removed.is_empty() || current.has_write_quorum(|id| peers.is_up(id)) {
+            return self.heirs.extend(removed);
+        }
+        self.heirs.extend(peers.listed().filter(|&id| !is_gone(id)));
+        if !removed.is_subset(&self.leapt_for) {
+            self.leapt_for.extend(removed);
+            log.leap_far();
+            self.record = Record::Unlogged;
+        }
+    }
+
     /// Ends a change that both committees have saved, and logs the committees if they are new to this
     /// boot.
     pub fn advance(&mut self, log: &mut LogBatcher) {
         let has_saved = |id| matches!(self.record, Record::SyncedAt(at) if self.saved_by(id) >= at);
         if let Some(Committees { current, next: Some(next), absent }) = &self.committees
-            && current.may_retire(has_saved, |notary| self.gone.contains(&notary))
+            && current.may_retire(has_saved, &self.heirs)
             && next.has_write_quorum(has_saved)
         {
             self.committees =
@@ -192,6 +213,7 @@ impl Notaries {
         let mut notaries = committees.servers();
         if are_too_few || self.waited_ticks >= DEPUTIES_TICKS {
             notaries.extend(committees.both().flat_map(Committee::everyone));
+            notaries.extend(&self.heirs);
         }
         notaries.retain(|&notary| {
             let progress = self.progress.entry(notary).or_default();
@@ -220,10 +242,11 @@ impl Notaries {
         }
     }
 
-    /// If messages have long been waiting, the notaries and deputies of which more must answer.
+    /// If messages have long been waiting, the servers of which more must answer.
     pub fn awaited(&self) -> Vec<ServerId> {
         let stuck = self.committees.iter().filter(|_| self.waited_ticks >= STUCK_TICKS);
-        let notaries = stuck.flat_map(|committees| committees.current.everyone());
-        notaries.filter(|&notary| self.saved_by(notary) <= self.notarised).collect()
+        let asked = stuck.flat_map(|both| both.current.everyone().chain(self.heirs.clone()));
+        let notaries = BTreeSet::from_iter(asked.filter(|id| !self.leapt_for.contains(id)));
+        notaries.into_iter().filter(|&notary| self.saved_by(notary) <= self.notarised).collect()
     }
 }

@@ -298,6 +298,9 @@ fn it_serves_after_two_of_five_die_while_a_third_is_being_drained() {
     cluster.run_for(ms(1000));
     [2, 3].into_iter().for_each(|server| cluster.hang_up(server));
     assert!(cluster.write() < RESUMES_WITHIN);
+    cluster.run_for(RESUMES_WITHIN);
+    cluster.cut_power(|_| false);
+    assert!(cluster.write() < RESUMES_WITHIN);
 }
 
 #[test]
@@ -337,4 +340,22 @@ fn a_server_that_is_emptied_after_most_have_died_one_by_one_gets_notaries() {
     cluster.run_for(LONG);
     cluster.kill(2);
     assert!(cluster.write() < RESUMES_WITHIN);
+}
+
+#[test]
+fn an_outage_outlasts_restarts_that_come_quickly_or_before_the_network() {
+    for cut in [ms(0), ms(3000)] {
+        let mut cluster = at_rest(4, None, 1);
+        cluster.hang_up(3);
+        cluster.run_for(LONG);
+        for server in 0..3 {
+            cluster.hang_up(server);
+            cluster.isolate(server);
+            cluster.start(server);
+            cluster.run_for(cut);
+            cluster.cuts.clear();
+            cluster.run_for(ms(500));
+        }
+        assert!((0..3).all(|server| cluster.groups(server).down_for(ServerId(3)) >= LONG));
+    }
 }

@@ -216,3 +216,59 @@ fn a_replica_that_knows_only_its_leaders_predecessor_catches_up() {
         }
     }
 }
+
+/// Three of server 1's notaries are removed while they are cut off, so they never hear of it.
+#[test]
+fn notaries_that_do_not_know_of_their_removal_let_no_old_disk_back_into_the_cluster() {
+    for is_third_away in [true, false] {
+        let mut cluster = Cluster::with_group(7, &[0, 1, 2]);
+        cluster.isolate(2);
+        cluster.run_for(ms(3000));
+        let old = cluster.servers[1].disk.clone();
+        cluster.cuts.clear();
+        cluster.cut_off(if is_third_away { &[0, 1] } else { &[0, 1, 2] });
+        for server in 0..3 {
+            cluster.act(server, |process| process.groups.set_removed_servers(|id| id.0 >= 3));
+        }
+        cluster.run_for(ms(14_000));
+        cluster.cut_off(&[0, 1]);
+        let is_saved = cluster.try_write(GROUP, ms(5000)).is_some();
+        let awaited = cluster.groups(1).awaited_witnesses();
+
+        cluster.kill(1);
+        cluster.run_for(ms(100));
+        cluster.cuts.clear();
+        cluster.cut_off(&[0, 2]);
+        cluster.isolate(0);
+        cluster.restart_with(1, old);
+        cluster.run_for(ms(3000));
+        cluster.cuts.clear();
+        cluster.isolate(0);
+        cluster.run_for(ms(5000));
+        cluster.cuts.clear();
+        wait_for_three_voters(&mut cluster);
+        assert!(if is_third_away { awaited == [ServerId(2)] } else { is_saved }, "{awaited:?}");
+    }
+}
+
+/// The old disk and the removed servers see only a cluster whose other servers are down.
+#[test]
+#[should_panic(expected = "would answer at")]
+fn known_issue_117_an_old_disk_that_meets_only_removed_servers_answers_with_them() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 3]);
+    cluster.run_for(ms(3000));
+    let old = cluster.servers[1].disk.clone();
+    cluster.cut_off(&[0, 1, 2]);
+    for server in 0..3 {
+        cluster.act(server, |process| process.groups.set_removed_servers(|id| id.0 >= 3));
+    }
+    cluster.run_for(ms(14_000));
+    cluster.write();
+
+    cluster.kill(1);
+    cluster.run_for(ms(100));
+    cluster.cuts.clear();
+    cluster.cut_off(&[0, 2]);
+    cluster.restart_with(1, old);
+    cluster.run_for(ms(10_000));
+}

@@ -13,8 +13,11 @@ zones: true
 # Turn this off only for a trial: one node could then take a partition's majority with it.
 oneServerPerNode: true
 
-# A Secret with ca.pem, cert.pem, key.pem and keys.
+# A Secret with ca.pem, keys and any revoked.pem.
 secret: ""
+# A Secret that has each pod's certificate and private key, under the pod's name. Without it, all pods
+# share the cert.pem and key.pem of `secret`, which no drain can revoke.
+certificates: ""
 # In place of a Secret: whoever can reach a pod may read and change the data.
 insecure: false
 
@@ -27,6 +30,14 @@ storageClass: ""
 
 # s3://BUCKET/PREFIX. The bucket's credentials come by `envFrom` or `serviceAccountName`.
 backups: ""
+# If `backups` is a directory instead: the ReadWriteMany volume claim to mount there.
+backupsClaim: ""
+
+# For recoveries. While either is set, a change reaches only the pods that you delete.
+# Flags of `trellis serve`, such as --revive.
+flags: []
+# Runs no server, so that `kubectl exec` can work on the data directory.
+stopped: false
 
 # Any other setting is a variable such as TRELLIS_ERASE_WITHIN_S.
 env: []

@@ -7,6 +7,13 @@
 {{- if and .Values.zones (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
   {{- fail "pods are told their zones only from Kubernetes 1.35 on; set `zones` to false" }}
 {{- end }}
+{{- if and .Values.certificates (not .Values.secret) }}
+  {{- fail "`certificates` needs `secret`" }}
+{{- end }}
+{{- if ne (empty .Values.backupsClaim) (or (empty .Values.backups) (hasPrefix "s3://" .Values.backups)) }}
+  {{- fail "set `backups` to s3://BUCKET/PREFIX, or to a directory together with `backupsClaim`" }}
+{{- end }}
+{{- $isRecovering := or .Values.flags .Values.stopped }}
 {{- $domain := include "trellis.domain" . }}
 {{- $memoryMiB := mulf .Values.memoryGiB 1024 | int }}
 # One set for all zones. With a set for each, an upgrade would stop a server in every zone at once.
@@ -20,6 +27,10 @@ spec:
   serviceName: {{ .Release.Name }}-peers
   # No server becomes ready alone. Upgrades still go one pod at a time.
   podManagementPolicy: Parallel
+  {{- if $isRecovering }}
+  # The operator says which pods are meant, by deleting them.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
+  {{- end }}
   selector:
     matchLabels: {{- include "trellis.labels" . | nindent 6 }}
   template:
@@ -71,8 +82,20 @@ spec:
               {{- if .Values.zones }}
               : "${TRELLIS_ZONE:?this pod has no label topology.kubernetes.io/zone}"
               {{- end }}
+              {{- if .Values.certificates }}
+              rm -rf /run/trellis/tls && mkdir /run/trellis/tls
+              ln -s /etc/trellis/* /run/trellis/tls
+              for name in cert key; do ln -sf /etc/trellis-pod.pem /run/trellis/tls/$name.pem; done
+              {{- end }}
+              {{- if .Values.stopped }}
+              trap 'exit 0' TERM
+              while sleep 1; do :; done
+              {{- else }}
               if rm /run/trellis/init 2>/dev/null; then trellis init; fi
-              exec trellis serve
+              exec trellis serve "$@"
+              {{- end }}
+            - trellis
+          args: {{ .Values.flags | toStrings | toJson }}
           ports:
             - {name: trellis, containerPort: 7700}
           env:
@@ -80,9 +103,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: TRELLIS_DATA, value: /var/lib/trellis/data}
             - {name: TRELLIS_ADVERTISE, value: "$(POD).{{ $domain }}:7700"}
-            # Only the first three, so that adding servers restarts none.
+            # Only the first three, so that adding servers restarts none. A revival must know of all.
             - name: TRELLIS_JOIN
-              value: "{{ range until 3 }}{{ if . }},{{ end }}{{ $.Release.Name }}-{{ . }}.{{ $domain }}:7700{{ end }}"
+              value: "{{ range until (ternary 3 (int .Values.servers) (empty $isRecovering)) }}{{ if . }},{{ end }}{{ $.Release.Name }}-{{ . }}.{{ $domain }}:7700{{ end }}"
             - {name: TRELLIS_THREADS, value: "{{ .Values.cores | ceil | int }}"}
             - {name: TRELLIS_MEMORY, value: "{{ $memoryMiB }}MiB"}
             - {name: TRELLIS_LOG_JSON, value: "true"}
@@ -91,7 +114,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             {{- end }}
             {{- if .Values.secret }}
-            - {name: TRELLIS_TLS, value: /etc/trellis}
+            - {name: TRELLIS_TLS, value: {{ if .Values.certificates }}/run/trellis/tls{{ else }}/etc/trellis{{ end }}}
             - {name: TRELLIS_KEYS, value: /etc/trellis/keys}
             {{- else }}
             - {name: TRELLIS_INSECURE, value: "true"}
@@ -109,6 +132,7 @@ spec:
             requests: {cpu: "{{ .Values.cores }}", memory: {{ $limit }}}
             limits: {memory: {{ $limit }}}
           # These two paths need neither TLS nor a key.
+          {{- if not .Values.stopped }}
           startupProbe:
             httpGet: {path: /healthz, port: trellis}
             periodSeconds: 2
@@ -117,6 +141,7 @@ spec:
             httpGet: {path: /healthz, port: trellis}
             timeoutSeconds: 5
             failureThreshold: 6
+          {{- end }}
           readinessProbe:
             httpGet: {path: /readyz, port: trellis}
             periodSeconds: 2
@@ -131,8 +156,21 @@ spec:
             {{- if .Values.secret }}
             - {name: secret, mountPath: /etc/trellis, readOnly: true}
             {{- end }}
+            {{- if .Values.certificates }}
+            # A pod sees no other's key, which would outlast the revocation of its own.
+            - {name: certificates, mountPath: /etc/trellis-pod.pem, subPathExpr: $(POD), readOnly: true}
+            {{- end }}
+            {{- if .Values.backupsClaim }}
+            - {name: backups, mountPath: {{ quote .Values.backups }}}
+            {{- end }}
       volumes:
         - {name: run, emptyDir: {}}
+        {{- with .Values.certificates }}
+        - {name: certificates, secret: {secretName: {{ . }}}}
+        {{- end }}
+        {{- with .Values.backupsClaim }}
+        - {name: backups, persistentVolumeClaim: {claimName: {{ . }}}}
+        {{- end }}
         {{- with .Values.secret }}
         - {name: secret, secret: {secretName: {{ . }}}}
         {{- end }}

@@ -31,6 +31,10 @@ pub(super) struct SavedCheckpoint {
     applied_bytes: u64,
     /// The oldest batch that may hold an entry after the checkpoint.
     pub needs_batch: Option<u64>,
+    /// A restart would apply the entries after the checkpoint at least this far.
+    pub logged_commit: u64,
+    /// The applied index at the last [`Group::log_commit_if_idle`].
+    applied_at_turn: u64,
     /// The index and manifest of each checkpoint whose log record is not synced yet, and the batch
     /// that holds the record.
     unsynced: VecDeque<(u64, Bytes, u64)>,
@@ -41,6 +45,8 @@ impl SavedCheckpoint {
         Self {
             checkpoint: durable.checkpoint.clone(),
             applied_bytes: 0,
+            logged_commit: durable.state.commit,
+            applied_at_turn: 0,
             needs_batch: durable.entries.front().map(|&(_, batch)| batch),
             unsynced: VecDeque::new(),
         }
@@ -82,14 +88,29 @@ impl Group {
 
     /// Logs this replica's checkpoint and hard state, which is all of its durable state except its
     /// entries. Returns the batch that holds them.
-    pub fn restate(&self, effects: &mut Effects) -> u64 {
+    pub fn restate(&mut self, effects: &mut Effects) -> u64 {
         let checkpoint = self.checkpoint().clone();
         effects.log.push(LogRecord::Base { group: self.id, member: self.me, checkpoint });
+        self.log_state(effects)
+    }
+
+    /// Logs the commit index, if no entry has done so since the last call. Otherwise a replica that
+    /// restarts with no majority could not apply its last deletes, and so not erase their points.
+    pub fn log_commit_if_idle(&mut self, is_disk_full: bool, effects: &mut Effects) {
+        let applied = self.applied();
+        let earlier = std::mem::replace(&mut self.saved.applied_at_turn, applied);
+        if self.saved.logged_commit < earlier && !is_disk_full {
+            self.log_state(effects);
+        }
+    }
+
+    fn log_state(&mut self, effects: &mut Effects) -> u64 {
         // Raft may have committed entries that it has yet to hand over for the log, and in a replica
         // that has halted it never will.
         let mut record = self.state_record();
         if let LogRecord::State { state, .. } = &mut record {
             state.commit = state.commit.min(self.node.raft.raft_log.unstable.offset - 1);
+            self.saved.logged_commit = state.commit;
         }
         effects.log.push(record)
     }

@@ -21,6 +21,7 @@ impl Group {
             // The commit index is saved with the entries. Without it, a restarted replica could
             // find two membership changes in its log, and act on the membership from before both.
             let batch = effects.log.push(self.state_record());
+            self.saved.logged_commit = self.node.raft.raft_log.committed;
             self.append(entries, effects);
             if self.note_vote() {
                 self.vote_batch = Some(batch);

@@ -154,6 +154,17 @@ impl Groups {
         if self.ticks % (10 * TICKS_PER_SECOND) == 20 {
             self.report_awaited_witnesses();
         }
+        let ticks = self.ticks;
+        let has_turn =
+            |group: &Group| (ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
+        // The wait for a witness may be long, and deleted points must leave the log meanwhile. That moves
+        // no position, so an old disk is still found out.
+        if matches!(self.admission, Admission::Restarted(_)) {
+            for group in self.groups.values_mut().filter(|group| has_turn(group)) {
+                group.tend_checkpoint(self.is_disk_full, &mut self.effects);
+                group.relog_if_due(self.is_disk_full, &mut self.effects);
+            }
+        }
         if !self.is_admitted() {
             return;
         }
@@ -190,11 +201,12 @@ impl Groups {
             group.tick_revival(terms, &mut self.effects);
             group.give_up_on_initial_leader(&incarnation_of);
             group.reconfigure(&incarnation_of, &|one, other| self.peers.are_together(one, other));
-            let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
+            let its_turn = has_turn(group);
             if its_turn || group.has_fresh_learner() {
                 group.tend_checkpoint(self.is_disk_full, &mut self.effects);
             }
             if its_turn {
+                group.log_commit_if_idle(self.is_disk_full, &mut self.effects);
                 group.relog_if_due(self.is_disk_full, &mut self.effects);
             }
         }
@@ -297,7 +309,7 @@ impl Groups {
         for (&group, &serial) in &self.retired {
             self.effects.log.push(LogRecord::Retired { group, serial });
         }
-        for group in self.groups.values() {
+        for group in self.groups.values_mut() {
             group.restate(&mut self.effects);
         }
         if let Some(identity) = self.directory {

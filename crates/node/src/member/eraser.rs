@@ -58,7 +58,7 @@ impl Eraser {
             return self.read(cx);
         }
         let period = cx.config.erase_within.rewrite_period();
-        if cx.now >= self.pass_at && cx.groups.is_admitted() {
+        if cx.now >= self.pass_at {
             self.pass_at = cx.now + period;
             self.pass =
                 Some(Pass { began: cx.now, unasked: replicas.all().keys().copied().collect() });

@@ -256,12 +256,24 @@ fn no_anchor_outlives_its_point_while_its_slab_is_written_and_every_code_stays_t
 }
 
 #[test]
-#[should_panic(expected = "known issue 712")]
-fn known_issue_712_a_server_that_waits_for_a_witness_erases() {
-    let (mut cluster, collection) = loaded(erasing);
-    delete(&mut cluster, collection, 1);
-    let [disk, ..] = SERVERS.map(|address| cluster.kill(address));
-    cluster.start("a", erasing("a"), disk);
-    cluster.run_for(WITHIN_S);
-    assert!(!is_stored(&cluster, &bytes(1)), "known issue 712");
+fn a_server_that_waits_for_a_witness_erases_and_keeps_the_other_points() {
+    for lone in SERVERS {
+        let (mut cluster, collection) = loaded(config);
+        delete(&mut cluster, collection, 1);
+        cluster.run_for(3);
+        let disks = SERVERS.map(|address| (address, cluster.kill(address)));
+        let (first, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|own| own.0 == lone);
+        for (address, disk) in first {
+            cluster.start(address, erasing(address), disk);
+        }
+        assert!(is_stored(&cluster, &bytes(1)));
+        cluster.run_for(WITHIN_S);
+        assert!(!is_stored(&cluster, &bytes(1)), "{lone}");
+
+        for (address, disk) in others.into_iter().chain([(lone, cluster.kill(lone))]) {
+            cluster.start(address, erasing(address), disk);
+        }
+        cluster.run_for(5);
+        assert_eq!(cluster.stored(lone, collection), [0, 2, 3, 4, 5, 6, 7, 8, 9]);
+    }
 }

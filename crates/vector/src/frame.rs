@@ -8,9 +8,13 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Metric;
 
+use crate::coarse::blurred;
+
 /// A component is large if it is this many times the length of what the finer axes vary by. The
 /// rotation's rounding is then a few thousandths of that length.
 const LARGE: f64 = 1e4;
+/// A frame outlives its rows, so its origin is rounded by at least this many times what they differ by.
+const BLUR: f64 = 4.0;
 /// The most axes that are left out of the rotation.
 const MOST_APART: usize = 8;
 /// Fewer rows than this say too little about the axes' scales.
@@ -44,8 +48,8 @@ struct Axis {
     /// The root mean square of the differences from the median, and the greatest of them.
     spread: f64,
     reach: f64,
-    /// Whether most values are the median.
-    is_sparse: bool,
+    /// The median of those differences. It is zero if most values are the median.
+    usual_gap: f64,
 }
 
 impl Frame {
@@ -66,12 +70,13 @@ impl Frame {
             }
             Metric::L2 | Metric::Cosine => {
                 let fine = spreads[(spreads.len() - 1) / 4] * (spreads.len() as f64).sqrt();
-                Self::shifting(metric, &axes, LARGE * fine)
+                Self::shifting(metric, &axes, fine)
             }
         }
     }
 
-    fn shifting(metric: Metric, axes: &[Axis], large: f64) -> Self {
+    fn shifting(metric: Metric, axes: &[Axis], fine: f64) -> Self {
+        let large = LARGE * fine;
         let farthest = |axis: &Axis| axis.median.abs() + axis.reach;
         if axes.iter().map(|axis| farthest(axis).powi(2)).sum::<f64>().sqrt() < large {
             return Self::default();
@@ -87,14 +92,17 @@ impl Frame {
         let is_apart = choices.into_iter().find(is_few).unwrap_or_default();
         // Subtracting would round a component that is otherwise exact.
         let is_exact = |at: usize| metric == Metric::L2 && is_apart.get(at) == Some(&true);
-        let origin = |(at, axis): (usize, &Axis)| if is_exact(at) { 0.0 } else { axis.median };
+        let origin = |(at, axis): (usize, &Axis)| match is_exact(at) {
+            true => 0.0,
+            false => blurred(axis.median, BLUR * fine.max(axis.usual_gap)),
+        };
         Self { origin: axes.iter().enumerate().map(origin).collect(), is_apart, ..Self::default() }
     }
 
     fn rescaling(axes: &[Axis], usual_spread: f64, is_fair: bool) -> Self {
         // The spread of a sparse axis says little about the values that it does have.
         let unit = |axis: &Axis| {
-            let least = if axis.is_sparse { usual_spread } else { 0.0 };
+            let least = if axis.usual_gap == 0.0 { usual_spread } else { 0.0 };
             axis.spread.max(least).max(axis.median.abs() / MOST_OFFSET)
         };
         let units = Vec::from_iter(axes.iter().map(unit));
@@ -171,7 +179,29 @@ impl Axis {
             median,
             spread: (gaps.clone().map(|gap| gap * gap).sum::<f64>() / rows.len() as f64).sqrt(),
             reach: gaps.clone().fold(0.0, f64::max),
-            is_sparse: 2 * gaps.filter(|&gap| gap == 0.0).count() > rows.len(),
+            usual_gap: *Vec::from_iter(gaps)
+                .select_nth_unstable_by(rows.len() / 2, f64::total_cmp)
+                .1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_origin_keeps_nothing_of_what_tells_its_rows_apart() {
+        for (count, offset) in [(1, 0.0), (2, 0.0), (3, 0.0), (2, 1e6), (3, 1e6), (100, 1e6)] {
+            let frame_of = |first: usize| {
+                let row = |id: usize| {
+                    let fine = (0..63).map(|at| offset + ((id * 64 + at) as f64).powi(2).sin());
+                    Vec::from_iter(fine.chain([1e12]))
+                };
+                Frame::choose(Metric::L2, &Vec::from_iter((first..first + count).map(row)))
+            };
+            assert!(!frame_of(1).is_empty());
+            assert_eq!(frame_of(1), frame_of(1000), "{count} rows at {offset}");
         }
     }
 }

@@ -84,6 +84,11 @@ extern "C" fn log_and_die(number: c_int) {
         // SAFETY: the pointer and the length are those of a string.
         unsafe { libc::write(libc::STDERR_FILENO, part.as_ptr().cast(), part.len()) };
     }
+    // The kernel drops such a signal for a container's first process.
+    if std::process::id() == 1 {
+        // SAFETY: `_exit` takes no pointer, and is async-signal-safe.
+        unsafe { libc::_exit(128 + number) };
+    }
     // SAFETY: `raise` takes no pointer. The default action is back, and runs when this returns.
     unsafe { libc::raise(number) };
 }

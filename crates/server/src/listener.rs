@@ -118,8 +118,8 @@ async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit)
             ));
         }
         PEER_PREFIX => {
-            let revocation = handle.transport.revocation(&stream);
-            handle.inbox.push(InboxEvent::Accepted(Socket::accepted(stream, revocation)?, permit))
+            let socket = Socket::accepted(stream, &handle.transport)?;
+            handle.inbox.push(InboxEvent::Accepted(socket, permit))
         }
         BATON_PREFIX => handle.searchers().accept_batons(stream, permit),
         _ => handle.searchers().accept_api(ApiClient { stream, trust, permit }),

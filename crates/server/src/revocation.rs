@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Metadata, ServerMetadata};
-use trellis_security::Certificate;
+use trellis_security::{Certificate, PublicKey};
 
 use crate::Handle;
 use crate::config::host_of;
@@ -25,22 +25,38 @@ pub async fn keep_revoking(handle: Arc<Handle>) {
         let news =
             handle.api_view_with(|view| is_news(&view.metadata).then(|| view.metadata.clone()));
         let metadata = news.await;
-        if known.replace(metadata.clone()).is_some_and(|old| old.removed != metadata.removed) {
-            tokio::time::sleep(FAREWELL).await;
-        }
-        let members = handle.api_view_with(|view| Some(view.metadata.servers.clone())).await;
-        for removed in &metadata.removed {
-            let Some(certificate) = certificate_of(removed) else { continue };
-            if own.as_ref().is_some_and(|own| own.key() == certificate.key())
-                || members.values().any(|other| may_share(other, removed, &certificate))
-            {
-                let endpoint = &removed.endpoint;
-                tracing::warn!(%endpoint, "a removed server's key may be shared, and is not revoked");
-            } else {
-                handle.transport.revoke(certificate.key());
-            }
+        let former = known.replace(metadata.clone());
+        let latest = handle.api_view_with(|view| Some(view.metadata.clone()));
+        for key in keys_to_revoke(former.as_deref(), &metadata, latest, own.as_ref()).await {
+            handle.transport.revoke(&key);
         }
     }
+}
+
+/// Waits out the farewell of any server that was removed since `former`. Another may join with its key
+/// meanwhile, so the members are those of the `latest` metadata.
+async fn keys_to_revoke(
+    former: Option<&Metadata>,
+    metadata: &Metadata,
+    latest: impl Future<Output = Arc<Metadata>>,
+    own: Option<&Certificate>,
+) -> Vec<PublicKey> {
+    if former.is_some_and(|former| former.removed != metadata.removed) {
+        tokio::time::sleep(FAREWELL).await;
+    }
+    let members = &latest.await.servers;
+    let unshared_key = |removed: &ServerMetadata| {
+        let certificate = certificate_of(removed)?;
+        if own.is_some_and(|own| own.key() == certificate.key())
+            || members.values().any(|other| may_share(other, removed, &certificate))
+        {
+            let endpoint = &removed.endpoint;
+            tracing::warn!(%endpoint, "a removed server's key may be shared, and is not revoked");
+            return None;
+        }
+        Some(certificate.key().clone())
+    };
+    metadata.removed.iter().filter_map(unshared_key).collect()
 }
 
 fn certificate_of(server: &ServerMetadata) -> Option<Certificate> {
@@ -58,7 +74,8 @@ fn may_share(other: &ServerMetadata, removed: &ServerMetadata, certificate: &Cer
 #[cfg(test)]
 mod tests {
     use rcgen::{CertificateParams, KeyPair};
-    use trellis_cluster::Build;
+    use trellis_cluster::{Build, ClusterId};
+    use trellis_types::ServerId;
 
     use super::*;
 
@@ -93,5 +110,37 @@ mod tests {
         for host in ["b", "a"] {
             assert!(is_spared(&KeyPair::generate().unwrap(), &server(host, None)), "{host}");
         }
+    }
+
+    /// A cluster of one server, before and after it has removed another, which is returned too.
+    fn drain() -> (Metadata, Metadata, ServerMetadata) {
+        let [kept, drained] =
+            ["a", "b"].map(|host| server(host, Some(&KeyPair::generate().unwrap())));
+        let (former, _) = Metadata::found(ClusterId(1), kept);
+        let mut metadata = former.clone();
+        metadata.removed.push(drained.clone());
+        (former, metadata, drained)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_machine_that_joins_again_during_its_farewell_keeps_its_key() {
+        let (former, metadata, drained) = drain();
+        for (joins_after, revoked) in [(FAREWELL / 2, 0), (FAREWELL * 2, 1)] {
+            let began = tokio::time::Instant::now();
+            let latest = async {
+                let mut latest = metadata.clone();
+                let has_joined = began.elapsed() > joins_after;
+                latest.servers.extend(has_joined.then(|| (ServerId(2), drained.clone())));
+                Arc::new(latest)
+            };
+            assert_eq!(keys_to_revoke(Some(&former), &metadata, latest, None).await.len(), revoked);
+        }
+    }
+
+    #[tokio::test]
+    async fn no_server_revokes_the_key_that_it_runs_with() {
+        let (_, metadata, drained) = drain();
+        let (latest, own) = (async { Arc::new(metadata.clone()) }, certificate_of(&drained));
+        assert_eq!(keys_to_revoke(None, &metadata, latest, own.as_ref()).await, []);
     }
 }

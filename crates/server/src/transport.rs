@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustls::ClientConnection;
 use rustls::server::Acceptor;
+use rustls::{ClientConnection, CommonState};
 use socket2::SockRef;
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
@@ -69,13 +69,18 @@ pub struct Accepted {
 #[derive(Clone)]
 pub struct Transport {
     identity: Option<Arc<Identity>>,
-    /// For the key of each server that has called, or has been revoked.
+    /// For the key of each server that has had a connection, or has been revoked.
     revocations: Arc<Mutex<BTreeMap<PublicKey, CancellationToken>>>,
+    next_revocation: Arc<Mutex<CancellationToken>>,
 }
 
 impl Transport {
     pub fn new(identity: Option<Identity>) -> Self {
-        Self { identity: identity.map(Arc::new), revocations: Arc::default() }
+        Self {
+            identity: identity.map(Arc::new),
+            revocations: Arc::default(),
+            next_revocation: Arc::default(),
+        }
     }
 
     pub fn certificate(&self) -> Option<Arc<[u8]>> {
@@ -88,16 +93,26 @@ impl Transport {
         if let Some(identity) = self.identity.as_ref().filter(|_| !revocation.is_cancelled()) {
             identity.revoke(key);
             revocation.cancel();
+            std::mem::take(&mut *self.next_revocation.lock()).cancel();
         }
     }
 
     /// For a connection with another server: what is cancelled when it must end.
     pub fn revocation(&self, stream: &Stream) -> CancellationToken {
         let Either::Right(tls) = stream else { return CancellationToken::new() };
-        let shown = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let caller = shown.and_then(|der| Certificate::parse(der));
+        self.revocation_of_session(tls.get_ref().1)
+    }
+
+    pub fn revocation_of_session(&self, session: &CommonState) -> CancellationToken {
+        let shown = session.peer_certificates().and_then(<[_]>::first);
+        let peer = shown.and_then(|der| Certificate::parse(der));
         // A child has its own lock, so the threads that poll it do not contend.
-        caller.map(|caller| self.revocation_of(caller.key()).child_token()).unwrap_or_default()
+        peer.map(|peer| self.revocation_of(peer.key()).child_token()).unwrap_or_default()
+    }
+
+    /// What the next revocation cancels. It is for a gRPC channel, which does not tell its peer's key.
+    pub fn next_revocation(&self) -> CancellationToken {
+        self.next_revocation.lock().clone()
     }
 
     fn revocation_of(&self, key: &PublicKey) -> CancellationToken {

@@ -1,13 +1,13 @@
 //! What servers have used of their machines, as the kernel and the search threads count it.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::fs;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Empty, Times, Usage};
@@ -69,7 +69,7 @@ fn written_bytes() -> Option<u64> {
 /// gRPC connections for fetching other servers' usage and matches. Usage is not part of the node's status,
 /// because the node does no I/O and cannot measure its process.
 #[derive(Default)]
-pub struct UsageClients(Mutex<BTreeMap<String, Channel>>);
+pub struct UsageClients(Mutex<BTreeMap<String, (Channel, CancellationToken)>>);
 
 impl UsageClients {
     pub async fn usage(&self, transport: &Transport, url: &str) -> Option<Usage> {
@@ -78,10 +78,12 @@ impl UsageClients {
     }
 
     pub fn client(&self, transport: &Transport, url: &str) -> Option<TrellisClient<Channel>> {
-        Some(TrellisClient::new(match self.0.lock().entry(url.to_owned()) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(entry) => entry.insert(transport.grpc(url).ok()?.connect_lazy()).clone(),
-        }))
+        let mut channels = self.0.lock();
+        if channels.get(url).is_none_or(|(_, revocation)| revocation.is_cancelled()) {
+            let channel = transport.grpc(url).ok()?.connect_lazy();
+            channels.insert(url.to_owned(), (channel, transport.next_revocation()));
+        }
+        Some(TrellisClient::new(channels[url].0.clone()))
     }
 
     async fn answer<T>(

@@ -166,7 +166,7 @@ pub fn dial(endpoint: &str, transport: &Transport) -> io::Result<Socket> {
     let tls = transport.protect_blocking(&mut stream);
     let tls = tls.inspect_err(|error| report_if_refused(peer, error))?;
     stream.set_nonblocking(true)?;
-    Ok(Socket::new(stream, tls.map(Into::into)))
+    Ok(Socket::new(stream, tls.map(Into::into), transport))
 }
 
 /// Reports TLS errors, such as a rejected certificate. Other errors mean that the peer is down,

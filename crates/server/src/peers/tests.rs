@@ -32,7 +32,7 @@ impl End {
         self.peers.flush();
         while let Ok((stream, _)) = self.listener.accept() {
             stream.set_nonblocking(true).unwrap();
-            self.peers.accept(Socket::new(stream, None));
+            self.peers.accept(Socket::new(stream, None, &Transport::new(None)));
         }
         for event in self.peers.inbox.take() {
             if let InboxEvent::Dialed(token, socket) = event {

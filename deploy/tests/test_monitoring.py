@@ -4,6 +4,7 @@ import json
 import re
 import signal
 from urllib.parse import urlencode
+from urllib.request import Request
 
 from harness import ROOT, TRELLIS, eventually, fetch, is_listening, random_vectors
 
@@ -59,9 +60,29 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
     # These depend on how busy the host is.
     of_speed = {"TrellisSearchesSlow", "TrellisBusy"}
     eventually(lambda: alerts() <= of_speed)
+
+    def post(verb, **body):
+        url = f"{cluster.urls[0]}/v1/collections/busy/{verb}"
+        return fetch(Request(url, json.dumps(body).encode(), {"Content-Type": "application/json"}))
+
+    # Callers' mistakes raise nothing. The last write shows when they have been scraped and judged.
+    failing = {"TrellisSearchesIncomplete", "TrellisWritesNotSaved"}
+    assert not post("search", id=999) and not post("search", vector=[0])
+    post("upsert", points=[{"id": 1, "vector": [0]}])
+    assert post("upsert", points=[{"id": 1, "vector": [0] * 8}])
+    eventually(lambda: by_collection('writes_total{outcome="saved"} offset 3s').get("busy") == 31)
+    assert not alerts() & failing
+
     for server in [1, 2]:
         cluster.signal(server, signal.SIGKILL)
     eventually(lambda: outage <= alerts())
+
+    def are_failures_noticed():
+        post("search", vector=[0] * 8)
+        post("upsert", points=[{"id": 1, "vector": [0] * 8}])
+        return failing | outage <= alerts()
+
+    eventually(are_failures_noticed)
 
     # An empty server that waits to join is scraped, and must not make a total outage look over.
     cluster.signal(0, signal.SIGKILL)

@@ -430,7 +430,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-707-trusted-too-long.md](bug-707-trusted-too-long.md): a drained server stayed trusted, and `LocalClient` was open to every local user.
 - [bug-709-authorities-read-once.md](bug-709-authorities-read-once.md): a change of authority cut off running clients.
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
-- [bug-712-no-erasure-before-admission.md](bug-712-no-erasure-before-admission.md): a server that waits for a witness erases nothing (open).
+- [bug-711-centroids-and-frames.md](bug-711-centroids-and-frames.md): centroids and frames gave deleted vectors away (partly open).
+- [bug-712-no-erasure-before-admission.md](bug-712-no-erasure-before-admission.md): a server that waited for a witness erased nothing.
+- [leads-on-operations.md](leads-on-operations.md): what became of the suspicions about the chart, the unit and recoveries.
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

@@ -9,9 +9,17 @@ seconds, since the drained server has yet to hear that it may exit.
 Equal keys alone would not show that a certificate is shared: half way through a renewal, only the drained server may have the new one, and the others would then be
 locked out. So a certificate that names another server's host counts as shared too.
 
-*Left:* shared certificates, as in the Helm chart; those of servers drained before format 8; and a server's earlier ones. A server that was drained while it was down cannot be told so.
+**Connections that a server had dialled** outlived the revocation, since only accepted sockets were watched, and only when read. Now either kind fails at its next read or write.
+The cached gRPC channels are dropped at each revocation. Those of a backup or an import last until it ends.
+
+**The Helm chart's pods shared one certificate.** No server can revoke that for one holder: it is all that a joiner needs, so the drained machine cannot be told from a new one.
+With the value `certificates`, which the guide now sets, each pod has its own, and mounts no other's key.
+
+*Left:* certificates that an operator still shares; those of servers drained before format 8; and a server's earlier ones. A server that was drained while it was down cannot be told so.
 
 **`LocalClient`** now starts its servers with `--tls`, which makes a private key and certificates in their directory. A key alone would not do: without TLS, anyone may speak as a server.
 A directory from before is secured at its next start, and each start renews the certificate. *Cost:* other programs need the key and `ca.pem`.
 
-**Tests.** `a_drained_servers_certificate_is_revoked_unless_others_have_it` was written after the fix. `test_a_local_clients_cluster_is_closed_to_other_programs` was the expected failure.
+**Tests.** `a_drained_servers_certificate_is_revoked_unless_others_have_it` was written after the fix, and fails with the revocation taken out.
+So does `a_connection_that_was_dialled_carries_nothing_once_its_peer_is_revoked` without its own. Dropping the channels has no test.
+`test_a_drained_pod_has_no_key_that_is_still_trusted` runs the chart's containers as processes. `test_a_local_clients_cluster_is_closed_to_other_programs` was the expected failure.

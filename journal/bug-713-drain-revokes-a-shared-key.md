@@ -12,5 +12,5 @@ and again whenever they change, so a key that was spared is revoked once nobody 
 **Cost.** While a member that has not recorded its certificate is down, nothing is revoked, and a server that restarts does not renew earlier revocations. `revoked.pem` still holds.
 
 **Tests.** `a_key_is_spared_on_whichever_host_a_member_uses_it` and `a_key_is_spared_while_a_member_has_not_recorded_its_own` failed before the fix.
-Reading the members again, and sparing a server's own key, have no test of their own.
+`no_server_revokes_the_key_that_it_runs_with` fails without that rule.
 The finder's case now keeps serving, also after restarts, and also when only two of the four hosts share a key.

@@ -10,4 +10,5 @@
 
 *Left:* each server counts the five seconds itself. After a join just as they end, some may refuse the member until they restart. A new certificate mends that.
 
-**Test.** The finder's case was run again, and the member was ready after its restart. There is no automatic test, since the join must fall within the five seconds.
+**Test.** The finder's case was run again, and the member was ready after its restart.
+`a_machine_that_joins_again_during_its_farewell_keeps_its_key` runs in virtual time, and fails if the members are those from before the wait.

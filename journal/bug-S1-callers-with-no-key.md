@@ -66,6 +66,17 @@ A client whose address has not yet shown a key is in the same line as a flood fr
 31 of 56 failed as closed connections, and 35 of 60 at cc1b5db4. One handshake that gets through makes its address familiar.
 `known_issue_s1_hellos_from_everywhere_displace_no_client_at_a_new_address` shows it.
 
+**Queueing unfamiliar addresses in the kernel was tried** ([the patch](bug-S1-queue-unfamiliar.patch)), so that they would wait and not be displaced. A server of 256 MiB was flooded on loopback
+for 8 s, from an address for each hello, at a load average of 70 to 100 on 32 cores. Each cell is 50 calls from new addresses, in each of two runs:
+
+| Flood's sockets | Clients, as it is | With the patch | Median check of health, as it is | With the patch |
+|---|---|---|---|---|
+| 3,000 | all failed | none failed, median 4.6 s | 0.2 s | 4.5 to 4.6 s |
+| 12,000 | all failed | none failed, median 4.7 s | 0.4 s | 4.7 s |
+
+It was not kept. A check of health shows no key, so it waits behind the flood too, for longer than the chart's probe of readiness allows. The flood would then take every pod out of
+the Service, also for familiar clients. Checks of health would need a port of their own. A token in the hello was not built: the kernel's queue could not see it, and other makers' clients could not send it.
+
 **Keys at one address.** At the limit on connections, the server closed one from the address that had the most. So a read-only key could have the idle
 connections of another key at its address closed. It now takes one from the pair of address and key that has the most. That was not
 enough: a flood with an address for each connection never has the most, and closed a working client's instead. So a key with under half of an equal

@@ -1,29 +1,32 @@
-# 711: centroids and frames gave deleted vectors away (partly open)
+# 711: centroids and frames give deleted vectors away (open for centroids)
 
-**Found by** the work on [704](bug-704-hints-and-anchors.md), and an independent test of it.
+**Found by** the work on [704](bug-704-hints-and-anchors.md).
 
-**Cause.** A centroid was the exact mean of a cell's sample, so subtracting the live points left the deleted one. The mean of equal points was that point. A frame's origin was
-the median of the first upsert, which may be one vector. Neither can be replaced without moving or encoding the vectors again.
+**Cause.** A centroid is the exact mean of a cell's sample, so subtracting the live points leaves the deleted one. The mean of equal points is that point. A frame's origin was
+the median of the first upsert, which may be one vector. Neither can be replaced without moving or encoding the vectors again, so both would have to be made fit to outlive their points.
 
-**Fix.** They are made so that they may outlive their points (`vector/src/coarse.rs`).
+**Frames: mostly fixed.** An origin is now rounded by at least four times the length of what the rows differ by. It only has to take out offsets of 10,000 times that length.
+`an_origin_keeps_nothing_of_what_tells_its_rows_apart` failed before. *Left:* the large components of a lone first vector, rounded, and frames that are stored already.
 
-- A centroid is the mean of a cell's *different* points, of which there must be two. It is rounded to a grid of 8 to 16 times the pull of the farthest of them. Subtracting the others then gives
-  a worse guess than the centroid itself. Imports and revisions both do so.
-- An origin is rounded by at least four times the length of what the rows differ by. It only has to take out offsets of 10,000 times that length.
+**Centroids: tried, and undone.** In [the patch](bug-711-coarse-centroids.patch), a centroid is the mean of a cell's *different* points, of which there must be two. It is rounded to a grid of
+8 to 16 times the pull of the farthest of them, in imports and revisions. Subtracting the others then gave a worse guess than the centroid itself, and no copy of a vector became a centroid.
+The tests of imports, of nodes and of hard data on real servers passed. But six of the 237 tests of searches failed:
 
-| Option | Why not |
+| Test | With the patch | Allowed |
+|---|---|---|
+| Recall among rows with a Unix time, under `dot`, with no frame | **0.305** | 0.95 |
+| Codes scanned to link among equal points | 197,120 | 80,000 |
+| Codes for a query outside every cluster | 152,397 | 150,000 |
+| Codes scanned beside full lists | 11,586 | 10,000 |
+| Partial searches far from a lost partition | 191 of 3,712 | 5% |
+| A planted vertex is reached by its edges | not reached | |
+
+The first two have many rows that the rotation rounds to one point, and which probably need a centroid exactly there. That was not traced, nor were the others. Wrong answers are worse than this bug.
+
+| Option, not built | Why not |
 |---|---|
-| A generation after deletes | It reads every record and moves vectors, under steady deletes three times a day, and needs every partition to be up. |
+| A generation after deletes | It reads every record and moves vectors, under steady deletes three times a day. But only this would mend stored routers, and could let a centroid equal a point for as long as that lives. |
 | The anchors' coarse median | It needs 32 points, and a cell may have four in the sample. |
 | Random noise | The same input must give the same plan, so its seed would be known. |
 
-Only the chosen design was built.
-
-**Cost.** By arithmetic, a centroid of 64 sampled points moves by 4% to 7% of its cell's radius, and one of four by about the radius. Copies of one vector no longer get a cell to themselves,
-so a collection of only a few different vectors may end up in one partition.
-
-**Left.** A centroid must lie among its points, so it still shows where a crowd of nearly equal ones was. Someone who has a candidate vector and all the others may still test whether it was there.
-A frame can keep the large components of a lone first vector. Stored routers and frames are not changed. None of this has been shown to be unavoidable.
-
-**Tests.** `no_centroid_is_a_point_that_was_stored_many_times`, `subtracting_a_cells_other_points_from_its_centroid_gives_no_point_away` and
-`an_origin_keeps_nothing_of_what_tells_its_rows_apart` failed before the fix. `known_issue_711_no_centroid_is_near_a_crowd_of_nearly_equal_points` is expected to fail.
+So the bug has not been shown to be unavoidable. `known_issue_711_no_centroid_is_a_point_that_was_imported_twice` is expected to fail.

@@ -3,45 +3,12 @@
 //! A *coarse centre* is the median of a crowd, rounded to a grid whose step is between an eighth and a
 //! quarter of the crowd's spread. One point moves the median by less than a step, and the rounding
 //! adds under 1% to a point's squared distance from it.
-//!
-//! A *coarse mean* is rounded to a grid that is coarser than any one point's pull on it. Subtracting the
-//! other points from it then leaves more of the rounding than of the last point.
 
 use crate::distance::squared_distance;
-use crate::kmeans::mean;
 
 /// The fewest points of which a coarse centre is made. It stays one while half as many are left.
 pub const CROWD: usize = 32;
 const STEPS_PER_SPREAD: f32 = 4.0;
-const PULLS_PER_STEP: f64 = 8.0;
-
-/// The coarse mean of the points, of which equal ones count once. There is none unless two differ.
-pub fn coarse_mean<'a>(points: impl Iterator<Item = &'a [f32]>) -> Option<Vec<f32>> {
-    let points = Some(distinct(points)).filter(|points| points.len() > 1)?;
-    let exact = mean(points[0].len(), &points);
-    let offset = |point: &&[f32]| {
-        point.iter().zip(&exact).map(|(&x, &y)| f64::from(x - y).powi(2)).sum::<f64>()
-    };
-    let reach = (points.iter().map(offset).fold(0.0, f64::max) / exact.len() as f64).sqrt();
-    let least_step = PULLS_PER_STEP * reach / points.len() as f64;
-    Some(exact.iter().map(|&x| blurred(x.into(), least_step) as f32).collect())
-}
-
-/// The points without their repeats.
-pub fn distinct<'a>(points: impl Iterator<Item = &'a [f32]>) -> Vec<&'a [f32]> {
-    let mut points = Vec::from_iter(points);
-    let bits = |point: &'a [f32]| point.iter().map(|x| x.to_bits());
-    points.sort_unstable_by(|a, b| bits(a).cmp(bits(b)));
-    points.dedup();
-    points
-}
-
-/// Rounds to a multiple of the first power of two above `least_step`, and keeps no sign of a zero.
-pub(crate) fn blurred(x: f64, least_step: f64) -> f64 {
-    const EXPONENT: u64 = f64::INFINITY.to_bits();
-    let step = 2.0 * f64::from_bits(least_step.max(f64::MIN_POSITIVE).to_bits() & EXPONENT);
-    (x / step).round() * step + 0.0
-}
 
 /// The coarse centre of the points, of which there is at least one. If they are too few, or most are
 /// equal, it is the most central of them instead.

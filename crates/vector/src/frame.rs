@@ -8,8 +8,6 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Metric;
 
-use crate::coarse::blurred;
-
 /// A component is large if it is this many times the length of what the finer axes vary by. The
 /// rotation's rounding is then a few thousandths of that length.
 const LARGE: f64 = 1e4;
@@ -163,6 +161,13 @@ impl Frame {
         let (rotated, apart) = (0..vector.len()).partition::<Vec<_>, _>(|&at| !is_apart(at));
         rotated.into_iter().chain(apart).map(|at| vector[at] as f32).collect()
     }
+}
+
+/// Rounds to a multiple of the first power of two above `least_step`, and keeps no sign of a zero.
+fn blurred(x: f64, least_step: f64) -> f64 {
+    const EXPONENT: u64 = f64::INFINITY.to_bits();
+    let step = 2.0 * f64::from_bits(least_step.max(f64::MIN_POSITIVE).to_bits() & EXPONENT);
+    (x / step).round() * step + 0.0
 }
 
 /// One, halved so many times. It is exact, and so the same on every CPU.

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Router, Slab};
 use trellis_types::{CellId, Schema, ServerId};
-use trellis_vector::{Frame, Space, coarse_mean};
+use trellis_vector::{Frame, Space};
 
 pub use self::advance::AdvancePlan;
 use self::neighbourhood::Neighbourhoods;
@@ -42,6 +42,8 @@ const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
 const MIN_SAMPLE_ROWS: u64 = 32_768;
 const SHARE_SAMPLE_ROWS: usize = 8192;
+/// The fewest points of which a centroid is the mean.
+const FEWEST_IN_CENTROID: usize = 2;
 
 /// About how much memory a graph of this many rows takes. Clumps' anchors may add to it.
 pub fn graph_bytes(dim: usize, rows: u64) -> u64 {
@@ -94,20 +96,21 @@ pub struct Plan {
     pub placement: Vec<Vec<ServerId>>,
 }
 
-/// A router outlives its points, so each centroid becomes the [`coarse_mean`] of its cell. A cell with under
-/// two different points of the sample gets the fullest cell's centroid, or the origin. An outlier is then
-/// stored like one that was not sampled.
-fn coarsened(router: &Router, points: &[f32]) -> Router {
-    let mut cells = vec![Vec::new(); router.cell_count()];
-    for (home, point) in router.homes(points).into_iter().zip(points.chunks_exact(router.dim())) {
-        cells[home.0 as usize].push(point);
+/// A router outlives its points, so no centroid may be one of them. A cell with under two points of the
+/// sample gets the fullest cell's centroid, or the origin. An outlier is then stored like one that was
+/// not sampled.
+fn without_lone_points(router: Router, points: &[f32]) -> Router {
+    let mut sizes = vec![0; router.cell_count()];
+    router.homes(points).into_iter().for_each(|home| sizes[home.0 as usize] += 1);
+    if sizes.iter().all(|&size| size >= FEWEST_IN_CENTROID) {
+        return router;
     }
-    let means: Vec<_> = cells.par_iter().map(|cell| coarse_mean(cell.iter().copied())).collect();
+    let cells = || (0..).map(|cell| router.centroid(CellId(cell))).take(sizes.len()).zip(&sizes);
+    let is_shared = |&(_, &size): &(&[f32], &usize)| size >= FEWEST_IN_CENTROID;
     let origin = vec![0.0; router.dim()];
-    let sized =
-        means.iter().zip(&cells).filter_map(|(mean, cell)| Some((mean.as_ref()?, cell.len())));
-    let fullest = sized.max_by_key(|cell| cell.1).map_or(&origin, |cell| cell.0);
-    let centroids = means.iter().flat_map(|mean| mean.as_ref().unwrap_or(fullest));
+    let fullest =
+        cells().filter(is_shared).max_by_key(|cell| cell.1).map_or(&origin[..], |it| it.0);
+    let centroids = cells().flat_map(|cell| if is_shared(&cell) { cell.0 } else { fullest });
     Router::of_cells(router.dim(), centroids.copied().collect(), |_| false)
 }
 
@@ -151,7 +154,7 @@ impl Plan {
         };
         rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(to_point)?;
         let router = Router::train(schema.dim, &points, shape.cells.min(ids.len()));
-        let router = coarsened(&router, &points).in_frame(frame);
+        let router = without_lone_points(router, &points).in_frame(frame);
         let neighbourhoods = Neighbourhoods::of_points(&router, &points);
         drop(points);
 

@@ -11,11 +11,11 @@ use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use trellis_graph::Router;
 use trellis_types::{CellId, ServerId};
-use trellis_vector::{Clustering, Scoring, coarse_mean, distinct, kmeans, squared_distance};
+use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 
 use super::neighbourhood::Neighbourhoods;
 use super::regroup::Regrouping;
-use super::{Plan, Shape, place, zones};
+use super::{FEWEST_IN_CENTROID, Plan, Shape, place, zones};
 
 /// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
 /// outside `FITTING`, are well beyond the sizes that a revision leaves alone, so that one revision
@@ -144,7 +144,7 @@ impl Plan {
 
         let sampled =
             |members: &[u32]| members.len() as f64 * shape.cells as f64 / points.len() as f64;
-        let members = members_of(&self.router, &cells, points);
+        let members = cluster(&self.router, &cells, points).members;
         // `sizes` does not count the rows that a cell inherits from retired neighbours. The sample
         // does, but only roughly, so its estimate is discounted.
         let size = |at: usize| (sizes[at] as f64 / unit).max(sampled(&members[at]) / SPLIT_ABOVE);
@@ -162,11 +162,11 @@ impl Plan {
         // The pieces of a split cell also attract rows from the cells around them, so some need to
         // be split again.
         for round in 0..REFINING_ROUNDS {
-            for (at, members) in members_of(&self.router, &cells, points).iter().enumerate() {
-                if cells[at].is_recut
-                    && let Some(mean) = coarse_mean(chosen(members, points))
-                {
-                    cells[at].centroid = mean;
+            let Clustering { centroids, members } = cluster(&self.router, &cells, points);
+            let centroids = centroids.chunks_exact(self.router.dim());
+            for (at, (centroid, members)) in centroids.zip(&members).enumerate() {
+                if cells[at].is_recut && members.len() >= FEWEST_IN_CENTROID {
+                    cells[at].centroid.copy_from_slice(centroid);
                     if round + 1 < REFINING_ROUNDS && sampled(members) > RESPLIT_ABOVE {
                         split(&mut cells, at, sampled(members), members, points);
                     }
@@ -199,20 +199,19 @@ impl Plan {
 /// keeps the cell's number. If there are more, the cell is retired, because its slabs would be
 /// mostly free slots, with anchors that fit the remaining codes badly.
 fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &[&[f32]]) {
-    // No split can part equal points.
-    let (with_repeats, members) = (members.len(), distinct(chosen(members, points)));
-    let size = size * members.len() as f64 / with_repeats.max(1) as f64;
     let count = (size.round() as usize).min(members.len() / 2);
     if count < 2 {
         return;
     }
+    let members: Vec<_> = members.iter().map(|&at| points[at as usize]).collect();
     let pieces = kmeans(&members, count, KMEANS_ROUNDS);
     let parent = cells[at].clone();
-    let means = pieces.members.iter().filter_map(|piece| coarse_mean(chosen(piece, &members)));
-    let mut centroids = Vec::from_iter(means);
-    let distance = |centroid: &[f32]| squared_distance(centroid, &parent.centroid);
+    let centroids = pieces.centroids.chunks_exact(parent.centroid.len()).zip(&pieces.members);
+    let occupied = centroids.filter(|(_, members)| members.len() >= FEWEST_IN_CENTROID);
+    let mut centroids: Vec<&[f32]> = occupied.map(|(centroid, _)| centroid).collect();
+    let distance = |centroid| squared_distance(centroid, &parent.centroid);
     centroids.sort_by(|a, b| distance(b).total_cmp(&distance(a)));
-    let piece = |centroid| Cell { centroid, is_recut: true, ..parent };
+    let piece = |centroid: &[f32]| Cell { centroid: centroid.to_vec(), is_recut: true, ..parent };
     let is_halved = centroids.len() <= 2;
     match centroids.pop_if(|_| is_halved) {
         Some(nearest) => cells[at] = piece(nearest),
@@ -229,13 +228,9 @@ fn router_of(former: &Router, cells: &[Cell]) -> Router {
     former.with_cells(centroids_of(cells), |cell| cells[cell.0 as usize].is_retired)
 }
 
-/// For each cell, the positions of the points whose home it is.
-fn members_of(former: &Router, cells: &[Cell], points: &[&[f32]]) -> Vec<Vec<u32>> {
+/// Assigns the points to their home cells, and computes each cell's mean.
+fn cluster(former: &Router, cells: &[Cell], points: &[&[f32]]) -> Clustering {
     let router = router_of(former, cells);
     let homes: Vec<u32> = points.par_iter().map(|point| router.home(point).0).collect();
-    Clustering::new(points, centroids_of(cells), &homes).members
-}
-
-fn chosen<'a>(members: &[u32], points: &[&'a [f32]]) -> impl Iterator<Item = &'a [f32]> {
-    members.iter().map(|&at| points[at as usize])
+    Clustering::new(points, centroids_of(cells), &homes)
 }

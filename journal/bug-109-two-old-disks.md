@@ -26,8 +26,8 @@ A notary's going down or returning costs a sync.
 
 A reader who had not written the rule looked for runs that lose a write, and whose disks no power cut could have left.
 
-**One was found.** A notary whose disk hung was up, and so was never logged as absent, but a power cut took all that it had heard. Snapshots from long after the hang lost writes. A notary that has been unable to save for 2 s
-is now logged too. Test: `two_old_disks_that_knew_a_notarys_disk_to_hang_do_not_vouch_for_each_other`, seen to fail.
+**One was found.** A notary whose disk hung was up, and so was never logged as absent, but a power cut took all that it had heard. Snapshots from long after the hang lost writes. A notary whose disk is full, or has taken 2 s over a sync,
+is now logged too. At first so was one that was merely slow for 2 s, and the added syncs made a large write to slow disks miss its deadline in the simulator. Test: `two_old_disks_that_knew_a_notarys_disk_to_hang_do_not_vouch_for_each_other`, seen to fail.
 
 **The rest holds,** and so does 613's first row. Logging an absence moves a position, which the other disk saves. So of snapshots from either side of it, or of servers that were restarted one by one, the later shows the earlier to be old.
 What remains is a set of disks that agree with each other, byte for byte as after a power cut or a stop of all.

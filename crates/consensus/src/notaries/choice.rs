@@ -2,6 +2,7 @@
 //! this server wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
@@ -21,8 +22,8 @@ const BRIEF_TICKS: u32 = 2;
 /// It is logged as absent after this long, and a deputy is dropped. That is more than a power cut takes to
 /// reach every server.
 const AWAY_TICKS: u32 = 5;
-/// So is one that is up, but has been unable to save for this long.
-const UNABLE_TICKS: u32 = 20;
+/// So is one whose disk is full, or has taken this long over one sync.
+const HUNG_AFTER: Duration = Duration::from_secs(2);
 /// With nobody to take its place it is kept for this long, since it may return as another fails.
 const LONG_TICKS: u32 = 100;
 
@@ -102,8 +103,9 @@ impl Choice {
     }
 
     /// Whether a notary's disk is missing what this server does.
-    pub fn is_absent(&self, server: ServerId) -> bool {
-        self.is_away(server) || self.outage(server).unable_ticks >= UNABLE_TICKS
+    pub fn is_absent(&self, server: ServerId, peers: &Peers) -> bool {
+        self.is_away(server)
+            || peers.disk_waits().any(|(id, wait)| id == server && wait >= HUNG_AFTER)
     }
 
     fn is_away(&self, server: ServerId) -> bool {

@@ -136,7 +136,8 @@ impl Notaries {
         let was_absent =
             |id| self.committees.as_ref().is_some_and(|last| last.absent.contains(&id));
         let is_absent = |&id: &ServerId| {
-            !candidates.peers.can_save(id) && (was_absent(id) || self.choice.is_absent(id))
+            !candidates.peers.can_save(id)
+                && (was_absent(id) || self.choice.is_absent(id, candidates.peers))
         };
         // A notary misses nothing unless this server goes on without it. So of servers that stop in turn,
         // the last ones restart with no second opinion, and then give one to the others.

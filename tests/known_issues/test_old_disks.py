@@ -56,9 +56,9 @@ def test_a_partition_whose_survivor_has_no_files_is_given_up(lab):
     promised(lab.succeeds("export", "--allow-partial", "--patience-s=10", "rest.parquet"))
 
 
-@known_issue(116)
-def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files(lab):
-    lab.up(5)
+@pytest.mark.parametrize("servers", [3, 5])
+def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files(lab, servers):
+    lab.up(servers)
     lab.load(random_vectors(3000))
     holders = next(p["replicas"] for p in lab.status()["partitions"] if 2 in p["replicas"])
     lab.kill(2)
@@ -67,8 +67,9 @@ def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files(lab):
             damaged[len(damaged) // 2] ^= 1
             blob.write_bytes(damaged)
     revive_without(lab, set(holders) - {2})
-    within(20, lambda: lab.is_ready(*range(5)))
-    promised(within(10, lambda: lab.post("count", {})[1].get("count", 0) > 2900))
+    within(20, lambda: lab.is_ready(*range(servers)))
+    eventually(lambda: lab.post("count", {})[1].get("count") == 3000)
+    assert lab.succeeds("export", "all.parquet")
 
 
 def test_a_point_of_a_lost_partition_is_not_called_absent(lab):

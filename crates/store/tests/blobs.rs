@@ -46,6 +46,19 @@ proptest! {
     }
 
     #[test]
+    fn a_correction_gives_the_very_blob_or_changes_nothing(
+        bits in prop::collection::vec(prop_oneof![0..64u64, any::<u64>()], 1..6),
+    ) {
+        let (disk, blobs) = in_memory();
+        let id = blobs.write(&contents(10_000)).unwrap();
+        let sound = disk.files();
+        bits.iter().for_each(|&bit| disk.flip_bit(&id.file_name(), bit));
+        let damaged = disk.files();
+        let expected = if blobs.correct(&id).is_ok() { sound } else { damaged };
+        prop_assert!(disk.files() == expected);
+    }
+
+    #[test]
     fn a_power_cut_leaves_a_small_file_old_or_new(changes_left in 0..7u32, seed: u64) {
         let memory = MemoryDisk::new();
         let disk: Arc<dyn Disk> = Arc::new(memory.clone());
@@ -125,4 +138,21 @@ fn a_damaged_small_file_is_not_taken_for_a_missing_one() {
     write_small_file(&disk, "identity", b"server 3").unwrap();
     memory.flip_bit("identity", 8 * 25);
     assert!(matches!(read_small_file(&disk, "identity"), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_wrong_byte_in_each_block_is_corrected_wherever_it_is() {
+    for (len, step) in [(5000, 1), (300_000, 273)] {
+        let (disk, blobs) = in_memory();
+        let id = blobs.write(&contents(len)).unwrap();
+        let sound = disk.files();
+        for byte in (0..PAGE_BYTES as u64).step_by(step) {
+            for block in (0..len as u64).step_by(PAGE_BYTES) {
+                (byte % 8..8)
+                    .for_each(|bit| disk.flip_bit(&id.file_name(), 8 * (block + byte) + bit));
+            }
+            assert_eq!(blobs.correct(&id), Ok(()), "byte {byte}");
+            assert!(disk.files() == sound);
+        }
+    }
 }

@@ -155,7 +155,11 @@ impl Routers {
                         .and_then(|(present, difference)| make(&blobs, blob, &present, difference));
                     Ok(Arc::new(match made {
                         Some(router) => router,
-                        None => format::decode(&blobs.read(&blob)?)?,
+                        None => {
+                            let corrected =
+                                |_| blobs.correct(&blob).and_then(|()| blobs.read(&blob));
+                            format::decode(&blobs.read(&blob).or_else(corrected)?)?
+                        }
                     }))
                 };
                 let read = move || JobResult::Collection(id, Done::Read(blob, read()));

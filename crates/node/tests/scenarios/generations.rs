@@ -98,7 +98,7 @@ fn a_router_that_is_damaged_on_every_server_is_rewritten() {
     let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
     let name = layout.router.unwrap().file_name();
     let intact = cluster.hosts["a"].disk.files()[&name].clone();
-    cluster.hosts.values().for_each(|host| host.disk.flip_bit(&name, 800));
+    cluster.hosts.values().for_each(|host| host.disk.spoil(&name, 800));
     cluster.run_for(60);
     assert!(cluster.hosts.values().all(|host| host.disk.files()[&name] == intact));
 }

@@ -48,7 +48,7 @@ fn log_bytes(disk: &MemoryDisk) -> u64 {
 fn damage_large_blobs(disk: &MemoryDisk) {
     for (name, _) in disk.files().iter().filter(|(_, bytes)| bytes.len() > 2 * PAGE_BYTES) {
         if name.starts_with("blob-") {
-            disk.flip_bit(name, 8 * 2 * PAGE_BYTES as u64);
+            disk.spoil(name, 8 * 2 * PAGE_BYTES as u64);
         }
     }
 }
@@ -311,7 +311,7 @@ fn a_replica_with_many_damaged_segments_does_not_keep_the_log_long() {
         for (name, bytes) in disk.files() {
             let is_large = name.starts_with("blob-") && bytes.len() > 2 * PAGE_BYTES;
             if is_large && damaged.insert(name.clone()) {
-                disk.flip_bit(&name, 8 * 2 * PAGE_BYTES as u64);
+                disk.spoil(&name, 8 * 2 * PAGE_BYTES as u64);
             }
         }
     }

@@ -259,7 +259,7 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         };
         let disk = if is_restarted { cluster.kill("b") } else { cluster.hosts["b"].disk.clone() };
         assert!(!blobs(&disk).is_empty());
-        blobs(&disk).iter().for_each(|name| disk.flip_bit(name, 9));
+        blobs(&disk).iter().for_each(|name| disk.spoil(name, 9));
         if is_restarted {
             cluster.start("b", config("b"), disk);
             cluster.run_for(2);
@@ -410,7 +410,7 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
         let disk = &cluster.hosts[victim].disk;
         for blob in disk.list().unwrap().into_iter().filter(|name| name.starts_with("blob")) {
             let pages = (0..disk.open(&blob).unwrap().size_bytes().unwrap()).step_by(PAGE_BYTES);
-            pages.for_each(|offset| disk.flip_bit(&blob, 8 * offset));
+            pages.for_each(|offset| disk.spoil(&blob, 8 * offset));
         }
         for id in (0..5000).step_by(500) {
             assert_eq!(

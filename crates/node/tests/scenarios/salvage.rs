@@ -40,7 +40,7 @@ fn three_replicas_with_different_bad_blocks_repair_each_other_under_writes() {
         let disk = &cluster.hosts[server].disk;
         for blob in blobs(&cluster, server) {
             let offsets = (0..disk.open(&blob).unwrap().size_bytes().unwrap()).step_by(PAGE_BYTES);
-            offsets.skip(3 * first).step_by(11).for_each(|offset| disk.flip_bit(&blob, 8 * offset));
+            offsets.skip(3 * first).step_by(11).for_each(|offset| disk.spoil(&blob, 8 * offset));
         }
     }
 

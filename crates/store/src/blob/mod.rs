@@ -4,6 +4,7 @@
 //! A blob is a stream of bytes cut into blocks that each end in a checksum, so that any part of it
 //! can be read and trusted alone.
 
+mod correct;
 mod read;
 mod write;
 

@@ -207,6 +207,12 @@ impl MemoryDisk {
         }
     }
 
+    /// Flips that bit and the same one of the next byte, which no block's checksum can correct.
+    pub fn spoil(&self, name: &str, bit: u64) {
+        self.flip_bit(name, bit);
+        self.flip_bit(name, bit + 8);
+    }
+
     /// Makes one page of a blob read as if its write had been lost. It then holds the same page of
     /// the removed blob that began most alike, or zeroes. The position wraps around its size.
     /// Returns whether that changed the file.

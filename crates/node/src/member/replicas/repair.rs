@@ -3,7 +3,8 @@
 //! First the blob is *refetched* from a peer that has the same one. If none has, the replica takes
 //! a peer's checkpoint instead, applies its own later entries to that, and saves the result. Either
 //! way it keeps its log and its vote, so damage to blobs never costs a group its majority. If the
-//! peers are damaged too, it *salvages* from them just what its bad blocks held.
+//! peers are damaged too, it corrects flipped bits by itself, and *salvages* from them just what its
+//! other bad blocks held.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -236,8 +237,9 @@ pub fn refetch(cx: &mut MemberContext, id: PartitionId, damaged_blobs: Vec<Damag
 
 pub fn patch_open_files(cx: &mut MemberContext, id: PartitionId, damaged_blobs: Vec<DamagedBlob>) {
     let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
+    let is_alone = sound_peers(cx, id).next().is_none();
     let heal = move |(blob, open): &&DamagedBlob| {
-        is_sound(&blobs, blob)
+        (is_sound(&blobs, blob) || is_alone && blobs.correct(blob).is_ok())
             && open.as_ref().is_none_or(|open| patch(&*disk, blob, &**open).is_ok())
     };
     cx.spawn(Lane::Slow, move || {

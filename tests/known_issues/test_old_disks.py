@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+import pyarrow.parquet as pq
 import pytest
 from lab import Lab, known_issue, points, promised, run, within
 
@@ -70,6 +71,34 @@ def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files(lab, servers)
     within(20, lambda: lab.is_ready(*range(servers)))
     eventually(lambda: lab.post("count", {})[1].get("count") == 3000)
     assert lab.succeeds("export", "all.parquet")
+
+
+@pytest.mark.parametrize("can_load", [False, True])
+def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, can_load):
+    lab.up(5)
+    vectors = random_vectors(3000)
+    lab.load(vectors, "--datatype=f32", "--metric=l2", tag=[f"tag {id}." for id in range(3000)])
+    deleted = range(0, 3000, 10)
+    lab.save("delete", list(deleted))
+    assert lab.succeeds("check")
+    partition = next(p for p in lab.status()["partitions"] if 2 in p["replicas"])
+    lab.kill(*range(5), number=signal.SIGTERM)
+    for blob in lab.data(2).glob(f"blob-{partition['id']}-*"):
+        contents = blob.read_bytes()
+        if b"tag " in contents or not can_load:
+            blob.unlink()
+            blob.write_bytes(bytes(4096) + contents[4096:])
+    lab.wipe(*set(partition["replicas"]) - {2})
+    for server in range(5):
+        lab.start(server, "--revive")
+    eventually(lambda: lab.post("get", {"ids": [0]})[1].get("partial"))
+    assert lab.succeeds("export", "--allow-partial", "rest.parquet")
+    assert not lab.succeeds("export", "all.parquet")
+    rows = pq.read_table(lab.directory / "rest.parquet").to_pylist()
+    assert 0 < 2700 - len(rows) <= 4096 // (4 * vectors.shape[1])
+    for row in rows:
+        assert row["id"] not in deleted and row["vector"] == vectors[row["id"]].tolist()
+        assert f"tag {row['id']}." in str(row)
 
 
 def test_a_point_of_a_lost_partition_is_not_called_absent(lab):

@@ -37,9 +37,20 @@ const INSTALL_STEP_COST: Duration = Duration::from_micros(100);
 
 /// The protocol state, and all of the directory that is not in its table.
 #[derive(Serialize, Deserialize)]
-struct Sidecar {
-    protocol: ProtocolState,
+pub(crate) struct Sidecar {
+    pub protocol: ProtocolState,
     delta: DirectoryDelta,
+}
+
+impl Sidecar {
+    pub fn read(blobs: &Blobs, manifest: &Manifest) -> Result<Self> {
+        Ok(format::decode(&blobs.read(manifest.component(Component::Sidecar)?)?)?)
+    }
+
+    pub fn open(self, blobs: &Blobs, manifest: &Manifest) -> Result<(Directory, ProtocolState)> {
+        let table = manifest.component(Component::DirectoryTable)?;
+        Ok((Directory::open(blobs, table, self.delta)?, self.protocol))
+    }
 }
 
 impl Format for Sidecar {
@@ -99,10 +110,7 @@ impl Stored {
             let (directory, protocol) = Default::default();
             return Ok(Self { index: with_columns(index), directory, protocol });
         };
-        let table = manifest.component(Component::DirectoryTable)?;
-        let sidecar = manifest.component(Component::Sidecar)?;
-        let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
-        let directory = Directory::open(blobs, table, delta)?;
+        let (directory, protocol) = Sidecar::read(blobs, manifest)?.open(blobs, manifest)?;
         let index = with_columns(VectorIndex::load(blobs, schema, manifest)?);
         Ok(Self { index, directory, protocol })
     }

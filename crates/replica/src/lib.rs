@@ -45,6 +45,7 @@ mod message;
 mod partitions;
 mod replica;
 mod request;
+mod rescue;
 mod salvage;
 mod state;
 mod topology;
@@ -68,6 +69,7 @@ pub use request::{
     CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
     StoredVector, Wanted, Write, WriteOutcome, WritePathReply, Written,
 };
+pub use rescue::Wreck;
 pub use state::{IdPage, may_begin_a_write};
 pub use topology::{KnownPlacement, Topology};
 pub use upkeep::{Booking, COPY_COST_PER_MIB, Chore, Loads, REASSIGNMENT_COST, UpkeepBudget};

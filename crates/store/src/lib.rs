@@ -46,8 +46,8 @@ pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
     Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, Naming, OwnedRecord, PayloadWish,
-    Record, RecordHandle, Records, RecordsInRam, SegmentEntry, SegmentWriter, SlabMatches, Sought,
-    Tally, Watch, WholeRecord,
+    Record, RecordHandle, Records, RecordsInRam, Remains, SegmentEntry, SegmentWriter, SlabMatches,
+    Sought, Tally, Watch, WholeRecord,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -25,8 +25,8 @@ const MAX_BATCH_IDS: usize = 1024;
 /// A batch that fails may be too large for a slow link, so it is tried in up to this many pieces.
 const MAX_PIECES: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-const NOT_WHOLE: &str =
-    " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing.";
+const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing. \
+    If some were rescued from a damaged replica, deleted or overwritten points may be back.";
 const MAY_LACK_WRITES: &str =
     " The collection is read-only since a revival, and lacks any writes that were lost then.";
 

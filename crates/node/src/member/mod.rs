@@ -404,7 +404,7 @@ impl Member {
         known_voters::report(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.roll_call.call(cx);
-        self.replicas.give_up_unloadable(cx);
+        self.replicas.give_up_hopeless(cx);
         self.refounding.poll(cx, &self.replicas, &self.roll_call);
         self.keeper.review(cx);
         self.upgrade.finalize_when_due(cx, &mut self.changes);

@@ -8,12 +8,12 @@
 //!
 //! - The metadata begins again from that version. Only its first voter may found it, so that two
 //!   servers with the flag cannot found two groups.
-//! - A partition begins again empty, and marked as lost. It then seals its collection, whose other
-//!   partitions can be searched and exported (see `replica::leader::custodian`).
+//! - A partition begins again marked as lost. It then seals its collection, whose other partitions
+//!   can be searched and exported (see `replica::leader::custodian`). It is empty, unless a server has
+//!   rescued records from a damaged replica. That server lets no other found it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_types::{PartitionId, ServerId};
@@ -40,17 +40,21 @@ pub struct Refounding {
     awaited: BTreeSet<ServerId>,
     /// The version of the metadata that they must have.
     version: u64,
+    /// The groups that each server lacked, by its last answer.
+    lacked: BTreeMap<ServerId, Vec<PartitionId>>,
 }
 
 impl Refounding {
     pub fn new(seed: u64) -> Self {
-        Self { round: seed, suspects: BTreeMap::new(), awaited: BTreeSet::new(), version: 0 }
+        let (suspects, awaited, lacked) = Default::default();
+        Self { round: seed, suspects, awaited, version: 0, lacked }
     }
 
     /// Asks every server about the groups that have no leader, and no replica here.
     pub fn poll(&mut self, cx: &mut MemberContext, replicas: &Replicas, roll_call: &RollCall) {
         let suspects = groups_in_service(cx)
-            .filter(|&group| cx.groups.may_revive() && has_no_trace_of(cx, replicas, group));
+            .filter(|&group| cx.groups.may_revive() || replicas.rescued(group).is_some())
+            .filter(|&group| has_no_trace_of(cx, replicas, group));
         let polls = |group| (group, self.suspects.get(&group).copied().unwrap_or(0));
         self.suspects = suspects.map(polls).collect();
         let silent = std::mem::take(&mut self.awaited);
@@ -94,6 +98,10 @@ impl Refounding {
         match message {
             RefoundingMessage::Ask { round, mut groups } => {
                 groups.retain(|&group| has_no_trace_of(cx, replicas, group));
+                // Two servers with rescued records would refuse each other, so the higher one yields.
+                let refuses = |group| self.lacked.get(&from).is_some_and(|it| !it.contains(&group));
+                let may_found = |group| from == cx.me || from < cx.me && refuses(group);
+                groups.retain(|&group| replicas.rescued(group).is_none() || may_found(group));
                 if cx.has_old_log && !groups.is_empty() {
                     if round.is_multiple_of(POLLS_PER_COMPLAINT) {
                         tracing::warn!(
@@ -111,9 +119,10 @@ impl Refounding {
             }
             RefoundingMessage::Lacks { round, version, groups } if round == self.round => {
                 self.suspects.retain(|group, _| groups.contains(group));
+                self.lacked.insert(from, groups);
                 let is_current = version == self.version && version == cx.metadata.version;
                 if is_current && self.awaited.remove(&from) && self.awaited.is_empty() {
-                    self.conclude(cx, changes);
+                    self.conclude(cx, replicas, changes);
                 }
             }
             RefoundingMessage::FoundMetadata { version, founder }
@@ -127,11 +136,16 @@ impl Refounding {
     }
 
     /// Every server has answered that it lacks all of the suspects.
-    fn conclude(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
+    fn conclude(
+        &mut self,
+        cx: &mut MemberContext,
+        replicas: &Replicas,
+        changes: &mut MetadataChanges,
+    ) {
         self.suspects.values_mut().for_each(|polls| *polls += 1);
         for (group, _) in self.suspects.extract_if(.., |_, polls| *polls >= UNANIMOUS_POLLS) {
-            let Ok(mut origin) = changes::origin(cx, cx.metadata.voters(group), Bytes::new())
-            else {
+            let manifest = replicas.rescued(group).unwrap_or_default();
+            let Ok(mut origin) = changes::origin(cx, cx.metadata.voters(group), manifest) else {
                 continue;
             };
             if group == METADATA_GROUP {

@@ -1,10 +1,11 @@
-//! Every replica of a partition has bad blocks at once.
+//! Every replica of a partition has bad blocks at once, or the last one has.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Operation, Reply, Request, Write, WriteOutcome, WritePathReply};
-use trellis_store::{Disk, PAGE_BYTES};
+use trellis_node::{Config, Operation, Reply, Request, Write, WriteOutcome, WritePathReply};
+use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
 use trellis_types::{CollectionId, PointKey};
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -80,4 +81,67 @@ fn three_replicas_with_different_bad_blocks_repair_each_other_under_writes() {
     let WritePathReply::Report(report) = checked else { panic!("{checked:?}") };
     assert_eq!((report.unlisted, report.diverged_replicas), (0, 0));
     assert_eq!(cluster.warnings("a"), [""; 0]);
+}
+
+/// Revives from one replica, one of whose files is damaged. They are ranked from the largest down.
+/// Returns how many points are missing, or `None` if there is no such file.
+fn lost_in_revival(rank: usize, damage: fn(&MemoryDisk, &str, u64)) -> Option<usize> {
+    let mut cluster = Cluster::of(&SERVERS);
+    let collection = cluster.create();
+    let mut expected = BTreeMap::new();
+    // The second round's checkpoint has rows that the first deleted. The third stays in the log.
+    for (round, ids) in [0..5000, 5000..10_000, 10_000..10_100].into_iter().enumerate() {
+        expected.extend(ids.clone().map(|id| (PointKey::integer(id), id as f32)));
+        operate(&mut cluster, collection, Operation::Write(ids.clone().map(upsert).collect()));
+        cluster.run_for(5);
+        let change = |id: u64| {
+            let (deleted, overwritten) = (id.into(), (id + 10).into());
+            expected.remove(&deleted);
+            expected.insert(overwritten, -1.0);
+            let vector = vec![-1.0; settings().schema.dim];
+            [Write::Delete { id: deleted }, Write::upsert(overwritten, vector)]
+        };
+        let changes = (round as u64..ids.end).step_by(100).flat_map(change).collect();
+        operate(&mut cluster, collection, Operation::Write(changes));
+    }
+    cluster.run_for(2);
+    let mut names = blobs(&cluster, "a");
+    let [survivor, ..] = SERVERS.map(|server| cluster.kill(server));
+    let files = survivor.files();
+    names.sort_by_key(|name| std::cmp::Reverse(files[name].len()));
+    let name = names.get(rank)?;
+    damage(&survivor, name, 4 * files[name].len() as u64);
+    let damaged = survivor.files().remove(name).unwrap();
+    for (at, disk) in SERVERS.into_iter().zip([survivor.clone(), Arc::default(), Arc::default()]) {
+        let join = SERVERS.map(Into::into).into();
+        cluster.start(at, Config { join, revive: true, ..config(at) }, disk);
+    }
+    cluster.run_for(60);
+    SERVERS.iter().for_each(|server| cluster.until_ready(server));
+
+    let get = Operation::Get((0..10_100).map(PointKey::integer).collect());
+    let got = operate(&mut cluster, collection, get);
+    let WritePathReply::Found(found) = got else { panic!("{got:?}") };
+    found.iter().for_each(|point| assert_eq!(expected.remove(&point.id), Some(point.vector[0])));
+    let metadata = cluster.metadata("a");
+    match metadata.partitions.keys().any(|&id| metadata.losses(id) > 0) {
+        true => assert!(survivor.files()[&format!("kept-1-{name}")] == damaged),
+        false => assert!(expected.is_empty() && cluster.warnings("a").is_empty()),
+    }
+    Some(expected.len())
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_of_the_last_replica_costs_nothing() {
+    let lost = Vec::from_iter((0..).map_while(|rank| lost_in_revival(rank, MemoryDisk::flip_bit)));
+    assert!(lost.len() >= 4 && lost.iter().all(|&points| points == 0), "{lost:?}");
+}
+
+#[test]
+fn a_bad_block_in_any_file_of_the_last_replica_costs_only_its_own_records() {
+    let lost = Vec::from_iter((0..).map_while(|rank| lost_in_revival(rank, MemoryDisk::spoil)));
+    let in_block = trellis_store::SegmentWriter::rows_per_block(&settings().schema, false);
+    assert!(lost.len() >= 4 && lost.iter().all(|&points| points <= in_block), "{lost:?}");
+    let segments = lost.iter().filter(|&&points| points > 0).count();
+    assert!((1..=2).contains(&segments), "{lost:?}");
 }

@@ -3,7 +3,7 @@
 //! After a revival it takes no requests and no outbox messages, and asks every other partition how
 //! far that has got with this one. If none has acted on an entry that was lost, the partition
 //! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others. A
-//! partition that was founded again with nothing is sealed without asking.
+//! partition that was founded again as lost is sealed without asking.
 //!
 //! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
 //! collection can be exported, and discards the vectors that those no longer return.
@@ -132,7 +132,8 @@ impl Custodian {
             }
             RevivalMessage::Compared { revivals, .. } if revivals != self.revivals => {}
             RevivalMessage::Compared { position, .. }
-                if position.is_sealed || state.is_behind(from, &position) =>
+                if !state.is_sealed()
+                    && (position.is_sealed || state.is_behind(from, &position)) =>
             {
                 self.seal(state)
             }
@@ -228,6 +229,7 @@ impl Custodian {
         }
         if state.is_sealed() && is_due {
             self.relisting.ask(cx, state);
+            self.announce_rescue(cx, state);
         } else if !state.is_sealed() && !self.has_decided {
             self.compare(cx, state, is_due);
         }
@@ -236,8 +238,7 @@ impl Custodian {
 
     fn compare(&mut self, cx: &mut WriteContext, state: &PartitionState, may_ask: bool) {
         let (partition, revivals) = (state.partition, self.revivals);
-        let is_awaited = |other: &_| *other != partition && !self.agreed.contains(other);
-        let awaited: Vec<_> = state.layout.partitions.iter().copied().filter(is_awaited).collect();
+        let awaited = self.awaited(state);
         self.hear_of_generation(state.layout_version().generation);
         let generation = self.latest_generation;
         let lacks_generation = generation > state.layout.version.generation;
@@ -264,6 +265,24 @@ impl Custodian {
                 RevivalMessage::Compare { revivals }.send(cx, partition, other);
             }
         }
+    }
+
+    /// Rescued records have new addresses, so a directory that had gathered the old ones must begin again.
+    fn announce_rescue(&self, cx: &mut WriteContext, state: &PartitionState) {
+        if state.is_lost() && state.index.read().graph.counts().live() > 0 {
+            for other in self.awaited(state) {
+                RevivalMessage::Compare { revivals: self.revivals }.send(
+                    cx,
+                    state.partition,
+                    other,
+                );
+            }
+        }
+    }
+
+    fn awaited(&self, state: &PartitionState) -> Vec<PartitionId> {
+        let is_awaited = |other: &_| *other != state.partition && !self.agreed.contains(other);
+        state.layout.partitions.iter().copied().filter(is_awaited).collect()
     }
 
     fn hear_of_generation(&mut self, generation: u32) {

@@ -10,7 +10,7 @@ use trellis_types::format::Since;
 use trellis_types::{CellId, LayoutVersion, PartitionId, Phase};
 use trellis_vector::Frame;
 
-use super::{Handover, PartitionState};
+use super::{Handover, PartitionState, ProtocolState};
 use crate::WriteLayout;
 
 /// The layout of the last `Advance` that was applied. In the first generation the lists are empty,
@@ -53,6 +53,12 @@ impl Advance {
     }
 }
 
+impl ProtocolState {
+    pub fn layout_version(&self) -> LayoutVersion {
+        self.applied_layout.version
+    }
+}
+
 impl PartitionState {
     pub(super) fn advance(&mut self, Advance { applied_layout, opened, frame }: Advance) {
         if applied_layout.version <= self.layout_version() {
@@ -70,7 +76,7 @@ impl PartitionState {
     }
 
     pub fn layout_version(&self) -> LayoutVersion {
-        self.protocol.applied_layout.version
+        self.protocol.layout_version()
     }
 
     /// The partition that stores `cell`. This is the same on every replica, because no command

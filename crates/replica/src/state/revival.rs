@@ -39,7 +39,7 @@ pub(crate) struct Revivals {
 pub(crate) struct Seal {
     /// The partition may have lost entries itself, so its directory may lack ids that exist.
     pub is_behind: bool,
-    /// The partition lost all of its replicas, and was founded again with nothing.
+    /// The partition lost all of its replicas, and was founded again with at most the records [rescued](crate::rescue) from the last.
     pub is_lost: bool,
 }
 

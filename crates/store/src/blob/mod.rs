@@ -182,6 +182,15 @@ impl Blobs {
 
     /// Checks that the file has the right size. [`Blob::verify`] checks its contents.
     pub fn open(&self, id: &BlobId) -> Result<Blob> {
+        let blob = self.open_of_any_size(id)?;
+        if blob.file().size_bytes()? != id.blocks() * id.block_bytes() as u64 {
+            return Err(Error::bad_blob(id, "the file has the wrong size"));
+        }
+        Ok(blob)
+    }
+
+    /// Opens even a file that has been cut short. The blocks that it lacks are bad.
+    pub(crate) fn open_of_any_size(&self, id: &BlobId) -> Result<Blob> {
         Blob::open(&*self.disk, id)
     }
 

@@ -22,9 +22,6 @@ impl Blob {
             Error::Missing(_) => Error::bad_blob(id, "the file is missing"),
             other => other,
         })?;
-        if file.size_bytes()? != id.blocks() * id.block_bytes() as u64 {
-            return Err(Error::bad_blob(id, "the file has the wrong size"));
-        }
         Ok(Self { id: *id, file })
     }
 

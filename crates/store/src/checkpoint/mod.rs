@@ -106,13 +106,12 @@ impl IndexCheckpoint {
 impl VectorIndex {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
-        let components = manifest.components.iter().map(|(_, blob)| blob);
-        let unlabelled = manifest.layers.iter().chain(components).map(|&id| (id, 0));
+        let unlabelled = manifest.components.iter().map(|&(_, id)| (id, 0));
         let segments = manifest.segments.iter().map(|entry| (entry.blob, entry.label()));
         for (id, label) in unlabelled.chain(segments) {
             blobs.open(&id)?.verify_if_salt_is_weak(label)?;
         }
-        let graph = layer::read(blobs, &manifest.layers, schema.dim)?;
+        let graph = read_graph(blobs, manifest, schema.dim)?;
         let records = Records::open(blobs, schema, &manifest.segments)?;
         if live_vertices(&graph).any(|(_, place)| !records.holds(place)) {
             return Err(Error::bad_blob(&manifest.layers[0], "a live vertex has no record"));
@@ -145,6 +144,11 @@ impl VectorIndex {
         let (outline, live) = (Outline::of(&self.graph), self.graph.counts().live());
         IndexCapture { options, outline, live, saved, records, listing, image }
     }
+}
+
+pub(crate) fn read_graph(blobs: &Blobs, manifest: &Manifest, dim: usize) -> Result<Graph> {
+    manifest.layers.iter().try_for_each(|id| blobs.open(id)?.verify_if_salt_is_weak(0))?;
+    layer::read(blobs, &manifest.layers, dim)
 }
 
 impl IndexCapture {

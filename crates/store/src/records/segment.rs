@@ -69,7 +69,10 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(super) fn open(blobs: &Blobs, schema: &Schema, entry: &SegmentEntry) -> Result<Arc<Self>> {
-        let blob = blobs.open(&entry.blob)?;
+        Self::new(blobs.open(&entry.blob)?, schema, entry)
+    }
+
+    pub(super) fn new(blob: Blob, schema: &Schema, entry: &SegmentEntry) -> Result<Arc<Self>> {
         let layout = SegmentLayout::of(schema, entry.is_extended);
         let blocks = entry.rows.div_ceil(layout.block_rows);
         if entry.blob.block_bytes() != usize::from(layout.block_pages) * PAGE_BYTES

@@ -149,7 +149,7 @@ impl Replicas {
             return false;
         }
         self.founded.insert(id, origin.losses);
-        if cx.groups.create(id, &origin.initial_members, origin.manifest.clone()) {
+        if create_group(cx, id, origin) {
             tracing::info!(partition = %id, "starting the replica without its files, to vote");
             let first = cx.groups.checkpoints().filter(|&(group, _)| group == id);
             self.all.extend(first.map(|(_, at)| (id, LocalReplica::on_disk(id, at))));
@@ -209,9 +209,7 @@ impl Replicas {
         match arrival {
             Arrival::First(origin) => {
                 self.founded.insert(id, origin.losses);
-                let revivals = if origin.losses > 0 { Refounded::FROM_NOTHING } else { 0 };
-                let after = Refounded { number: origin.losses, revivals };
-                cx.groups.create_again(id, &origin.initial_members, origin.manifest.clone(), after)
+                create_group(cx, id, &origin)
             }
             Arrival::Snapshot(snapshot) => {
                 let index = snapshot.checkpoint.index;
@@ -224,4 +222,10 @@ impl Replicas {
             }
         }
     }
+}
+
+fn create_group(cx: &mut MemberContext, id: PartitionId, origin: &PartitionOrigin) -> bool {
+    let revivals = if origin.losses > 0 { Refounded::FROM_NOTHING } else { 0 };
+    let after = Refounded { number: origin.losses, revivals };
+    cx.groups.create_again(id, &origin.initial_members, origin.manifest.clone(), after)
 }

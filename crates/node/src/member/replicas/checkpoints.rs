@@ -210,7 +210,10 @@ impl Replicas {
                 if !checkpoints.has_erased {
                     keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
                 }
+            } else if cx.metadata.losses(owner) > 0 {
+                keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
             }
+            keep.extend(self.rescued(owner).iter().flat_map(|manifest| blobs_of(manifest)));
             let remove = move || JobResult::Replica(owner, Done::Collected(blobs.retain(keep)));
             cx.spawn(Lane::Transfer, remove);
         }

@@ -8,6 +8,7 @@ mod arrival;
 mod checkpoints;
 mod repair;
 mod replica;
+mod rescue;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ pub struct Replicas {
     arriving_bytes: BTreeMap<PartitionId, u64>,
     /// The partitions whose files have been removed, to make room for an arrival that has yet to end.
     emptied: BTreeSet<PartitionId>,
+    rescued: BTreeMap<PartitionId, rescue::Rescued>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
     /// Whether the disk was full when the next checkpoint was last chosen.
@@ -69,6 +71,8 @@ enum FileTask {
     Collect,
     /// Replacing damaged blobs.
     Refetch,
+    /// Saving the sound records of a replica that has been given up.
+    Rescue,
 }
 
 /// The steps of file tasks, each of which is a job or a fetch.
@@ -82,6 +86,7 @@ pub enum Done {
     Refetched(Vec<DamagedBlob>),
     /// Whether every file is now sound.
     Patched(bool),
+    Rescued(Result<Option<Manifest>, Error>),
 }
 
 /// Whose checkpoint is being read.
@@ -184,6 +189,7 @@ impl Replicas {
             }
             Done::Examined(damaged_blobs) => repair::refetch(cx, id, damaged_blobs),
             Done::Refetched(damaged_blobs) => repair::patch_open_files(cx, id, damaged_blobs),
+            Done::Rescued(outcome) => self.handle_rescued(cx, id, outcome),
             Done::Patched(is_sound) => self.all.get_mut(&id)?.handle_refetched(cx, is_sound),
         }
         self.take_waiting_offer(cx, id);
@@ -230,10 +236,10 @@ impl Replicas {
         }
     }
 
-    /// Whether a replica is arriving, or is yet to be created here.
+    /// Whether a replica is arriving or being rescued, or is yet to be created here.
     pub fn may_start(&self, cx: &MemberContext, id: PartitionId) -> bool {
         let origin = cx.metadata.partitions.get(&id).and_then(|p| p.origin.as_ref());
-        self.file_tasks.get(&id) == Some(&FileTask::Arrive)
+        matches!(self.file_tasks.get(&id), Some(FileTask::Arrive | FileTask::Rescue))
             || origin.is_some_and(|origin| self.is_to_found(cx, id, origin))
     }
 

@@ -10,12 +10,10 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::planner::ClusterHealth;
 use trellis_store::{BlobId, Blobs, Disk, Error, File, Pages};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::arrival::Arrival;
-use super::replica::Presence;
 use super::{Done, FileTask, LocalReplica, Replicas};
 use crate::Lane;
 use crate::job::JobResult;
@@ -28,8 +26,7 @@ use crate::wire::{Message, PeerCheckpointMessage};
 const FIRST_REFETCH_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_REFETCH_PAUSE: Duration = Duration::from_secs(16);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How long a revived group's replica that cannot be loaded looks for help, before it is given up.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+const LASTING_REFETCHES: u32 = 4;
 const PATCH_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
@@ -39,9 +36,11 @@ pub struct Damage {
     /// did not help, so the replica asks for a peer's checkpoint instead.
     refetch_at: Moment,
     refetch_pause: Duration,
+    /// How many refetches in a row have left a file damaged.
+    failed_refetches: u32,
     ask_at: Moment,
     /// Since when the replica has been in the way of a revival.
-    hopeless_since: Option<Moment>,
+    pub(super) hopeless_since: Option<Moment>,
 }
 
 impl Damage {
@@ -52,6 +51,15 @@ impl Damage {
 
     pub fn is_known(&self) -> bool {
         self.is_known
+    }
+
+    pub(super) fn has_outlasted_a_refetch(&self) -> bool {
+        self.is_known && !self.refetch_pause.is_zero()
+    }
+
+    /// Whether it has been found too often to be a passing read error.
+    pub(super) fn is_lasting(&self) -> bool {
+        self.failed_refetches >= LASTING_REFETCHES
     }
 }
 
@@ -102,28 +110,6 @@ impl Replicas {
                 examine(cx, id, replica.checkpoints.blobs());
             } else if cx.now >= replica.damage.ask_at {
                 replica.ask_for_peer_checkpoint(cx);
-            }
-        }
-    }
-
-    /// Under `--revive`, sets aside a replica that has revived its group, and that no peer can give a state to.
-    /// The group then goes on from the next best survivor, or is [given up](crate::member::refounding).
-    pub fn give_up_unloadable(&mut self, cx: &mut MemberContext) {
-        for (&id, replica) in &mut self.all {
-            let is_hopeless = cx.groups.may_revive()
-                && cx.groups.revivals(id) > 0
-                && cx.leads(id)
-                && replica.presence() == Presence::OnDisk
-                && replica.damage.is_known
-                && !replica.damage.refetch_pause.is_zero()
-                && !may_get_help(cx, id);
-            let since = &mut replica.damage.hopeless_since;
-            *since = is_hopeless.then(|| since.unwrap_or(cx.now));
-            if since.is_some_and(|since| cx.now >= since + GIVE_UP_AFTER)
-                && !self.file_tasks.contains_key(&id)
-            {
-                tracing::error!(partition = %id, "no server has this replica's files, so it is set aside");
-                cx.groups.retire(id);
             }
         }
     }
@@ -183,6 +169,7 @@ impl LocalReplica {
         damage.refetch_pause =
             (2 * damage.refetch_pause).clamp(FIRST_REFETCH_PAUSE, LONGEST_REFETCH_PAUSE);
         damage.refetch_at = cx.now + damage.refetch_pause;
+        damage.failed_refetches = if is_sound { 0 } else { damage.failed_refetches + 1 };
         if is_sound {
             tracing::info!(partition = %self.id, "the replica's files are sound again");
             damage.is_known = false;
@@ -203,17 +190,6 @@ pub(super) fn sound_peers(
         cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
     };
     cx.servers_serving(partition).filter(|&server| server != cx.me).filter(is_sound)
-}
-
-/// Whether a peer has a state in memory, or may be loading one.
-fn may_get_help(cx: &MemberContext, partition: PartitionId) -> bool {
-    let is_loading = |&server: &ServerId| {
-        let condition = cx.liveness.condition(server).filter(|_| cx.liveness.is_up(server));
-        condition
-            .is_some_and(|c| c.unloaded.contains(&partition) && !c.damaged.contains(&partition))
-    };
-    let mut peers = cx.metadata.servers.keys().filter(|&&server| server != cx.me);
-    peers.any(|server| cx.serves(*server, partition) || is_loading(server))
 }
 
 /// Finds the damaged blobs. This is the first step of refetching, and is followed by [`refetch`]

@@ -19,6 +19,9 @@ pub struct LocalReplica {
     pub id: PartitionId,
     pub checkpoints: Checkpoints,
     pub damage: Damage,
+    /// It has been its group's only voter since a revival. Damage may show only as it is copied, which
+    /// can be long after `--revive` has lapsed.
+    pub(super) is_sole_survivor: bool,
     presence: Presence,
     /// Committed entries for a state that is not in memory yet: the replica's own, or a peer's that
     /// is to replace it. In the first case they cost little, since Raft keeps them anyway until the
@@ -175,6 +178,10 @@ impl LocalReplica {
         covered.is_some_and(|(after, status)| (after..=status.applied).contains(&index))
             && self.damage.is_known()
             && !(self.leads && self.is_current())
+    }
+
+    pub(super) fn backlog_entries(&self) -> Vec<Bytes> {
+        self.backlog.iter().map(|(_, entry)| entry.clone()).collect()
     }
 
     pub(super) fn backlog_bytes(&self) -> u64 {

@@ -1,0 +1,109 @@
+//! Rescues the sound records of a partition's last replica, which is damaged beyond repair.
+//!
+//! They become the first checkpoint of the partition when it is founded again as lost. That needs no
+//! edges, directory or protocol state: a lost partition is never searched, and its sealed collection
+//! works out its directories from the records (see `leader::relisting`).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use trellis_store::{Blobs, Manifest, Record, Remains, Result, VectorIndex};
+use trellis_types::{Address, CellId, PartitionId, PointKey};
+
+use crate::WriteLayout;
+use crate::checkpoint::{Sidecar, complete_first_checkpoint};
+use crate::state::{DirectoryLookup, OutboxMessage, PartitionCommand};
+
+/// What there is of a damaged replica.
+pub enum Wreck {
+    Loaded(Box<VectorIndex>),
+    /// A checkpoint that cannot be loaded, and the entries that follow it.
+    OnDisk {
+        manifest: Bytes,
+        entries: Vec<Bytes>,
+    },
+}
+
+impl Wreck {
+    /// Writes the checkpoint, blocking on the disk. There is none if no record is left.
+    pub fn rescue(
+        self,
+        blobs: &Blobs,
+        layout: &WriteLayout,
+        partition: PartitionId,
+    ) -> Result<Option<Manifest>> {
+        let remains = match self {
+            Self::Loaded(index) => Remains::of(&index),
+            Self::OnDisk { manifest, entries } => {
+                read(blobs, layout, partition, &Manifest::decode(&manifest)?, &entries)?
+            }
+        };
+        tracing::warn!(%partition, "{} records of the damaged replica can be read", remains.count());
+        let cells = (0..layout.owners.len() as u32).map(CellId);
+        let cells = Vec::from_iter(cells.filter(|&cell| layout.owner(cell) == partition));
+        if remains.count() == 0 || cells.is_empty() {
+            return Ok(None);
+        }
+        let index = remains.save(blobs, &cells, |stored| layout.space.point_of_stored(stored))?;
+        complete_first_checkpoint(blobs, index, None::<(PointKey, Address)>).map(Some)
+    }
+}
+
+fn read(
+    blobs: &Blobs,
+    layout: &WriteLayout,
+    partition: PartitionId,
+    manifest: &Manifest,
+    entries: &[Bytes],
+) -> Result<Remains> {
+    let mut remains = Remains::read(blobs, layout.space.schema(), manifest);
+    // The number of each partition's next message. A log may have a message more than once.
+    let mut expected = BTreeMap::new();
+    if let Ok(sidecar) = Sidecar::read(blobs, manifest) {
+        let mailboxes = &sidecar.protocol.mailboxes;
+        expected.extend(layout.partitions.iter().map(|&from| (from, mailboxes.expected(from))));
+        // In another layout, the directory may have had another share of the ids.
+        let has_same_share =
+            layout.version.is_stable() && sidecar.protocol.layout_version() == layout.version;
+        if has_same_share && let Ok((directory, protocol)) = sidecar.open(blobs, manifest) {
+            let may_list = |id, revision| {
+                let listed = match directory.lookup(id) {
+                    DirectoryLookup::Known(listed) => Ok(listed),
+                    DirectoryLookup::OnDisk(table) => table.find(id),
+                };
+                !listed.is_ok_and(|listed| listed.is_none_or(|entry| entry.version > revision))
+            };
+            remains.retain(|id, revision| {
+                layout.directory_owner(id) != partition
+                    || protocol.intents.contains_key(&id)
+                    || may_list(id, revision)
+            });
+        }
+    }
+    for entry in entries {
+        for command in PartitionCommand::decode_entry(entry)? {
+            if let PartitionCommand::Deliver { from, batch } = command {
+                let next = expected.entry(from).or_insert(batch.first);
+                for message in batch.skip_to(*next).messages {
+                    *next += 1;
+                    apply(&mut remains, message);
+                }
+            }
+        }
+    }
+    Ok(remains)
+}
+
+/// Does to the records what delivering the message does. It goes by ids, since addresses need the graph.
+fn apply(remains: &mut Remains, message: OutboxMessage) {
+    match message {
+        OutboxMessage::Put(put) => {
+            remains.add(Record::new(put.id, put.version, &put.vector, &put.payload))
+        }
+        OutboxMessage::Amend { record, .. } => remains.add(record.as_record()),
+        OutboxMessage::Remove { id, .. } | OutboxMessage::Supersede { id, .. } => {
+            remains.remove(id)
+        }
+        _ => {}
+    }
+}

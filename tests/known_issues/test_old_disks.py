@@ -101,6 +101,21 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, 
         assert f"tag {row['id']}." in str(row)
 
 
+@known_issue(116)
+def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_log(lab):
+    lab.up(3)
+    lab.load(random_vectors(3000))
+    lab.kill(2)
+    lab.wipe(0, 1)
+    for file in lab.data(2).glob("log-0*"):
+        damaged = bytearray(file.read_bytes())
+        damaged[8] ^= 1
+        file.write_bytes(damaged)
+    for server in range(3):
+        lab.start(server, "--revive")
+    promised(within(20, lambda: lab.post("count", {})[1].get("count") == 3000))
+
+
 def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
     lab.up(5)
     lab.load(random_vectors(3000))

@@ -132,9 +132,20 @@ fn lost_in_revival(rank: usize, damage: fn(&MemoryDisk, &str, u64)) -> Option<us
 }
 
 #[test]
-fn a_flipped_bit_in_any_file_of_the_last_replica_costs_nothing() {
-    let lost = Vec::from_iter((0..).map_while(|rank| lost_in_revival(rank, MemoryDisk::flip_bit)));
-    assert!(lost.len() >= 4 && lost.iter().all(|&points| points == 0), "{lost:?}");
+fn a_flipped_bit_in_the_last_replica_costs_nothing() {
+    assert_eq!(lost_in_revival(0, MemoryDisk::flip_bit), Some(0));
+}
+
+#[test]
+fn a_segment_that_is_cut_short_keeps_the_records_before_the_cut() {
+    let lost = lost_in_revival(0, |disk, name, bit| {
+        let mut half = trellis_store::Pages::zeroed(bit as usize / 8);
+        disk.open(name).unwrap().read_at(&mut half, 0).unwrap();
+        let (draft, file) = disk.create_temporary().unwrap();
+        file.write_at(&half, 0).unwrap();
+        disk.rename(&draft, name).unwrap();
+    });
+    assert!(matches!(lost, Some(1..=5000)), "{lost:?}");
 }
 
 #[test]

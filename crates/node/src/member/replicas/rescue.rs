@@ -92,10 +92,6 @@ impl Replicas {
     pub fn rescued(&self, id: PartitionId) -> Option<Bytes> {
         self.rescued.get(&id).map(|rescued| rescued.manifest.clone())
     }
-
-    pub fn has_rescued(&self) -> bool {
-        !self.rescued.is_empty()
-    }
 }
 
 fn is_sole_voter(cx: &MemberContext, id: PartitionId) -> bool {

@@ -33,6 +33,7 @@ block in a segment or its directory's table did load, but could never be copied 
 refetches. It used to go on serving its other records as the only replica. No format changed.
 
 **Tests.** On real processes, `test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files` and `test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks`.
+Both failed without the fix. In the second, 344 of 2,700 points were lost, where a block holds at most 128.
 `a_bad_block_in_any_file_of_the_last_replica_costs_only_its_own_records`, its two neighbours and the store's tests of correction were written after the fix, and not run without it.
 Older scenarios that flipped one bit to make a bad block now flip two bytes (`MemoryDisk::spoil`), or they would no longer reach the repairs that they test.
 `test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_log` is expected to fail.

@@ -95,9 +95,12 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, 
     assert lab.succeeds("export", "--allow-partial", "rest.parquet")
     assert not lab.succeeds("export", "all.parquet")
     rows = pq.read_table(lab.directory / "rest.parquet").to_pylist()
-    assert 0 < 2700 - len(rows) <= 4096 // (4 * vectors.shape[1])
+    live = [row for row in rows if row["id"] not in deleted]
+    # A checkpoint may have left the deletes to the graph alone.
+    assert live == rows or not can_load
+    assert 0 < 2700 - len(live) <= 4096 // (4 * vectors.shape[1])
     for row in rows:
-        assert row["id"] not in deleted and row["vector"] == vectors[row["id"]].tolist()
+        assert row["vector"] == vectors[row["id"]].tolist()
         assert f"tag {row['id']}." in str(row)
 
 

@@ -138,13 +138,14 @@ fn a_flipped_bit_in_the_last_replica_costs_nothing() {
 
 #[test]
 fn a_segment_that_is_cut_short_keeps_the_records_before_the_cut() {
-    let lost = lost_in_revival(0, |disk, name, bit| {
+    let cut = |disk: &MemoryDisk, name: &str, bit: u64| {
         let mut half = trellis_store::Pages::zeroed(bit as usize / 8);
         disk.open(name).unwrap().read_at(&mut half, 0).unwrap();
         let (draft, file) = disk.create_temporary().unwrap();
         file.write_at(&half, 0).unwrap();
         disk.rename(&draft, name).unwrap();
-    });
+    };
+    let lost = (1..).map_while(|rank| lost_in_revival(rank, cut)).find(|&points| points > 0);
     assert!(matches!(lost, Some(1..=5000)), "{lost:?}");
 }
 

@@ -5,7 +5,7 @@
 //! own cells score better. A blend of two vectors has one of them just there. So a search reflects the centre of
 //! its results in the query, and scans the cells in which that point would be saved.
 
-use trellis_types::CellId;
+use trellis_types::{CellId, Phase};
 use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
@@ -58,7 +58,9 @@ impl Walk<'_, '_> {
         };
         let (count, mut homes) =
             ((factor * self.notes.counts.rules.far_side_cells) as usize, Vec::new());
-        for router in layout.former.iter().map(|former| &former.router).chain([&layout.router]) {
+        // New cells are empty while they are being prepared, and their partitions may not serve yet.
+        let latest = (layout.version.phase != Phase::Preparing).then_some(&layout.router);
+        for router in layout.former.iter().map(|former| &former.router).chain(latest) {
             let mut nearest = router.nearest(Scoring::L2, &side.reflection, count);
             // A far side that shares a cell with the results needs no other, and none if they surround the query.
             if nearest.first().is_some_and(|home| self.has_result_in(home.0)) {

@@ -284,7 +284,9 @@ impl MetadataChanges {
         for (&ticket, proposal) in &mut self.proposals {
             let is_due = proposal.sent_at.is_none_or(|at| cx.now >= at + REPEAT_AFTER);
             if is_due && !proposal.is_held && proposal.decided.is_none() {
-                proposal.sent_at = Some(cx.now);
+                if proposal.sent_at.replace(cx.now).is_none() {
+                    proposal.refresh_origin(cx);
+                }
                 let propose = MetadataMessage::Propose(ticket, proposal.command.clone());
                 cx.send(leader, Message::Metadata(propose));
             }
@@ -338,6 +340,17 @@ impl Proposal {
             MetadataCommand::Create { settings, placement, .. }
             | MetadataCommand::CreateNew { settings, placement, .. } => Some((settings, placement)),
             _ => None,
+        }
+    }
+
+    /// Gives a create its servers' present incarnations. While it waited, a disk may have been found old
+    /// or mounted at last, and a group that begins with two members that have ended never has a leader.
+    fn refresh_origin(&mut self, cx: &MemberContext) {
+        if let MetadataCommand::Create { placement, origin: first, .. }
+        | MetadataCommand::CreateNew { placement, origin: first, .. } = &mut self.command
+            && let Ok(current) = origin(cx, placement, Bytes::new())
+        {
+            *first = current;
         }
     }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, WriteOutcome};
+use trellis_node::{Config, Input, Reply, Request, RequestId, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
 
-use crate::cluster::{Cluster, config, upsert};
+use crate::cluster::{Cluster, config, settings, upsert};
 
 const ALL: [&str; 3] = ["a", "b", "c"];
 
@@ -94,6 +94,29 @@ fn a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk() {
     }
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("b", collection), [1, 2]);
+}
+
+#[test]
+fn a_create_that_waits_for_a_volume_to_be_mounted_makes_a_collection_that_works() {
+    let mut cluster = Cluster::of(&ALL);
+    cluster.run_for(3);
+    let (behind, old) = (cluster.kill("c"), cluster.hosts["a"].disk.image());
+    cluster.run_for(3);
+    let mounted = cluster.kill("b");
+    start(&mut cluster, "a", false, old.into());
+    start(&mut cluster, "c", false, behind);
+    cluster.start("b", Config { volume: 1, ..config("b") }, Arc::default());
+    cluster.run_for(3);
+
+    let id = RequestId(u64::MAX);
+    cluster.give("a", Input::Request(id, Request::Create(settings())));
+    cluster.start("b", config("b"), mounted);
+    cluster.until("it replies", |cluster| cluster.replies.contains_key(&id));
+    let Reply::Changed { collection: Some(collection), .. } = cluster.replies[&id] else {
+        panic!("{:?}", cluster.replies[&id])
+    };
+    cluster.run_for(3);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
 }
 
 #[test]

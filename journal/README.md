@@ -418,6 +418,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-618-waiver-lapsed-early.md](bug-618-waiver-lapsed-early.md): `--without-witness` lapsed before it had acted.
 - [bug-623-cut-taken-for-a-stop.md](bug-623-cut-taken-for-a-stop.md): a cut of a few seconds was taken for a stop.
 - [bug-622-leader-taken-for-resigned.md](bug-622-leader-taken-for-resigned.md): a rebuilt replica never followed its leader.
+- [bug-624-create-on-disks-that-are-gone.md](bug-624-create-on-disks-that-are-gone.md): a create was acknowledged, and its collection never worked.
+- [bug-625-wait-called-overload.md](bug-625-wait-called-overload.md): a wait for notaries was called overload.
+- [bug-626-get-loses-its-place.md](bug-626-get-loses-its-place.md): a get of a busy point gave up its place early.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.
 - [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone.

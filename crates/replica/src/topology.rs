@@ -32,6 +32,8 @@ pub struct Topology {
     pub disk_hung: BTreeSet<ServerId>,
     /// Those among them that have waited for as long as a write does.
     pub disk_long_hung: BTreeSet<ServerId>,
+    /// Some running server has too few notaries up for a write that a replica misses.
+    pub lacks_notaries: bool,
     pub disk_full: BTreeSet<ServerId>,
     /// Those with full disks that still have room for deletes.
     pub takes_deletes: BTreeSet<ServerId>,
@@ -206,6 +208,13 @@ impl TopologyCache {
 
     fn has_enough_up(&self, partition: PartitionId) -> bool {
         self.live_replicas(partition).count() >= self.majority(partition)
+    }
+
+    /// Whether `partition` has a replica down, and may lack the notaries to do without it.
+    pub fn awaits_notaries(&self, partition: PartitionId) -> bool {
+        let mut replicas =
+            self.topology.partitions.get(&partition).into_iter().flat_map(|p| &p.replicas);
+        self.topology.lacks_notaries && replicas.any(|&server| !self.is_up(server))
     }
 
     pub fn has_majority(&self, partition: PartitionId) -> bool {

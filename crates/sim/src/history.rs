@@ -33,11 +33,11 @@ pub enum ClientCall {
 }
 
 impl ClientCall {
-    pub fn written_ids(&self) -> Vec<PointKey> {
+    pub fn ids(&self) -> Vec<PointKey> {
         match self {
             Self::Write(writes) => writes.iter().map(Write::id).collect(),
-            Self::SetPayload(id, _) => vec![*id],
-            Self::Get(_) | Self::Search { .. } | Self::Filtered { .. } => Vec::new(),
+            Self::Get(id) | Self::SetPayload(id, _) => vec![*id],
+            Self::Search { .. } | Self::Filtered { .. } => Vec::new(),
         }
     }
 }

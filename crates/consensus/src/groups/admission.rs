@@ -55,6 +55,12 @@ impl Groups {
         self.notaries.committees().map(|committees| committees.servers()).unwrap_or_default()
     }
 
+    /// Whether too few of its notaries and deputies are up for a write that a replica misses.
+    pub fn lacks_notaries(&self) -> bool {
+        let is_up = |server| self.peers.is_up(server);
+        self.notaries.committees().is_some_and(|of| !of.current.has_write_quorum(is_up))
+    }
+
     /// Whether this server takes part in its groups. After a restart it first asks its peers
     /// whether its disk is old.
     pub fn is_admitted(&self) -> bool {

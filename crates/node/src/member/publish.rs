@@ -120,6 +120,9 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
         disk_slow,
         disk_hung,
         disk_long_hung,
+        lacks_notaries: cx.groups.lacks_notaries()
+            || (up().filter_map(|server| cx.liveness.condition(server)))
+                .any(|of| of.is_admitted && !of.awaited_witnesses.is_empty()),
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
         takes_overwrites: up().filter(|&s| !cx.has_memory(s) && takes_overwrites(cx, s)).collect(),
         disk_full: up().filter(|&server| !cx.has_room(server)).collect(),

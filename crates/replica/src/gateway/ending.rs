@@ -78,7 +78,11 @@ impl Gateway {
             self.items[&number];
         let queue = &self.queues[&partition];
         let election = queue.is_between_leaders(cx.now).then_some(Refusal::NoMajority(partition));
-        let mut why = setback.or(election).unwrap_or(Refusal::Overloaded);
+        let home = self.items.get_mut(&number).and_then(PendingItem::home_partition);
+        let mut needed = home.into_iter().chain([partition]);
+        let unnotarised =
+            needed.find(|&of| cx.topology.awaits_notaries(of)).map(Refusal::NoMajority);
+        let mut why = setback.or(election).or(unnotarised).unwrap_or(Refusal::Overloaded);
         if let Refusal::NoMajority(blamed) = why {
             // It is overload if the partition was saving other writes for most of this one's time.
             let saved_at = self.queues.of(blamed).saved_at;

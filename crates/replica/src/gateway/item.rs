@@ -20,7 +20,7 @@ pub(super) struct PendingItem {
     pub directory_owner: PartitionId,
     pub queued_at: Moment,
     /// If no leader has accepted a write by this time, it is refused. This is before the request's
-    /// deadline, so that the refusal reaches the client in time.
+    /// deadline, so that the refusal reaches the client in time. A read keeps its place to the end.
     pub take_by: Moment,
     /// The server that may hold the item's request. While there is none, a write cannot take
     /// effect.

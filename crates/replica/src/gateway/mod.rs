@@ -222,7 +222,7 @@ impl Gateway {
                 _ => layout.directory_owner(id),
             };
             let (number, layout) = (cx.number(), layout.clone());
-            let item = PendingItem {
+            let mut item = PendingItem {
                 request,
                 layout,
                 id,
@@ -235,6 +235,9 @@ impl Gateway {
                 setback: None,
                 timeouts: 0,
             };
+            if item.is_read() {
+                item.take_by = deadline;
+            }
             *self.waiting_bytes.entry(item.flow()).or_default() += item.bytes();
             let queue = self.queues.of(item.directory_owner);
             queue.of(item.flow()).push_back(number);

@@ -521,11 +521,14 @@ impl DirectoryOwner {
                 self.ready.push(id);
             }
             let ahead = state.protocol.intents.get(&id).into_iter();
-            let mut needed = ahead.flat_map(|intent| intent.needs());
-            let obstacle = needed.find_map(|partition| cx.topology.accepts(partition, true).err());
+            let needed = || ahead.clone().flat_map(|intent| intent.needs());
+            let obstacle =
+                needed().find_map(|partition| cx.topology.accepts(partition, true).err());
             let hung = queue.hung.take().inspect(|_| self.ready.push(id));
             self.ready.extend(std::mem::take(&mut queue.is_throttled).then_some(id));
-            let if_late = hung.map_or(Refusal::Overloaded, Refusal::NoMajority);
+            let unnotarised =
+                needed().chain([state.partition]).find(|&of| cx.topology.awaits_notaries(of));
+            let if_late = hung.or(unnotarised).map_or(Refusal::Overloaded, Refusal::NoMajority);
             queue.waiting.retain(|waiting| {
                 // A coalesced write begins when the surviving write does. From then on it cannot
                 // be refused as late, and it is stalled if the surviving write is.

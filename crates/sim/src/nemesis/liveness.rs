@@ -108,7 +108,14 @@ fn is_shunned(world: &World, machine: usize) -> bool {
 fn defect(world: &mut World, victim: usize) -> Result<Option<String>, Breach> {
     let reply = world.ask((victim + 1) % world.scenario.servers, Request::Status)?;
     let Reply::Status(status) = reply else { return Ok(Some(format!("{reply:?}"))) };
-    let is_down = |p: &&PartitionStatus| p.leader.is_none() || p.serving.len() < 2;
+    // For a moment `status` still counts the victim.
+    let live = Vec::from_iter(
+        (0..world.scenario.servers).filter_map(|at| Some(world.api_view(at)?.server)),
+    );
+    let is_down = |p: &&PartitionStatus| {
+        p.leader.is_none_or(|leader| !live.contains(&leader))
+            || p.serving.iter().filter(|server| live.contains(server)).count() < 2
+    };
     let down = Vec::from_iter(status.partitions.iter().filter(is_down).map(|p| p.id));
     let is_any_waiting = status.warnings.iter().any(|text| text.contains("--without-witness"));
     Ok((!down.is_empty() || is_any_waiting)

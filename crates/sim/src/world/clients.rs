@@ -36,11 +36,12 @@ const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::fr
 /// How many network and disk delays a write that must succeed is allowed. A write is some twenty
 /// messages and syncs in a row, and may queue behind other writes of its id.
 const WRITE_STEPS: u32 = 100;
-/// The writes of one id take turns. Where many are under way, each is allowed this many delays.
-const TURN_STEPS: u32 = 33;
-/// The longest disk delay with which searches keep the default deadline beside a dead server. With a
-/// longer one they are allowed this many, to wait for an overwrite to be notarised (known issue 229).
-const QUICK_DISK: Duration = Duration::from_millis(2);
+/// The longest delay of a disk or a network with which a dead server earns no request more time.
+const QUICK: Duration = Duration::from_millis(2);
+/// With longer ones, a write or a get is allowed this many delays for each turn in its id's queue,
+/// since every step of those ahead waits for notaries.
+const TURN_STEPS: u32 = 50;
+/// And a search is allowed this many disk delays, for an overwrite to be notarised (known issue 229).
 const NOTARY_STEPS: u32 = 30;
 
 impl World {
@@ -146,9 +147,13 @@ impl World {
         let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
 
         let step = self.scenario.network_delay + self.scenario.disk_delay;
+        let is_any_down = self.machines.iter().any(|machine| machine.process.is_none());
+        let mut steps = WRITE_STEPS;
+        if is_any_down && self.scenario.network_delay.max(self.scenario.disk_delay) > QUICK {
+            steps = steps.max(TURN_STEPS * (1 + self.writes_ahead_of(collection, &call)));
+        }
         // Only a write that is required to succeed needs a long enough deadline. It is useful for
         // the others to time out half done.
-        let steps = WRITE_STEPS.max(TURN_STEPS * (1 + self.writes_ahead_of(collection, &call)));
         let least = if self.history.calm.is_empty() { Duration::ZERO } else { steps * step };
         let timeout = self.rng.pick(&WRITE_DEADLINES).max(least);
         let to_node = |request| {
@@ -195,9 +200,7 @@ impl World {
                 if (is_shadow || is_exact) && !self.history.calm.is_empty() {
                     deadline = deadline.max(SHADOW_STEPS * self.scenario.disk_delay);
                 }
-                if self.scenario.disk_delay > QUICK_DISK
-                    && !self.history.calm.is_empty()
-                    && self.machines.iter().any(|machine| machine.process.is_none())
+                if self.scenario.disk_delay > QUICK && is_any_down && !self.history.calm.is_empty()
                 {
                     deadline = deadline.max(NOTARY_STEPS * self.scenario.disk_delay);
                 }
@@ -228,7 +231,7 @@ impl World {
         Some(operation)
     }
 
-    /// The most writes that are under way for any one id that `call` writes.
+    /// The most writes that are under way for any one id that `call` writes or gets.
     fn writes_ahead_of(&self, collection: CollectionId, call: &ClientCall) -> u32 {
         let open = self
             .machines
@@ -237,9 +240,12 @@ impl World {
             .flat_map(|process| &process.operations);
         let open = open.filter_map(|&number| self.history.operations.get(number));
         let open = open.filter(|operation| operation.collection == collection);
-        let ids = Vec::from_iter(open.flat_map(|operation| operation.call.written_ids()));
+        let ids = Vec::from_iter(
+            open.filter(|operation| !matches!(operation.call, ClientCall::Get(_)))
+                .flat_map(|operation| operation.call.ids()),
+        );
         let ahead = |id| ids.iter().filter(|&&other| other == id).count() as u32;
-        call.written_ids().into_iter().map(ahead).max().unwrap_or(0)
+        call.ids().into_iter().map(ahead).max().unwrap_or(0)
     }
 
     /// The partitions that each item of a call may need. During a change of generation, a vector

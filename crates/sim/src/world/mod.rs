@@ -171,7 +171,11 @@ impl World {
     }
 
     pub fn reply_to(&mut self, id: RequestId, what: &str) -> Result<Reply, Breach> {
-        self.wait_for(what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
+        self.wait_for(what, Duration::from_secs(120), |world| world.take_reply(id))
+    }
+
+    pub fn take_reply(&mut self, id: RequestId) -> Option<Reply> {
+        self.operator_replies.remove(&id)
     }
 
     /// Makes a request as an operator, and does not wait for the reply.

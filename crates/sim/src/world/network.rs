@@ -52,7 +52,7 @@ struct SimStream {
 }
 
 pub struct SimNetwork {
-    delay: Duration,
+    pub delay: Duration,
     /// Every message takes exactly this much longer.
     pub distance: Duration,
     /// The broken links. No message gets from the first machine of a pair to the second.

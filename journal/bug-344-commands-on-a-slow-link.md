@@ -5,7 +5,7 @@
 **Causes.** An append sent 16 batches at once, whatever the link carried, though each had the time for only its own bytes. An import's sample came in messages of 4 MiB, and the server took 30 s without a
 whole one for silence. An export asked again and again for the megabyte that had not arrived in 8 s.
 
-**Fix.** An append sends one more batch at once for each that was quick, and half as many after a slow one. The sample and the plan go in pieces of 256 KiB. An export asks for a quarter of what has just failed.
+**Fix.** An append sends one more batch at once for each that was quick, and half as many after a slow one. The sample and the plan go in pieces of 256 KiB. An export asks for a quarter of what has just failed. A floor of 64 ids was too high for payloads of 5 KB, as an independent test found.
 
 **Cost.** On such a link each batch of an export still fails once or twice first. A program's own `get` keeps its limit of 8 s.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A part did not say what it was a part of.
 
-**Fix.** Its footer has the collection's name and id, and each collection among the files needs all its parts.
+**Fix.** Its footer has the ids of the cluster and the collection, and each collection among the files needs all its parts. An independent test found that a first fix, without the cluster's id, let two clusters' parts pass.
 
 **Left.** A part that 54b9b63d wrote goes with any. Parts of one collection from different days pass: they are separate runs that share nothing. A sender sees only its own files.
 

@@ -64,4 +64,4 @@ See [A4](bug-A4-reach-of-a-lost-partition.md). No code was tried. The live serve
 2. They are only cut off, with a client. They have saved the id, with a vector in their own partition, and go on serving it.
 
 To save the insert in the first is to save it in the second. There a get on the far side then returns the old vector after the overwrite was acknowledged, which breaks promise 3. So the insert does need that partition.
-Directories with five replicas would outlast two dead servers, but they share their partitions' logs, so that is a new design.
+Directories with five replicas would outlast two dead servers, but they share their partitions' logs, so that is a new design. A second reader agreed with this argument.

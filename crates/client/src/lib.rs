@@ -93,6 +93,11 @@ impl Client {
         Routes::discover(access, false, self.routes.layouts.clone()).await.map(Self::new)
     }
 
+    /// The id of the cluster that this client keeps to, unless its servers are too old to have told it.
+    pub fn cluster_id(&self) -> Option<String> {
+        self.routes.dialer.cluster()
+    }
+
     fn new(routes: Arc<Routes>) -> Self {
         Self { routes, hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))) }
     }

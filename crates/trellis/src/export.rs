@@ -22,8 +22,6 @@ use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
-/// A batch that fails may be too large for a slow link, so it is tried in up to this many pieces.
-const MAX_PIECES: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing. \
     If some were rescued from a damaged replica, deleted or overwritten points may be back.";
@@ -127,7 +125,8 @@ async fn copy(
     // rows came from the new one.
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
-    export.mark_part(args.part, collection);
+    let cluster = client.cluster_id().unwrap_or_default();
+    export.mark_part(args.part, format!("{cluster} {}", collection.id));
     if is_partial.get() {
         export.mark_partial();
     }
@@ -177,7 +176,8 @@ async fn get(
                     Ok((Vec::new(), 0))
                 }
                 Err(error) => {
-                    link_carries.set(part.len().div_ceil(4).max(ids.len() / MAX_PIECES));
+                    // The reply may be too large for a slow link.
+                    link_carries.set(part.len().div_ceil(4));
                     Err(error)
                 }
             }

@@ -346,7 +346,7 @@ mod tests {
         struct Text(String);
 
         impl Format for Text {
-            const NAME: &'static str = "text";
+            const NAME: &'static str = "example";
         }
 
         let link = BatonLink::default();

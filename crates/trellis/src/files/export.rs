@@ -11,7 +11,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::value::RawValue;
-use trellis_client::{Collection, CollectionSettings, IdType, Part, StoredPoint};
+use trellis_client::{CollectionSettings, IdType, Part, StoredPoint};
 
 use super::ReadOptions;
 use super::checksum::{self, ChecksumWriter};
@@ -88,10 +88,9 @@ impl Export {
     }
 
     /// Records that the file has only this part of a collection's ids. Call it before [`Self::mark_partial`].
-    pub fn mark_part(&mut self, part: Part, Collection { name, id, .. }: &Collection) {
+    pub fn mark_part(&mut self, part: Part, source: String) {
         if part.count > 1 {
-            let source = KeyValue::new(SOURCE_KEY.to_owned(), format!("{name} {id}"));
-            self.writer.append_key_value_metadata(source);
+            self.writer.append_key_value_metadata(KeyValue::new(SOURCE_KEY.to_owned(), source));
             self.settings.insert_str(0, &format!("{part}{PART_MARK}"));
         }
     }

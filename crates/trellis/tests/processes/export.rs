@@ -66,10 +66,12 @@ fn the_parts_of_an_export_are_restored_by_a_sender_each_and_none_may_be_missing(
         assert!((1300..1700).contains(&contents(file).len()));
     }
     fail(cluster.command("import", "copy").arg(&parts[0].1), "part 2/2 of the export is missing");
-    cluster.import("other", &Vectors::base(300, 8), &[]);
-    succeed(cluster.command("export", "other").arg(cluster.path("other")).args(["--part", "2/2"]));
-    let mixed = [&parts[0].1, &cluster.path("other")];
-    fail(cluster.command("import", "copy").args(mixed), "part 2/2 of the export is missing");
+    for (source, name) in [(&cluster, "other"), (&Cluster::up(1), "c")] {
+        source.import(name, &Vectors::base(300, 8), &[]);
+        succeed(source.command("export", name).arg(cluster.path("other")).args(["--part", "2/2"]));
+        let mixed = [&parts[0].1, &cluster.path("other")];
+        fail(cluster.command("import", "copy").args(mixed), "part 2/2 of the export is missing");
+    }
     let senders = parts.map(|(part, file)| {
         cluster.command("import", "copy").arg(file).args(["--sender", part]).spawn().unwrap()
     });

@@ -24,8 +24,11 @@ The script that first showed the bug on a real server passed both before and aft
 
 **Cause,** by reading. Its log could begin no file, so it counted as full, which lifts the bound above. But a full disk's own bound goes by the free bytes, so it went on taking entries into memory.
 
-**Fix.** A file system with no free inode has no free bytes. In the finder's script that server then peaked at 145 MiB (one run).
+**Fix.** A file system with no free inode has at most 1 MiB free. With a first version, which reported none, in the finder's script that server then peaked at 145 MiB (one run).
 
 **What is left.** A quota that refuses writes while the file system reports room should do the same. That was not tried.
 
 **Test.** `test_a_disk_counts_as_full_while_it_has_no_inodes`, which fails without the fix.
+
+**A regression.** Reporting no free bytes refused deletes too, though they only append to the open log. A test of the fixes found that. The same test now deletes a point meanwhile.
+Deletes still stop if the log needs a file that cannot be made.

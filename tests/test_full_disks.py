@@ -10,6 +10,7 @@ import subprocess
 import numpy as np
 import pytest
 
+import trellis
 from harness import PATIENCE_S, TRELLIS, eventually, fetch, random_vectors
 
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
@@ -62,13 +63,19 @@ def test_an_import_that_cannot_be_replicated_fails_and_leaves_nothing(tmp_path):
 
 def test_a_disk_counts_as_full_while_it_has_no_inodes(tmp_path):
     pids = []
-    with server(tmp_path / "0", None, pids.append) as address:
+    with (
+        server(tmp_path / "0", None, pids.append) as address,
+        trellis.Client(f"http://{address}") as client,
+    ):
+        points = client.create("c", dim=8)
+        points.upsert([1, 2], random_vectors(2))
         folder = pathlib.Path(f"/proc/{pids[0]}/root{tmp_path}/0")
         assert "full disk" not in fetch(f"http://{address}/v1/cluster")
         with pytest.raises(OSError, match="No space"):
             for number in itertools.count():
                 (folder / f"empty-{number}").touch()
         eventually(lambda: "full disk" in fetch(f"http://{address}/v1/cluster"))
+        points.delete([1])
         for file in list(folder.glob("empty-*")):
             file.unlink()
         eventually(lambda: "full disk" not in fetch(f"http://{address}/v1/cluster"))

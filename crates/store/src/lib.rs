@@ -34,7 +34,8 @@ pub use columns::{ColumnBuild, ColumnRoom, Columns, SlotMask, Verdict};
 pub use directory_share::directory_share;
 pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{
-    Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile, volume_identity,
+    Disk, Faults, File, MIN_FREE_BYTES_FOR_DELETES, MemoryDisk, PAGE_BYTES, Pages, RealDisk,
+    TemporaryFile, volume_identity,
 };
 pub use error::{Error, Result};
 pub use forwarding_pointers::{

@@ -11,7 +11,7 @@ use trellis_cluster::memory::{
 };
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::read_replicas::Usage;
-use trellis_store::{Blobs, Log};
+use trellis_store::{Blobs, Log, MIN_FREE_BYTES_FOR_DELETES};
 use trellis_types::{Moment, PartitionId};
 
 use super::MemberContext;
@@ -20,9 +20,6 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// Deletes may use the reserved room, since they are how an operator makes more, but not the last
-/// of it.
-const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
 /// Enough pages for two elections and the dropping of a collection, however small the log's files are.
 const MIN_LOG_RESERVE_BYTES: usize = 64 << 10;
 /// A server that is down to its last room still gives that room divided by this to new entries.

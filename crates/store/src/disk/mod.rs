@@ -25,6 +25,9 @@ use crate::Result;
 
 /// The prefix of files that are still being written.
 const TEMPORARY_PREFIX: &str = "tmp-";
+/// Deletes may use the reserved room, since they are how an operator makes more, but not the last
+/// of it.
+pub const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
 
 /// A server's data directory.
 pub trait Disk: Send + Sync {

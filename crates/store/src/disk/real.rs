@@ -18,7 +18,7 @@ use rustix::fs::{Mode, OFlags};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::freeing::free_gradually;
-use super::{Disk, File, PAGE_BYTES, TEMPORARY_PREFIX};
+use super::{Disk, File, MIN_FREE_BYTES_FOR_DELETES, PAGE_BYTES, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
 /// After each write, a background thread sleeps for this many times as long as the write took. So
@@ -217,9 +217,11 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> Result<u64> {
         let usage = rustix::fs::fstatvfs(&self.directory).map_err(io::Error::from);
         let usage = usage.map_err(failure_of(self.path.display()))?;
-        // Free blocks are of no use if no file can be made. Some file systems count no inodes at all.
+        // If no file can be made, free blocks serve only for appending deletes to the open log.
+        // Some file systems count no inodes at all.
         let lacks_inodes = usage.f_files > 0 && usage.f_favail == 0;
-        Ok(if lacks_inodes { 0 } else { usage.f_bavail * usage.f_frsize })
+        let bytes = usage.f_bavail * usage.f_frsize;
+        Ok(if lacks_inodes { bytes.min(MIN_FREE_BYTES_FOR_DELETES) } else { bytes })
     }
 
     /// Hashes the inode number and the time of creation. Copying tools cannot preserve that time,

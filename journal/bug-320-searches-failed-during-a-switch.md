@@ -12,6 +12,8 @@ So a search's 50 ms had to cover two syncs.
 **A second cause.** After that fix, 30 of 3,927 searches still failed on a busy host, against 9 of 4,221 through another alias. That was put down to the CPU. But a follower held its answer to the leader's
 Raft read until its own entries were synced, and a switch writes entries. That answer says only that the follower knows no later term, so it now waits for the vote alone.
 
+**A third cause.** A server with a lease first had it renewed, and only then asked the leader. If its disk was slow the renewal never came, and the lookup waited for the next tick. For an alias it now asks at once, which costs the metadata's leader a read.
+
 **What is left.** A search during a switch needs a round trip to the metadata's leader and its majority. Above 50 servers it may also wait for the pause between copies of the metadata, which was read and not run.
 
 **Tests.** In the simulator, `a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk`, and `no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch`, which allows no failure with syncs of 60 ms.

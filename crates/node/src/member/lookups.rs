@@ -76,12 +76,15 @@ impl Lookups {
         if self.waiting.len() >= MAX_LOOKUPS {
             return cx.fail(id, Error::Overloaded);
         }
+        let is_alias =
+            name.as_ref().is_some_and(|name| cx.metadata.aliases.targets.contains_key(name));
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
         let lookup =
             MetadataLookup { request: id, name, deadline: cx.now + timeout, version: None };
         self.waiting.insert(number, lookup);
-        match leased {
+        // No lease proves an alias that is being switched, and a slow server's is not even renewed.
+        match leased.filter(|_| !is_alias) {
             Some(_) => self.handle_confirm(cx, cx.me, number, collection),
             None => self.ask(cx, number, collection),
         }

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from lab import Lab, known_issue, points, promised, run, within
 
-from harness import TRELLIS, eventually, random_vectors
+from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
 
 @pytest.mark.parametrize("roll_back", [Lab.roll_back, Lab.roll_back_in_place])
@@ -146,6 +146,30 @@ def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(la
     lab.roll_back(0)
     lab.start(0, "--alone", join=[])
     promised(not within(10, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
+
+
+@known_issue(118)
+def test_a_drained_server_that_returns_empty_lets_no_old_disk_in(lab):
+    lab.add_volume(0)
+    lab.up(3, "--rebuild-after-s=10")
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.await_whole()
+    with lab.paused(1):
+        lab.snapshot(0)
+        lab.processes[1].kill()
+    lab.kill(1)
+    for server in (3, 4):
+        lab.start(server)
+        lab.await_ready(server)
+    run(TRELLIS, "drain", 2, env=os.environ | {"TRELLIS_URL": lab.url()}, timeout=3 * PATIENCE_S)
+    lab.save("upsert", points([2]))
+    lab.kill(0, 2, 3, 4)
+    lab.roll_back(0)
+    lab.wipe(2)
+    for server in range(3):
+        lab.start(server)
+    promised(not within(30, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
 
 
 def up_with_two_volumes(lab):

@@ -59,7 +59,8 @@ impl Walk<'_, '_> {
         let (count, mut homes) =
             ((factor * self.notes.counts.rules.far_side_cells) as usize, Vec::new());
         // New cells are empty while they are being prepared, and their partitions may not serve yet.
-        let latest = (layout.version.phase != Phase::Preparing).then_some(&layout.router);
+        let is_filled = layout.former.is_none() || layout.version.phase != Phase::Preparing;
+        let latest = is_filled.then_some(&layout.router);
         for router in layout.former.iter().map(|former| &former.router).chain(latest) {
             let mut nearest = router.nearest(Scoring::L2, &side.reflection, count);
             // A far side that shares a cell with the results needs no other, and none if they surround the query.

@@ -1,7 +1,7 @@
 """Recall of queries that lie far from every cluster of the data."""
 
 import numpy as np
-from lab import promised
+from lab import known_issue, promised
 
 from hard import catalog
 
@@ -51,4 +51,20 @@ def test_a_sparse_query_finds_its_nearest_among_runs_of_near_duplicates(lab):
 def test_a_long_walk_finds_its_nearest_among_many_small_cells(lab):
     case = catalog.make("composed-06")
     found = recall(lab, unit(case.rows), unit(case.queries["nothing"]), 1, "cosine", servers=10)
+    promised(found >= 0.95, found)
+
+
+@known_issue(230)
+def test_a_query_of_fragments_finds_its_nearest_among_fingerprints_in_tight_cells(lab):
+    rng, dim = np.random.default_rng(3), 256
+    scaffolds, fragments = rng.random((3000, dim)) < 0.07, rng.random((1500, dim)) < 0.025
+
+    def draw(parts, shape, skew):
+        weights = np.arange(1, len(parts) + 1) ** -skew
+        return rng.choice(parts, shape, p=weights / weights.sum()).any(axis=1)
+
+    rows = draw(scaffolds, (ROWS, 1), 0.7) | draw(fragments, (ROWS, 3), 0.8)
+    # The noise breaks ties, which `recall` would count as misses.
+    queries = draw(fragments, (1000, 3), 0.8) + 1e-3 * rng.normal(size=(1000, dim))
+    found = recall(lab, unit(rows), unit(queries), 10, "cosine", servers=10)
     promised(found >= 0.95, found)

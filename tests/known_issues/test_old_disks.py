@@ -73,8 +73,7 @@ def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_files(lab, servers)
     assert lab.succeeds("export", "all.parquet")
 
 
-@pytest.mark.parametrize("can_load", [False, True])
-def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, can_load):
+def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab):
     lab.up(5)
     vectors = random_vectors(3000)
     lab.load(vectors, "--datatype=f32", "--metric=l2", tag=[f"tag {id}." for id in range(3000)])
@@ -85,9 +84,8 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, 
     lab.kill(*range(5), number=signal.SIGTERM)
     for blob in lab.data(2).glob(f"blob-{partition['id']}-*"):
         contents = blob.read_bytes()
-        if b"tag " in contents or not can_load:
-            blob.unlink()
-            blob.write_bytes(bytes(4096) + contents[4096:])
+        blob.unlink()
+        blob.write_bytes(bytes(4096) + contents[4096:])
     lab.wipe(*set(partition["replicas"]) - {2})
     for server in range(5):
         lab.start(server, "--revive")
@@ -95,13 +93,29 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab, 
     assert lab.succeeds("export", "--allow-partial", "rest.parquet")
     assert not lab.succeeds("export", "all.parquet")
     rows = pq.read_table(lab.directory / "rest.parquet").to_pylist()
-    live = [row for row in rows if row["id"] not in deleted]
     # A checkpoint may have left the deletes to the graph alone.
-    assert live == rows or not can_load
+    live = [row for row in rows if row["id"] not in deleted]
     assert 0 < 2700 - len(live) <= 4096 // (4 * vectors.shape[1])
     for row in rows:
         assert row["vector"] == vectors[row["id"]].tolist()
         assert f"tag {row['id']}." in str(row)
+
+
+@known_issue(116)
+def test_a_survivor_that_loads_with_a_bad_block_can_be_exported_in_part(lab):
+    lab.up(3)
+    lab.load(random_vectors(3000), tag=[f"tag {id}." for id in range(3000)])
+    assert lab.succeeds("check")
+    lab.kill(*range(3), number=signal.SIGTERM)
+    for blob in lab.data(2).glob("blob-*"):
+        if b"tag " in (contents := blob.read_bytes()):
+            blob.unlink()
+            blob.write_bytes(bytes(4096) + contents[4096:])
+    lab.wipe(0, 1)
+    for server in range(3):
+        lab.start(server, "--revive")
+    eventually(lambda: lab.post("count", {})[1].get("count") == 3000)
+    promised(lab.succeeds("export", "--allow-partial", "--patience-s=5", "rest.parquet"))
 
 
 @known_issue(116)

@@ -36,8 +36,6 @@ pub(crate) struct Replica {
     pub custodian: Option<Custodian>,
     pub saver: Saver,
     pub salvage: Option<Salvage>,
-    /// Whether the last salvage found live records or directory entries in bad blocks.
-    pub needs_bad_blocks: bool,
     memory_gauge: MemoryGauge,
     pub long_vectors: LongVectorTracker,
     /// The writes that this replica has proposed and not seen applied, each with its log index.
@@ -100,7 +98,6 @@ impl Replica {
             custodian: None,
             saver,
             salvage: None,
-            needs_bad_blocks: false,
             memory_gauge: MemoryGauge::default(),
             in_doubt: BTreeMap::new(),
             last_removal: None,
@@ -298,7 +295,6 @@ impl Replica {
             }
             Product::Surveyed(number, survey) => {
                 if let Some(salvage) = &mut self.salvage {
-                    self.needs_bad_blocks = survey.is_anything_lost();
                     salvage.handle_surveyed(number, survey);
                 }
             }

@@ -1,4 +1,4 @@
-//! Rescues the sound records of a partition's last replica, which is damaged beyond repair.
+//! Rescues the sound records of a partition's last replica, which cannot be loaded or repaired.
 //!
 //! They become the first checkpoint of the partition when it is founded again as lost. That needs no
 //! edges, directory or protocol state: a lost partition is never searched, and its sealed collection
@@ -7,21 +7,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use trellis_store::{Blobs, Manifest, Record, Remains, Result, VectorIndex};
+use trellis_store::{Blobs, Manifest, Record, Remains, Result};
 use trellis_types::{Address, CellId, PartitionId, PointKey};
 
 use crate::WriteLayout;
 use crate::checkpoint::{Sidecar, complete_first_checkpoint};
 use crate::state::{DirectoryLookup, OutboxMessage, PartitionCommand};
 
-/// What there is of a damaged replica.
-pub enum Wreck {
-    Loaded(Box<VectorIndex>),
-    /// A checkpoint that cannot be loaded, and the entries that follow it.
-    OnDisk {
-        manifest: Bytes,
-        entries: Vec<Bytes>,
-    },
+/// A checkpoint that cannot be loaded, and the entries that follow it.
+pub struct Wreck {
+    pub manifest: Bytes,
+    pub entries: Vec<Bytes>,
 }
 
 impl Wreck {
@@ -32,12 +28,8 @@ impl Wreck {
         layout: &WriteLayout,
         partition: PartitionId,
     ) -> Result<Option<Manifest>> {
-        let remains = match self {
-            Self::Loaded(index) => Remains::of(&index),
-            Self::OnDisk { manifest, entries } => {
-                read(blobs, layout, partition, &Manifest::decode(&manifest)?, &entries)?
-            }
-        };
+        let manifest = Manifest::decode(&self.manifest)?;
+        let remains = read(blobs, layout, partition, &manifest, &self.entries)?;
         tracing::warn!(%partition, "{} records of the damaged replica can be read", remains.count());
         let cells = (0..layout.owners.len() as u32).map(CellId);
         let cells = Vec::from_iter(cells.filter(|&cell| layout.owner(cell) == partition));

@@ -48,12 +48,6 @@ pub(crate) struct Survey {
     bad_blobs: Vec<BlobId>,
 }
 
-impl Survey {
-    pub fn is_anything_lost(&self) -> bool {
-        !self.pieces.is_empty()
-    }
-}
-
 enum Piece {
     Records(Vec<LostRecord>),
     Entries(LostRows),

@@ -131,6 +131,15 @@ fn lost_in_revival(rank: usize, damage: fn(&MemoryDisk, &str, u64)) -> Option<us
     Some(expected.len())
 }
 
+/// A replica with a file of the wrong size cannot be loaded.
+fn resize(disk: &MemoryDisk, name: &str, bytes: usize) {
+    let (old, mut new) = (&disk.files()[name], trellis_store::Pages::zeroed(bytes));
+    new.iter_mut().zip(old.iter()).for_each(|(new, old)| *new = *old);
+    let (draft, file) = disk.create_temporary().unwrap();
+    file.write_at(&new, 0).unwrap();
+    disk.rename(&draft, name).unwrap();
+}
+
 #[test]
 fn a_flipped_bit_in_the_last_replica_costs_nothing() {
     assert_eq!(lost_in_revival(0, MemoryDisk::flip_bit), Some(0));
@@ -138,20 +147,18 @@ fn a_flipped_bit_in_the_last_replica_costs_nothing() {
 
 #[test]
 fn a_segment_that_is_cut_short_keeps_the_records_before_the_cut() {
-    let cut = |disk: &MemoryDisk, name: &str, bit: u64| {
-        let mut half = trellis_store::Pages::zeroed(bit as usize / 8);
-        disk.open(name).unwrap().read_at(&mut half, 0).unwrap();
-        let (draft, file) = disk.create_temporary().unwrap();
-        file.write_at(&half, 0).unwrap();
-        disk.rename(&draft, name).unwrap();
-    };
+    let cut = |disk: &MemoryDisk, name: &str, bit: u64| resize(disk, name, bit as usize / 8);
     let lost = (1..).map_while(|rank| lost_in_revival(rank, cut)).find(|&points| points > 0);
     assert!(matches!(lost, Some(1..=5000)), "{lost:?}");
 }
 
 #[test]
-fn a_bad_block_in_any_file_of_the_last_replica_costs_only_its_own_records() {
-    let lost = Vec::from_iter((0..).map_while(|rank| lost_in_revival(rank, MemoryDisk::spoil)));
+fn a_bad_block_in_any_file_of_an_unloadable_survivor_costs_only_its_own_records() {
+    let damage = |disk: &MemoryDisk, name: &str, bit: u64| {
+        disk.spoil(name, bit);
+        resize(disk, name, disk.files()[name].len() + PAGE_BYTES);
+    };
+    let lost = Vec::from_iter((0..).map_while(|rank| lost_in_revival(rank, damage)));
     let in_block = trellis_store::SegmentWriter::rows_per_block(&settings().schema, false);
     assert!(lost.len() >= 4 && lost.iter().all(|&points| points <= in_block), "{lost:?}");
     let segments = lost.iter().filter(|&&points| points > 0).count();

@@ -296,11 +296,6 @@ impl Partitions {
         }
     }
 
-    /// Whether the last salvage found live records or directory entries in bad blocks.
-    pub fn needs_bad_blocks(&self, partition: PartitionId) -> bool {
-        self.replicas.get(&partition).is_some_and(|replica| replica.needs_bad_blocks)
-    }
-
     /// Whether enough has changed for a checkpoint to be worth its cost.
     pub fn checkpoint_due(&self, partition: PartitionId) -> bool {
         self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_due(&replica.state))

@@ -7,7 +7,7 @@ use trellis_types::{CellId, PointKey, Schema};
 
 use super::{Record, RecordCursor, Records, Segment, SegmentWriter, place};
 use crate::checkpoint::{live_vertices, read_graph};
-use crate::{Blobs, Manifest, Result, VectorIndex};
+use crate::{Blobs, Manifest, Result};
 
 /// The latest readable record of each id.
 pub struct Remains {
@@ -17,13 +17,8 @@ pub struct Remains {
 }
 
 impl Remains {
-    /// Reads every live record of a loaded replica, blocking on the disk.
-    pub fn of(index: &VectorIndex) -> Self {
-        Self::among(index.records.clone(), live_vertices(&index.graph).map(|(_, place)| place))
-    }
-
-    /// The same for a checkpoint. Only its graph says which rows are live, so if that is damaged, the
-    /// result has rows that were deleted too.
+    /// Reads a checkpoint's live records, blocking on the disk. Only its graph says which rows are live,
+    /// so if that is damaged, the result has rows that were deleted too.
     pub fn read(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Self {
         let segments = manifest.segments.iter().filter_map(|entry| {
             let blob = blobs.open_of_any_size(&entry.blob).ok()?;
@@ -37,10 +32,6 @@ impl Remains {
                 .flat_map(|entry| (0..entry.rows).map(|row| place(entry.number, row)))
                 .collect(),
         };
-        Self::among(records, places)
-    }
-
-    fn among(records: Records, places: impl IntoIterator<Item = u32>) -> Self {
         let mut remains = Self { records: records.clone(), latest: BTreeMap::new() };
         let mut cursor = RecordCursor::new(&records);
         for place in places {

@@ -26,7 +26,6 @@ use crate::wire::{Message, PeerCheckpointMessage};
 const FIRST_REFETCH_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_REFETCH_PAUSE: Duration = Duration::from_secs(16);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-const LASTING_REFETCHES: u32 = 4;
 const PATCH_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
@@ -36,8 +35,6 @@ pub struct Damage {
     /// did not help, so the replica asks for a peer's checkpoint instead.
     refetch_at: Moment,
     refetch_pause: Duration,
-    /// How many refetches in a row have left a file damaged.
-    failed_refetches: u32,
     ask_at: Moment,
     /// Since when the replica has been in the way of a revival.
     pub(super) hopeless_since: Option<Moment>,
@@ -55,11 +52,6 @@ impl Damage {
 
     pub(super) fn has_outlasted_a_refetch(&self) -> bool {
         self.is_known && !self.refetch_pause.is_zero()
-    }
-
-    /// Whether it has been found too often to be a passing read error.
-    pub(super) fn is_lasting(&self) -> bool {
-        self.failed_refetches >= LASTING_REFETCHES
     }
 }
 
@@ -169,7 +161,6 @@ impl LocalReplica {
         damage.refetch_pause =
             (2 * damage.refetch_pause).clamp(FIRST_REFETCH_PAUSE, LONGEST_REFETCH_PAUSE);
         damage.refetch_at = cx.now + damage.refetch_pause;
-        damage.failed_refetches = if is_sound { 0 } else { damage.failed_refetches + 1 };
         if is_sound {
             tracing::info!(partition = %self.id, "the replica's files are sound again");
             damage.is_known = false;

@@ -19,9 +19,6 @@ pub struct LocalReplica {
     pub id: PartitionId,
     pub checkpoints: Checkpoints,
     pub damage: Damage,
-    /// It has been its group's only voter since a revival. Damage may show only as it is copied, which
-    /// can be long after `--revive` has lapsed.
-    pub(super) is_sole_survivor: bool,
     presence: Presence,
     /// Committed entries for a state that is not in memory yet: the replica's own, or a peer's that
     /// is to replace it. In the first case they cost little, since Raft keeps them anyway until the

@@ -1,4 +1,4 @@
-//! Gives up a replica that has revived its group, and that nobody can repair.
+//! Gives up a replica that has revived its group, cannot be loaded, and that nobody can repair.
 //!
 //! Its files are set aside. The group then goes on from the next best survivor, or is
 //! [founded again](crate::member::refounding) from the records that can still be read here.
@@ -35,19 +35,12 @@ impl Replicas {
                 && cx.servers_serving(id).all(|server| server == cx.me)
         });
         for (&id, replica) in &mut self.all {
-            let is_revived = cx.groups.may_revive() && cx.groups.revivals(id) > 0;
-            let is_being_copied = replica.is_sole_survivor && cx.metadata.voters(id).len() > 1;
-            replica.is_sole_survivor = (is_revived || is_being_copied) && is_sole_voter(cx, id);
-            let is_beyond_repair = match replica.presence() {
-                Presence::OnDisk => is_revived && replica.damage.has_outlasted_a_refetch(),
-                Presence::Current => {
-                    replica.is_sole_survivor
-                        && replica.damage.is_lasting()
-                        && cx.partitions.needs_bad_blocks(id)
-                }
-                Presence::Replaying | Presence::Halted => false,
-            };
-            let is_hopeless = is_beyond_repair && cx.leads(id) && !may_get_help(cx, id);
+            let is_hopeless = cx.groups.may_revive()
+                && cx.groups.revivals(id) > 0
+                && cx.leads(id)
+                && replica.presence() == Presence::OnDisk
+                && replica.damage.has_outlasted_a_refetch()
+                && !may_get_help(cx, id);
             let since = &mut replica.damage.hopeless_since;
             *since = is_hopeless.then(|| since.unwrap_or(cx.now));
             if since.is_some_and(|since| cx.now >= since + GIVE_UP_AFTER)
@@ -57,10 +50,7 @@ impl Replicas {
                 && let Some((_, manifest)) = replica.checkpoints.newest().cloned()
             {
                 tracing::error!(partition = %id, "no server has this replica's files, so it is set aside");
-                let wreck = match cx.partitions.index(id) {
-                    Some(index) => Wreck::Loaded(Box::new(index.read().clone())),
-                    None => Wreck::OnDisk { manifest, entries: replica.backlog_entries() },
-                };
+                let wreck = Wreck { manifest, entries: replica.backlog_entries() };
                 self.file_tasks.insert(id, FileTask::Rescue);
                 let blobs = cx.blobs(id);
                 cx.spawn(Lane::Slow, move || {
@@ -92,12 +82,6 @@ impl Replicas {
     pub fn rescued(&self, id: PartitionId) -> Option<Bytes> {
         self.rescued.get(&id).map(|rescued| rescued.manifest.clone())
     }
-}
-
-fn is_sole_voter(cx: &MemberContext, id: PartitionId) -> bool {
-    cx.groups.status(id).is_some_and(|status| {
-        status.votes && status.replicas.iter().all(|member| !member.voter || member.server == cx.me)
-    })
 }
 
 /// Whether a peer has a state in memory, or may be loading one.

@@ -60,3 +60,6 @@ About one in a thousand still falls back at 10M, at a cost that does. Nothing la
 
 **Tests.** `spot_checks::a_stray_miss_begins_no_fallback_where_walks_reach_the_target`: 33 of 400 searches fell back before, and none does now, at recall 0.991 both times.
 With neither recall fix it has 0.942. `spot_checks::known_issue_easy_searches_cost_no_more_than_unchecked_walks` is expected to fail. It counts the added work, not partial replies.
+
+**The fixes of 227 and 228 made it worse.** 4c58bd0b and 54b9b63d alternated three times at 10M and 20,000 skewed searches a second. The first pair met a disturbed host: 44.7% of the new build's
+searches failed, for 990 µs of CPU each, and about 7,700 of the release's 500,000. In the other two the release had 3 and 2 partial. The new build's totals were not kept, but at least 15 and 10 failed in the last seven seconds.

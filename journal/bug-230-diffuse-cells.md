@@ -48,3 +48,5 @@ Still untried: choosing the near cells themselves by their vectors' mean distanc
 under `l2` and 0.997 under `dot`. Normalised, they had 0.914 under `l2`.
 
 **Test.** `test_a_query_of_fragments_finds_its_nearest_among_fingerprints_in_tight_cells` has 0.927 on ten servers, and is expected to fail.
+
+[The patch](bug-230-aligned-cells.patch) of the best attempt is kept.

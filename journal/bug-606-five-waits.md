@@ -28,3 +28,5 @@ and C, which had no replica by then, was emptied. A, B and C have the same disks
 B died, and C went back. The newcomers saved B's position, but that does not tell them what B wrote, or with whom. C could have been spared the wait only if each receipt waited for the notary's own notaries.
 
 The guarantees' table now states these three, and `status` gives the safe remedy before `--without-witness`, with what the operator then vouches for.
+
+**A second reader** accepted the first two arguments, and found [118](bug-118-emptied-drained-witness.md) by pressing the second. The third wait is not shown to be unavoidable: receipts that wait for the notary's notaries would remove it, at a cost.

@@ -23,3 +23,5 @@ that its layout does not have. So we guess at a holder that is a generation behi
 An independent review traced it. A job's duration was drawn as it began: 12.5 s, on a slow disk that recovered 67 ms later. Jobs now get a second, ordinary duration when their disk recovers.
 No check changed. On 54b9b63d the seed fails, and passes with this rule applied from second 54 only, which keeps the trace up to the failure.
 `jobs_that_began_on_a_slow_disk_end_soon_after_it_recovers` tests the rule.
+
+**Seed 20010104 is unresolved.** With the restored checks, a write was unknown after 900 ms, amid two hand-overs of leadership. Nothing was lost.

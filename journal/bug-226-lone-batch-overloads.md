@@ -21,17 +21,3 @@ are running, and one of a batch waits for it until its deadline.
 
 **A loosened test.** The change that added the reserves had replaced a bound on what other keys get beside a full pool, an eighth of the first key's part, with one on the total. The first is back.
 That part is taken on a server with no floors, as it was then, since floors come out of it.
-
-## Searches that waited for each other
-
-**Found by** an independent test of the fixes. Of 16 searches at once, with `k` = 1,000 and payloads of 8 KB, none succeeded on an idle server of 1 GiB. Each ended at its deadline.
-
-**Cause.** A search reads its payloads 120 at a time, and waited for the memory of the next read while it kept that of the earlier ones. Once such parts filled the pool, none could grow.
-That came with paying for reads beforehand (504). The waits of a batch's searches, and of a gathered reply, had the same shape.
-
-**Fix.** A request that must wait first trades its part of the pool for a claim on what the process has to spare (`Charge::leave_pool`), and then waits for all that it needs at once.
-With nothing to spare it is refused without waiting.
-
-**What is left.** There is still no queue, so smaller requests can overtake a large one until its deadline.
-
-**Test.** `searches_that_each_have_some_of_their_payloads_do_not_wait_for_each_other`, which fails without the fix. In the finder's case all 16 then succeeded, in 3.6 s (one run).

@@ -79,7 +79,6 @@ pub async fn serve(
             return refuse(error);
         }
     };
-    drop((own.body, own.body_charge));
     let points = own.points.into_inner();
     let bytes = points.bytes();
     if route.changes_nothing()

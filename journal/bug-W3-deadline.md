@@ -227,4 +227,4 @@ With its files on a disk, `attention-keys` had none in 1,494. Only `log-lines` w
 - A zero query is still partial if the lengths differ by over a millionth but too little for codes to tell, if a replica is too large to measure, or with over 1,024 cells
   (`known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full`). A length for each record would take a new format.
 - Under `dot`, a negative one-hot query ties most sparse rows at zero. No code shows a product to be exactly zero, so nearly all are read. Among 30,000 rows the reply was full
-  if reads took no time, and among 100,000 it was partial even so. [Bug 220](bug-220-hard-queries.md) has since mended that in part.
+  if reads took no time, and among 100,000 it was partial even so (`known_issue_w3_a_query_that_ties_...`).

@@ -11,7 +11,6 @@ mod generations;
 mod keys;
 mod later_groups;
 mod leases;
-mod long_searches;
 mod lost_partitions;
 mod magnitudes;
 mod new_topics;

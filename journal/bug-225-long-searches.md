@@ -10,3 +10,5 @@ Keeping them all for longer would have every search score them.
 **Cost.** That RAM, which is not charged beforehand. A search is still partial if a partition has more moves meanwhile than fit, about 1,100 at 96 dimensions.
 
 **Test.** `a_search_of_several_seconds_is_full_and_has_an_id_that_moved_as_it_began`, which failed first. The finder's script passes.
+
+**Undone.** ecb5d66a to 3f7ebb4b mended more of this bug and of 220. They were undone because `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial` then failed, probably since such a search starts over.

@@ -45,14 +45,7 @@ fn call(cluster: &Cluster, method: &str, messages: &[&[u8]]) -> TcpStream {
     write!(socket, "{head}\r\nContent-Length: {length}\r\n\r\n").unwrap();
     for message in messages {
         let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
-        if let Err(error) = socket.write_all(&framed) {
-            // A stream ends if its buffer must grow once the batches' charges have filled the pool.
-            let mut lines = BufReader::new(&socket).split(b'\n').map_while(Result::ok);
-            let is_refusal =
-                |line: Vec<u8>| line.escape_ascii().to_string().contains("have used the memory");
-            assert!(lines.any(is_refusal), "{error}");
-            break;
-        }
+        socket.write_all(&framed).unwrap();
     }
     socket
 }

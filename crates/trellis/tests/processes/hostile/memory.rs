@@ -68,15 +68,19 @@ impl Target {
         })
     }
 
-    /// Fills the server, and restarts it with the least memory. It then has under 30 MiB to spare.
-    fn crowded(self) -> Self {
+    /// Fills the server, and restarts it with 20 MiB more than it takes. Returns that budget too.
+    ///
+    /// Its size is measured, since a quarter is the program's pages, which vary with the build and the kernel.
+    fn crowded(self) -> (Self, u64) {
         let file = self.dir.path().join("ballast.fbin");
         std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 760_000] }.fbin()).unwrap();
         let url = format!("http://{}", self.address);
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
         let target = self.restart(&["--memory=128MiB"]);
-        println!("crowded: {} MiB", target.peak_mib());
-        target
+        let budget_mib = (target.peak_mib() + 20).max(128);
+        let target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
+        println!("crowded: {} of {budget_mib} MiB", target.peak_mib());
+        (target, budget_mib)
     }
 
     /// Makes a collection `wide`. Returns a get whose reply is over 30 MB, though it is tiny itself.
@@ -182,7 +186,7 @@ async fn the_largest_get_holds_its_vectors_only_once() {
 async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them() {
     let target = Target::start(&[]);
     target.large_get();
-    let target = target.crowded();
+    let (target, budget_mib) = target.crowded();
     let smaller_get = post("wide/get", &json!({"ids": vec![1; 400]}).to_string());
     let ids =
         proto::IdsRequest { string_ids: Vec::new(), collection: "wide".into(), ids: vec![1; 2048] };
@@ -200,7 +204,7 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
         let Error { code, message, .. } = refusal.unwrap_err();
         assert!(code == ErrorCode::Overloaded && message.contains("smaller batches"), "{message}");
     }
-    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+    assert!(target.peak_mib() <= budget_mib, "the server took {} MiB", target.peak_mib());
     eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
 }
 
@@ -209,7 +213,7 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
 fn a_batch_of_under_6_mib_is_let_in_by_a_server_that_refuses_larger_ones() {
     let target = Target::start(&[]);
     target.large_get();
-    let target = target.crowded();
+    let (target, _) = target.crowded();
     let answer_to_batch = |count: u64| {
         let points =
             Vec::from_iter((0..count).map(|id| json!({"id": id, "vector": vec![1; 4096]})));
@@ -221,7 +225,7 @@ fn a_batch_of_under_6_mib_is_let_in_by_a_server_that_refuses_larger_ones() {
 
 #[test]
 fn a_modest_upload_that_gives_no_length_needs_no_room_for_the_largest() {
-    let target = Target::start(&[]).crowded();
+    let (target, _) = Target::start(&[]).crowded();
     let body = format!(r#"{{"points": []{}}}"#, " ".repeat(2 << 20));
     assert_eq!(target.answer_to(&chunked_upsert(&body)), 200);
 }

@@ -163,19 +163,19 @@ impl Finder<'_> {
             Box::pin(self.find_among(&ids, &request, &space)).await?
         } else {
             let deadline = (self.ends_at - began).mul_f64(1.0 - READING_SHARE);
-            let answer = submit(self.reads.call, EngineRequest { deadline, ..request });
+            let answer =
+                submit(self.reads.call, EngineRequest { deadline, ..request }, self.charge);
             (answer.await?.map_err(refusal)?, false)
         };
         let near = answer.hits.partition_point(|hit| hit.distance <= self.collector.max_distance);
         let may_have_more = near == answer.hits.len() && (near == asked || is_cut);
         answer.hits.retain(|hit| self.collector.wants(hit));
         if self.reads.call.is_batch() {
-            // It waits for all at once, since searches that each held a part would wait for each other.
             let carried_bytes: usize =
                 answer.payloads.iter().map(|(.., stored)| stored.len()).sum();
             let bytes = self.collector.memory_bytes() + PAYLOAD_COPIES * carried_bytes;
             let patience = self.ends_at.saturating_duration_since(Instant::now());
-            self.charge.resize_waiting(bytes.max(self.charge.bytes()), patience).await?;
+            self.charge.resize_yielding(bytes.max(self.charge.bytes()), patience).await?;
         }
         let carried = answer.payloads.drain(..).map(|(id, _, stored)| (id, stored));
         let mut payloads = BTreeMap::from_iter(carried);

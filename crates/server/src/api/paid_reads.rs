@@ -63,7 +63,7 @@ impl PaidReads<'_> {
         let mut allowed = most.min(SLACK_BYTES + count * usual.load(Relaxed) * 3 / 2);
         let reply = loop {
             let patience = pay_by.saturating_duration_since(Instant::now());
-            charge.resize_waiting(price(count, allowed), patience).await?;
+            charge.resize_yielding(price(count, allowed), patience).await?;
             let read = Operation::Read { wanted: wanted.clone(), most_payload_bytes: allowed };
             // The gateway goes on if the caller gives up, so the charge must last as long.
             let (handle, lent) = (service.handle.clone(), replace(charge, call.new_charge()));

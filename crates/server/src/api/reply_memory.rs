@@ -47,7 +47,11 @@ impl ReplyMemory {
 
     /// Waits until the pool has room for the encoded reply, which would otherwise cost its connection.
     pub async fn leave_with(mut self, call: &Call, patience: Duration) -> Result<()> {
-        self.charge.resize_waiting(self.bytes, patience).await?;
+        if self.charge.resize(self.bytes).is_err() {
+            // The body and the reads are done with, and others may be waiting for their part of the pool.
+            drop(call.take_charge());
+            self.charge.resize_yielding(self.bytes, patience).await?;
+        }
         call.keep(self.charge);
         call.keep_claim(self.claim);
         Ok(())

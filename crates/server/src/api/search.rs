@@ -173,7 +173,7 @@ impl<'a> CallSearches<'a> {
         };
         note_target(request.collection, shape.id_type);
         if shape.is_plain() {
-            let (collection, answer) = (request.collection, submit(call, request).await?);
+            let (collection, answer) = (request.collection, submit(call, request, charge).await?);
             let Some(unproved) = shape.presumption.filter(|it| !it.allows(&answer)) else {
                 return service.conclude(collection, answer, shape.trace, began);
             };
@@ -187,13 +187,17 @@ impl<'a> CallSearches<'a> {
 
 /// Has the engine make a search, if there is the memory for it. One of a batch waits for that, since
 /// the others may be what holds it. Any other is refused at once, and can go to another server.
+///
+/// `so_far` is what the search holds already. It is given up in order to wait, and must then be charged again.
 pub async fn submit(
     call: &Call,
     mut request: EngineRequest,
+    so_far: &mut Charge,
 ) -> Result<Result<Answer, SearchError>> {
     let (mut charge, bytes) = (call.new_charge(), memory_bytes(&request));
     if let Err(refusal) = charge.resize(bytes) {
-        let began = call.is_batch().then(Instant::now).ok_or(refusal)?;
+        let _outside = call.is_batch().then(|| so_far.leave_pool()).flatten().ok_or(refusal)?;
+        let began = Instant::now();
         Box::pin(charge.resize_waiting(bytes, request.deadline)).await?;
         request.deadline = request.deadline.saturating_sub(began.elapsed());
     }

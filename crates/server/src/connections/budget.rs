@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result};
 
 use super::Connection;
-use crate::memory::Memory;
+use crate::memory::{Claim, Memory};
 
 /// What a connection may hold without drawing on a pool. A charge that grows by more than this at
 /// once counts as large, and may fill only three quarters of a pool.
@@ -203,6 +203,25 @@ impl Charge {
             pause = LONGEST_PAUSE.min(2 * pause);
         }
         Ok(())
+    }
+
+    /// Like [`Self::resize_waiting`], but it waits [outside the pool](Self::leave_pool), or else not at
+    /// all. If it fails, the charge may have shrunk.
+    pub async fn resize_yielding(&mut self, bytes: usize, patience: Duration) -> Result<()> {
+        let Err(refusal) = self.resize(bytes) else { return Ok(()) };
+        let _outside = self.leave_pool().ok_or(refusal)?;
+        self.resize_waiting(bytes, patience).await
+    }
+
+    /// Trades its part of the pool for a claim, if the process has that to spare. Requests that waited
+    /// for the pool while each held a part of it would wait for each other.
+    ///
+    /// What they have allocated is in the resident size already. The claim, of half as much, only
+    /// stops them well before they have taken all the rest.
+    pub fn leave_pool(&mut self) -> Option<Claim> {
+        let claim = self.memory().claim(self.from_pool as u64 / 2).ok()?;
+        self.shrink_to(self.from_allowance);
+        Some(claim)
     }
 
     /// Like [`Self::resize`], for memory that refusing a request would not save. It may overdraw

@@ -79,6 +79,7 @@ pub async fn serve(
             return refuse(error);
         }
     };
+    drop((own.body, own.body_charge));
     let points = own.points.into_inner();
     let bytes = points.bytes();
     if route.changes_nothing()

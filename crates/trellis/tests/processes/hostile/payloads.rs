@@ -206,3 +206,18 @@ fn no_search_of_a_lone_batch_is_refused_while_the_server_has_room_for_the_reply(
     }
     assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
 }
+
+/// Each reads its payloads in several parts, and the first parts of all are more than the pool for reads.
+#[test]
+fn searches_that_each_have_some_of_their_payloads_do_not_wait_for_each_other() {
+    let payloads = (0..1000).map(|_| json!({"text": "x".repeat(6000)}));
+    let target = Target::start(&["--memory=1GiB"]);
+    let target = target.with_payloads(json!({"dim": 2}), Value::from, payloads);
+    let search = json!({"vector": [0, 0], "k": 1000, "exact": true, "with_payload": true, "deadline_ms": PATIENT_MS});
+    let sockets = [(); 24].map(|()| target.send(&post("p/search", &search.to_string())));
+    scope(|scope| {
+        for socket in sockets {
+            scope.spawn(move || assert_eq!(status_of(&socket), 200));
+        }
+    });
+}

@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+import threading
 
 import numpy as np
 import pandas as pd
@@ -98,3 +99,50 @@ def test_a_small_async_call_starts_no_thread(cluster, monkeypatch):
             return (await points.get([1])).payloads
 
     assert asyncio.run(write()) == [{"a": 1}]
+
+
+def test_a_few_lazy_rows_are_not_read_on_the_event_loop(cluster, client):
+    class Query:
+        def __len__(self):
+            readers.add(threading.current_thread())
+            return 1
+
+        def __iter__(self):
+            readers.add(threading.current_thread())
+            yield 1
+
+    async def delete():
+        async with trellis.AsyncClient(cluster.urls[0]) as client:
+            await client.collection("lazy").delete(Query())
+
+    readers = set()
+    client.create("lazy", dim=1).delete(Query())
+    assert readers == {threading.current_thread()}
+    readers.clear()
+    asyncio.run(delete())
+    assert readers and threading.current_thread() not in readers
+
+
+def test_a_view_of_an_arrays_memory_is_that_array():
+    assert as_floats(np.eye(2).data, axes=2).tolist() == [[1, 0], [0, 1]]
+    assert as_ids(np.array([8, 9]).data).tolist() == [8, 9]
+
+
+def test_a_null_row_of_a_typed_series_is_no_payload():
+    column = pd.Series(pd.arrays.ArrowExtensionArray(pa.array([{"a": 1}, None])))
+    assert as_json(column, 2) == [b'{"a":1}', b"null"]
+
+
+def test_a_union_may_hold_a_struct():
+    kinds = [pa.array([{"a": 1}]), pa.array([2])]
+    union = pa.UnionArray.from_sparse(pa.array([0], pa.int8()), kinds)
+    assert as_json(pa.table({"u": union}), 1) == [b'{"u":{"a":1}}']
+
+
+def test_no_name_of_a_member_makes_polars_need_pyarrow(monkeypatch):
+    class Series(list):
+        dtype = "Struct({'floating_rate': Float64, 'Float32': Boolean})"
+        __arrow_c_stream__ = None
+
+    monkeypatch.setitem(sys.modules, "pyarrow", None)
+    assert as_json(Series([{"floating_rate": 0.5}]), 1) == [b'{"floating_rate":0.5}']

@@ -77,6 +77,8 @@ def as_id(id: Any) -> int | str:
 
 
 def as_ids(ids: AnyIds) -> Ids:
+    if isinstance(ids, memoryview) and ids.itemsize > 1:
+        ids = np.asarray(ids)
     # Each of these can be iterated, but gives its characters, bytes, keys or columns.
     is_table = len(getattr(ids, "shape", ())) > 1
     if is_table or isinstance(ids, str | bytes | bytearray | memoryview | Mapping):
@@ -99,6 +101,8 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
+    if isinstance(vectors, memoryview):
+        vectors = np.asarray(vectors)
     refuse_masks(vectors if axes == 2 and isinstance(vectors, Sequence) else [vectors])
     array = np.asarray(vectors)
     if axes == 2 and array.ndim == 1 and array.dtype == object and len(array):

@@ -12,7 +12,7 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from .client import AsyncClient, AsyncCollection
-from .offload import RUN_ELSEWHERE
+from .offload import RUN_BY_CALLER
 from .results import Datatype, FieldType, IdType, Metric
 
 Arguments = ParamSpec("Arguments")
@@ -48,7 +48,7 @@ class LoopThread:
         def start() -> None:
             nonlocal task
             if self._finishing is None and claim.acquire(blocking=False):
-                RUN_ELSEWHERE.set(functools.partial(self._run_by_caller, queue))
+                RUN_BY_CALLER.set(functools.partial(self._run_by_caller, queue))
                 task = self._loop.create_task(call)
                 task.add_done_callback(end)
 

@@ -12,6 +12,8 @@ Result = TypeVar("Result")
 
 # Starting a thread holds the loop up too, so this many rows are not worth one.
 FEW_ROWS = 100
+# These packages' columns are in memory. Another's may ask a database, even for its length.
+EAGER_PACKAGES = {"builtins", "numpy", "pandas", "polars", "pyarrow", "torch"}
 
 
 async def on_new_thread(work: Callable[[], Result]) -> Result:
@@ -33,19 +35,22 @@ async def on_new_thread(work: Callable[[], Result]) -> Result:
     return await asyncio.wrap_future(result)
 
 
-# The blocking client replaces this with its caller's thread, which works even as Python exits.
-RUN_ELSEWHERE: ContextVar[Callable[[Callable[[], Any]], Awaitable[Any]]] = ContextVar(
-    "RUN_ELSEWHERE", default=on_new_thread
+# The blocking client has all work done by its caller's thread, which is waiting anyway.
+RUN_BY_CALLER: ContextVar[Callable[[Callable[[], Any]], Awaitable[Any]] | None] = ContextVar(
+    "RUN_BY_CALLER", default=None
 )
+
+
+def is_quick_to_read(argument: object) -> bool:
+    is_eager = type(argument).__module__.partition(".")[0] in EAGER_PACKAGES
+    return is_eager and isinstance(argument, int | Sized) and length_hint(argument) <= FEW_ROWS
 
 
 async def off_loop(work: Callable[..., Result], *arguments: Any) -> Result:
     # An iterator, such as a database's cursor, may be tied to this thread.
     listed = [list(one) if isinstance(one, Iterator) else one for one in arguments]
-    if all(
-        isinstance(one, int) or (isinstance(one, Sized) and length_hint(one) <= FEW_ROWS)
-        for one in listed
-    ):
+    by_caller = RUN_BY_CALLER.get()
+    if not by_caller and all(map(is_quick_to_read, listed)):
         return work(*listed)
-    result: Result = await RUN_ELSEWHERE.get()(lambda: work(*listed))
+    result: Result = await (by_caller or on_new_thread)(lambda: work(*listed))
     return result

@@ -14,8 +14,8 @@ AnyPayload = Mapping[str, Any]
 
 MAX_PAYLOAD_BYTES = 64 << 10
 MAX_BATCH_BYTES = 1 << 20
-# How pandas and Polars name floats of under 64 bits.
-NARROW = re.compile("float(?!64)", re.IGNORECASE)
+# A float of under 64 bits in a type of Polars, such as `Struct({'price': Float32})`.
+NARROW = re.compile("Float(16|32)[,)}]")
 
 
 def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
@@ -60,6 +60,8 @@ def is_typed(column: Any) -> bool:
 
 def typed_rows(column: Any) -> list[Any]:
     """Python's values have no float32, so those are told by the column's type, through Arrow."""
+    # A Series of pandas wraps an array, which may wrap one of Arrow.
+    column = getattr(column, "array", column)
     if hasattr(column, "__arrow_array__"):
         column = column.__arrow_array__()
     is_arrow = hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_c_stream__")
@@ -73,7 +75,7 @@ def typed_rows(column: Any) -> list[Any]:
             return as_typed(value, kind.value_type)
         if isinstance(value, float):
             return np.float32(value) if kind in (pa.float16(), pa.float32()) else value
-        if not kind.num_fields:
+        if not kind.num_fields or pa.types.is_union(kind):
             return value
         if isinstance(value, dict):
             return {name: as_typed(member, kind.field(name).type) for name, member in value.items()}

@@ -48,9 +48,9 @@ def test_a_get_of_long_vectors_is_cut_into_batches_that_a_full_server_serves(cli
     points, sizes, read = client.create("long", dim=4096), [], Servers.read
     points.upsert([1], np.ones((1, 4096)))
 
-    async def read_and_note(servers, path, timeout, body):
+    async def read_and_note(servers, path, timeout, body, **options):
         sizes.append(len(body(timeout)["ids"]))
-        return await read(servers, path, timeout, body)
+        return await read(servers, path, timeout, body, **options)
 
     monkeypatch.setattr(Servers, "read", read_and_note)
     assert points.get([2] * 600 + [1] + [2] * 1400 + [1]).ids.tolist() == [1, 1]

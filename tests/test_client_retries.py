@@ -36,6 +36,8 @@ def play(replies, call, received, timeout=30):
             return web.json_response({"servers": []})
         received.append((request.host, await request.json() if request.body_exists else None))
         reply = replies.pop(0)
+        if callable(reply):
+            return await reply(request)
         if reply == "hang up":
             request.transport.abort()
         return await asyncio.Future() if isinstance(reply, str) else reply
@@ -185,3 +187,36 @@ def test_a_call_needs_none_of_the_applications_threads():
     received = []
     play([outcomes({1: "saved"})], delete_from_the_only_thread, received)
     assert [body for _, body in received] == [{"ids": [1]}]
+
+
+def trickle(tenths, stalls=False):
+    """The reply to a get, which arrives over so many tenths of a second."""
+
+    async def send(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        for _ in range(tenths):
+            await response.write(b" ")
+            await asyncio.sleep(0.1)
+        if stalls:
+            await asyncio.Future()
+        await response.write(b'{"points": [{"id": 1, "vector": [0]}]}')
+        return response
+
+    return send
+
+
+def test_a_get_outlasts_its_timeout_while_its_reply_arrives():
+    assert play([trickle(25)] * 3, lambda points: points.get([1]), [], timeout=2).ids == [1]
+
+
+def test_a_server_whose_reply_trickles_is_overtaken():
+    received = []
+    play([trickle(300), trickle(0), trickle(0)], lambda c: c.get([1]), received, timeout=2)
+    assert len(received) > 1
+
+
+def test_a_get_ends_though_every_reply_stops_half_way():
+    with pytest.raises(trellis.TrellisError) as raised:
+        play([trickle(1, stalls=True)] * 3, lambda points: points.get([1]), [], timeout=1)
+    assert raised.value.code == "deadline_exceeded"

@@ -250,7 +250,7 @@ class AsyncCollection:
         async def fetch(batch: Ids) -> Points:
             path = f"{pin.path}/get"
             reply = await client._servers.read(
-                path, client.timeout, lambda _: {"ids": batch.tolist()}
+                path, client.timeout, lambda _: {"ids": batch.tolist()}, is_bulky=True
             )
             pin.learn(reply)
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)

@@ -107,11 +107,18 @@ class Servers:
         await asyncio.wait([self._watcher])
         await self._session.close()
 
-    async def read(self, path: str, timeout_s: float, body: Callable[[float], Any] | None) -> Any:
+    async def read(
+        self,
+        path: str,
+        timeout_s: float,
+        body: Callable[[float], Any] | None,
+        is_bulky: bool = False,
+    ) -> Any:
         """Makes a call that changes nothing, and returns the first answer of any server.
 
         `body` is given the seconds that are left. A search that could not reach some partitions is
         also sent elsewhere, because its server may be cut off. If none does better, it stands.
+        With `is_bulky`, the time begins again whenever some of a reply arrives.
         """
         deadline = monotonic() + timeout_s
         patience_s = min(PATIENCE_SHARE * timeout_s, MAX_PATIENCE_S)
@@ -119,14 +126,24 @@ class Servers:
         asked: dict[asyncio.Task[Any], str] = {}
         failure = None
         partials: dict[str, Any] = {}
+        is_link_slow = False
+
+        def extend() -> None:
+            nonlocal deadline
+            if is_bulky:
+                deadline = monotonic() + timeout_s
+
         try:
             while (left_s := deadline - monotonic()) > 0 and (untried or asked):
-                if untried:
+                if untried and not is_link_slow:
                     url, request = untried.pop(0), body(left_s) if body else None
-                    call = self._call(url, "POST" if body else "GET", path, request, None)
+                    call = self._call(url, "POST" if body else "GET", path, request, None, extend)
                     asked[asyncio.create_task(call)] = url
                 wait_s = min(patience_s, left_s) if untried or partials else left_s
+                former_deadline = deadline
                 ended, _ = await asyncio.wait(asked, timeout=wait_s, return_when="FIRST_COMPLETED")
+                # If a second server is no quicker, a third copy would only crowd the link.
+                is_link_slow = not ended and deadline > former_deadline and len(asked) > 1
                 if partials and not (ended or untried):
                     break
                 for task in ended:
@@ -253,7 +270,13 @@ class Servers:
         await asyncio.gather(*map(probe, self._suspects.union(self._unready, others)))
 
     async def _call(
-        self, url: str, method: str, path: str, body: Any, timeout_s: float | None
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: Any,
+        timeout_s: float | None,
+        on_progress: Callable[[], None] = lambda: None,
     ) -> Any:
         data = body if isinstance(body, bytes | None) else encoded(body)
         try:
@@ -266,7 +289,12 @@ class Servers:
                 allow_redirects=False,
                 ssl=self._authorities.context,
             ) as response:
-                reply = orjson.loads(await response.read())
+                text = bytearray()
+                async for piece in response.content.iter_any():
+                    text += piece
+                    if response.status == 200:
+                        on_progress()
+                reply = orjson.loads(text)
             if response.status == 200:
                 said = response.headers
                 return reply | {

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import grpc
 import numpy as np
 import pytest
-from lab import matching, points, promised, run, within
+from lab import known_issue, matching, points, promised, run, within
 
 import trellis
 from harness import TRELLIS, is_listening, random_vectors
@@ -27,6 +27,19 @@ def test_only_one_of_concurrent_qdrant_creates_succeeds(lab):
         replies = [lab.send("PUT", QDRANT, PLANE, via=n % 3) for n in range(9)]
         promised(sum(receive()[0] == 200 for receive in replies) <= 1)
         lab.ok("DELETE", QDRANT)
+
+
+@known_issue(350)
+def test_python_returns_a_payloads_long_integer_as_it_was_sent(lab):
+    lab.up(1)
+    payloads = [{"serial": 2**64 + 1}]
+    with trellis.Client(f"http://{lab.address(0)}") as client:
+        collection = client.create("c", dim=2)
+        collection.upsert([1], [[1, 0]], payloads)
+        (stored,) = lab.ok("POST", "/v1/collections/c/get", {"ids": [1]})["points"]
+        assert [stored["payload"]] == payloads
+        read = collection.get([1]).payloads
+    promised(read == payloads, read)
 
 
 def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):

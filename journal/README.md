@@ -147,7 +147,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Bugs
 An audit of commit e9ff9b4 gave each bug an id: L for lost data, W for a wrong answer, H for a crash or a hang, S for security and A for
 availability. Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A fix whose
-page names no format changed none. The README's
+page names no format changed none. The
 [known issues](../docs/known-issues.md) are what is still open.
 
 - [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes.
@@ -183,7 +183,7 @@ page names no format changed none. The README's
 - [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
 - [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
 - [bug-W11-returned-disk.md](bug-W11-returned-disk.md): a lost disk that came back gave stale answers.
-- [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
+- [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (a stated limit).
 - [bug-W13-sifting-skipped-a-home.md](bug-W13-sifting-skipped-a-home.md): a sifting skipped the new home when another cell was lost.
 - [bug-W14-missed-reassignments.md](bug-W14-missed-reassignments.md): searches missed the vectors that a survivor had never reassigned.
 - [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies.
@@ -214,7 +214,7 @@ page names no format changed none. The README's
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
 - [bug-H17-a-move-blocks-a-replacement.md](bug-H17-a-move-blocks-a-replacement.md): a drain stalled, and a partition lost its spread over zones.
 - [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another.
-- [bug-H19-two-voters.md](bug-H19-two-voters.md): one lost disk stops a cluster that is growing to three (open; a fix was undone).
+- [bug-H19-two-voters.md](bug-H19-two-voters.md): one lost disk stops a cluster that is growing to three (a stated limit; a fix was undone).
 - [bug-H20-taken-id.md](bug-H20-taken-id.md): an empty server took the id of one that had moved.
 - [bug-H21-down-returns-early.md](bug-H21-down-returns-early.md): `cluster down` returned before the servers had ended.
 - [bug-H22-other-names.md](bug-H22-other-names.md): a new cluster never formed if `join` had other names for its servers.
@@ -230,13 +230,13 @@ page names no format changed none. The README's
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
 - [bug-S6-largest-get.md](bug-S6-largest-get.md): the largest requests took a small server past its memory.
 - [bug-S7-one-key-holds-the-budget.md](bug-S7-one-key-holds-the-budget.md): a read-only key held both request budgets.
-- [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused (open for dozens of keys at once).
+- [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused.
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.
 - [bug-S10-uncharged-lookups.md](bug-S10-uncharged-lookups.md): streamed searches held memory that nothing was charged for.
 - [bug-S11-one-key-takes-every-permit.md](bug-S11-one-key-takes-every-permit.md): one key's gets had another's refused.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers (open for some slow servers and lossy links).
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
-- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (now a stated limit).
+- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (open, as part of 218).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
 - [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not carry 1.7 times the searches of ten (open).
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).
@@ -264,14 +264,14 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-106-revival-over-a-majority.md](bug-106-revival-over-a-majority.md): a revival overruled intact majorities.
 - [bug-107-local-cluster-joined-a-real-one.md](bug-107-local-cluster-joined-a-real-one.md): a throw-away cluster joined a real one.
 - [bug-108-routers-not-scrubbed.md](bug-108-routers-not-scrubbed.md): routers were never scrubbed.
-- [bug-109-two-old-disks.md](bug-109-two-old-disks.md): two old volumes that shared no partition lost saved writes.
+- [bug-109-two-old-disks.md](bug-109-two-old-disks.md): two old volumes that shared no partition lost saved writes (partly open).
 - [bug-110-founders-first-snapshot.md](bug-110-founders-first-snapshot.md): the founder's first snapshot founded a second cluster.
 - [bug-111-survivor-without-files.md](bug-111-survivor-without-files.md): a revival chose a survivor with no files.
 - [bug-112-power-cut-emptied-cluster-json.md](bug-112-power-cut-emptied-cluster-json.md): a power cut emptied `cluster.json`.
 - [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
 - [bug-114-voters-that-nobody-chose.md](bug-114-voters-that-nobody-chose.md): a move passed through voters that nobody chose.
-- [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone`.
-- [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk.
+- [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone` (partly open).
+- [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk (partly open).
 - [bug-118-emptied-drained-witness.md](bug-118-emptied-drained-witness.md): a drained server that returns empty is excused as a witness, and one old disk forks the log (open).
 - [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged (partly open).
 - [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
@@ -292,7 +292,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-216-filtered-shadows.md](bug-216-filtered-shadows.md): Filtered recall was never measured.
 - [bug-217-prepared-cells.md](bug-217-prepared-cells.md): An exact search was partial with every server up.
 - [bug-218-distant-searches.md](bug-218-distant-searches.md): Searches far from a lost partition were partial.
-- [bug-219-what-nothing-leads-to.md](bug-219-what-nothing-leads-to.md): Full replies missed lone vectors, long vectors and near ties.
+- [bug-219-what-nothing-leads-to.md](bug-219-what-nothing-leads-to.md): Full replies missed lone vectors, long vectors and near ties (partly open).
 - [leads-on-replication.md](leads-on-replication.md): What became of the suspicions about replication and membership.
 - [leads-on-searches.md](leads-on-searches.md): The leads that three studies of searches left.
 - [bug-221-distant-server.md](bug-221-distant-server.md): One server 12 ms away failed searches.
@@ -410,7 +410,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-605-log-on-a-hung-disk.md](bug-605-log-on-a-hung-disk.md): A log that could not be written stopped the server.
 - [bug-608-lone-server-and-names.md](bug-608-lone-server-and-names.md): A lone server never grew if its list had host names.
 - [bug-609-rebuilds-that-never-end.md](bug-609-rebuilds-that-never-end.md): A rebuild stayed on a hung disk, or never began.
-- [bug-606-five-waits.md](bug-606-five-waits.md): five waits for notaries, of which three cannot be removed.
+- [bug-606-five-waits.md](bug-606-five-waits.md): five waits for notaries, of which three remain.
 - [bug-607-dead-notaries.md](bug-607-dead-notaries.md): three dead servers of nine stopped partitions that had their majority.
 - [bug-610-creates-beside-a-dead-server.md](bug-610-creates-beside-a-dead-server.md): Imports and creates were refused beside one dead server of three.
 - [bug-611-hidden-format-mismatch.md](bug-611-hidden-format-mismatch.md): An empty server hid a mismatch of formats.
@@ -435,7 +435,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-704-hints-and-anchors.md](bug-704-hints-and-anchors.md): a dropped collection stayed in `hints`, and a cell's first vector in its anchor.
 - [bug-705-data-outlives-prune.md](bug-705-data-outlives-prune.md): data outlived `prune`, and a terminated import.
 - [bug-706-misleading-alerts.md](bug-706-misleading-alerts.md): Alerts missed outages, and fired for absent ids.
-- [bug-707-trusted-too-long.md](bug-707-trusted-too-long.md): a drained server stayed trusted, and `LocalClient` was open to every local user.
+- [bug-707-trusted-too-long.md](bug-707-trusted-too-long.md): a drained server stayed trusted, and `LocalClient` was open to every local user (partly open).
 - [bug-709-authorities-read-once.md](bug-709-authorities-read-once.md): a change of authority cut off running clients.
 - [bug-708-private-key-in-the-log.md](bug-708-private-key-in-the-log.md): a blank line in `key.pem` put the key in the log.
 - [bug-711-centroids-and-frames.md](bug-711-centroids-and-frames.md): centroids and frames gave deleted vectors away (partly open).

@@ -12,7 +12,7 @@ the old has been acked, and otherwise with the old, for which its partition's le
 **Cost.** Three new variants of messages, used from format 8. A contested read takes a second confirmation of leadership.
 
 **Tests.** `a_peek_does_not_wait_for_an_overwrite_that_a_dead_replica_holds_up`, `a_peek_shows_only_what_searches_may_at_each_step_of_a_write`,
-and `test_a_search_among_listed_ids_is_full_while_they_are_overwritten`.
+and `test_a_search_among_listed_ids_has_them_all_while_they_are_overwritten`.
 
 ## Reopened
 

@@ -11,4 +11,4 @@ a new engine.
 
 **Cost.** A few messages a second from a server whose move is not recorded yet.
 
-**Test.** `serving::an_emptied_server_gives_back_the_id_of_one_that_returns_late_among_rotated_addresses`. The new engine was checked only with the tester's script.
+**Test.** `serving::an_emptied_server_gives_back_the_id_of_one_that_returns_late_among_rotated_addresses`. The new engine was checked only with the finder's script.

@@ -72,3 +72,6 @@ by the same rule, so it can end in the same error.
 **Tests.** `a_search_is_full_in_time_while_vectors_are_reassigned` runs seed 12118666, and `a_search_gives_no_error_while_vectors_are_reassigned` runs
 seed 12302379. Both are expected to fail, and any other breach fails them outright.
 A change to any message changes the whole run, so a seed may come to pass while the bug remains.
+
+**Since then,** 2b4aaaba [tells by log indexes](moved-vectors.md) whether a search can have missed a moved vector. The tests are `a_change_of_cells_costs_no_probes` and
+`a_search_waits_for_one_round_trip_of_probes_however_many_servers_it_visits`, and neither is expected to fail. The four tests above went with that commit and f875224b.

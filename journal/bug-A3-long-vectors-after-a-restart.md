@@ -44,3 +44,5 @@ and would still be wrong if that one server had died a moment before the write. 
 **Cost.** Format 4: the file, and the message `LastSeen`. Only a cluster with a collection that ranks by `dot` has either. Each server writes the
 file whenever such a partition is created, is lost or returns, or a server comes or goes while it is lost. On a loss it asks every other for its lists.
 For as long as the partition is lost, it sends a small question to one of them about ten times a second.
+
+**Since then,** ffd48fd3 replaced the saved lists by [leased ones](leased-summaries.md), and removed `lost_lists.rs` and the tests above. The test is `every_search_is_partial_while_a_partition_is_lost_and_none_once_it_is_back`. The bug is open as part of [218](bug-218-distant-searches.md).

@@ -90,3 +90,5 @@ The second round gives 1.26 and the third **1.50**, with recalls 0.006 apart. On
 1.7 allows 18% more, and this is 37%. A cheaper walk helps both sizes, and not their ratio. What is left to try is a halo: copies of the vertices just beyond a server's borders, in the memory that a larger cluster has to spare.
 
 [many-peers.md](many-peers.md) has a later profile of a hand-off, and what fewer partitions would gain.
+
+**Since then,** f41e4b8a replaced `scripts/known-issue-scaling` by `scripts/scaling`.

@@ -74,3 +74,5 @@ a round trip and a sync later when it returns, and after each later restart. A c
 
 That delay made `full_disks_refuse_writes_and_go_on_searching` fail. The test was right: a server that restarted on a full disk was ready only if it
 got a lease before its peers learned of the disk. [H14](bug-H14-last-byte.md) mends that, and the test again waits for each server in turn.
+
+**Since then,** e2f57cc2 replaced proxies by [notaries](notaries.md), and `proxy.rs` and the tests of proxies are gone. The random test is `a_paused_leader_wakes_to_late_packets_and_never_forks_the_log`.

@@ -116,3 +116,5 @@ A server refuses to start with under 128 MiB, in place of the warning. We guesse
 concurrent batches of 350 vectors of 4,096 dimensions took a full one to 271. A server keeps back the same 88 MiB at any size up to 880, so no
 minimum removes the peak. We then raised that test's bound by 64 MiB, which a review rightly called a loosened limit. So the two
 strict expected failures are back, and the peak stays a known issue. Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.
+
+**Since then,** ce2392e4 made a server refuse to start with under 128 MiB, and removed `known_issue_h13_upserts_keep_...` and `known_issue_h13_a_batch_of_several_mib_...`. The rest is open as [510](bug-510-nearly-full.md), whose tests are in `trellis/tests/processes/import_memory.rs`.

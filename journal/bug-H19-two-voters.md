@@ -1,4 +1,4 @@
-# H19: one lost disk stops a cluster that is growing to three (open)
+# H19: one lost disk stops a cluster that is growing to three (a stated limit)
 
 **How it shows.** A lone server with data is joined by two more. One of those is emptied while the third replicas are being copied. The
 partitions have no leader until `--revive`, although the survivor has every write.
@@ -19,7 +19,7 @@ That fails once something has stood in for it. In a cluster of two:
 of the two go on would stop an empty stand-in, but not a clone of `a`'s volume, which loses the write in the same way. A partition that is down, and that
 `--revive` mends, is the lesser harm. The fix had also made an exception to the promise that a partition stays down after a second lost disk. That promise stands as before.
 
-**Tests.** `a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk` is expected to fail.
+**Tests.** `known_issue_h19_a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk` is expected to fail.
 `one_of_two_voters_does_not_go_on_alone_after_an_empty_server_stood_in_for_it` and `one_of_two_voters_does_not_go_on_alone_after_its_clone_stood_in_for_it` both failed with the fix.
 
 **Cost.** None, since the fix was undone.

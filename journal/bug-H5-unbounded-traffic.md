@@ -61,3 +61,5 @@ The back-off for blobs and samples has no test of its own.
 and data sends one more header. One gateway can have about 1 MiB of vectors under way at each server, which may slow a bulk load of
 long vectors, most of all over a long round trip. That was not measured. A server whose link is merely narrow no longer looks slow by
 its heartbeats, so it loses its leases only by lagging, and keeps its leaderships.
+
+**Since then,** 0676c2f2 replaced `quota.rs` by [one scheduler](scheduler.md). Very slow links are open as part of [612](bug-612-stalls-and-slow-recovery.md).

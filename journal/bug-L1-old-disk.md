@@ -168,3 +168,6 @@ These tests asserted the loss, or a resumption from the table above, and were re
 
 Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: a start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to
 2.4, and under load the median write takes a fifth longer. No server was down in those runs.
+
+**Since then,** e2f57cc2 replaced sets of witnesses by [notaries](notaries.md), and removed `witness_set.rs` and `clearance.rs`. The `known_issue_l1_` tests are gone. A [lone disk](lone-disk.md) is tested by
+`a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone` and `a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writes`. What is still open is [115](bug-115-waivers-clones-and-returned-disks.md).

@@ -35,7 +35,7 @@ and is taken in by the first. See `servers_that_were_all_prepared_by_init_found_
 **Tests.** `emptied_servers_found_no_second_cluster_however_long_their_peers_stay_away` and the others in
 `node/tests/scenarios/identity.rs`, and `a_server_waits_for_a_cluster_unless_init_has_prepared_its_directory` on real processes.
 `a_bootstrap_server_that_founded_a_second_cluster_goes_back_when_its_own_returns` waited for the second cluster to be ready. Its
-replacement makes the same checks, and also that there never is one.
+replacement, of 17d6a51a, makes the same checks, and also that there never is one.
 The scripts that first showed this and other bugs found their clusters with `serve` alone. They were run unchanged, through a wrapper
 that runs `init` before the very first start of a cluster's first server, and never for a directory that has been served before.
 

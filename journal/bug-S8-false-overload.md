@@ -1,4 +1,4 @@
-# S8: one key's searches had other keys' calls refused (open for dozens of keys)
+# S8: one key's searches had other keys' calls refused
 
 **How it showed.** A read-only key sent 400 searches a second, each with 1 µs left. A fifth of another key's upserts were refused, although the server was idle.
 A key that really overloaded a server, or sent searches of 2 ms or large bursts, had half of the other's upserts refused, and many of its searches.
@@ -77,3 +77,5 @@ An application that searches with one key and writes with another no longer has 
 hold a quarter more searches and queued batons, and the progress of a few more long walks. Each poll of a client's task then also takes a lock and reads the clock, whose time was not
 measured. A server of many threads, of which only a few are overloaded, may not shed writes. With several keys, a gateway can hold and send a quarter more
 gets, and a directory can be asked for one page of ids for each key at once. The change to streams was not timed.
+
+**Since then,** 0676c2f2 replaced `queue.rs` by [one scheduler](scheduler.md). What dozens of keys can still do is a [stated limit](../docs/guarantees.md#limits).

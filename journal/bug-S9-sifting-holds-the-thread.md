@@ -18,3 +18,5 @@ must then wait, or none would be shed.
 `sockets_are_served_while_a_driver_keeps_sending_itself_events`, which counts turns. A test that timed a real server was tried first, but on a busy host it passed without the fix.
 
 **Cost.** One more look at the sockets after a turn during which an event arrived. It was not measured. A search that sifts can wait for one walk in each batch.
+
+**Since then,** 0676c2f2 replaced the first test by `a_patient_search_waits_for_no_batch_of_the_searches_that_sift`.

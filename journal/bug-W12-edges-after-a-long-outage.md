@@ -1,4 +1,4 @@
-# W12: a partition that returns after a long outage stores dangling edges (open)
+# W12: a partition that returns after a long outage stores dangling edges (a stated limit)
 
 **How it showed.** By reading [H3](bug-H3-full-memory.md)'s fix, which caused it. The other partitions go on freeing slots once one has been
 unable to commit for 30 s. When it returned, its edges to those slots were followed until it had swept them, even to a slot's next tenant. No hit was

@@ -70,3 +70,5 @@ On six real servers with growing lengths, one of which paused and was then kille
   `Demand` and `Receipt` are new in format 4, and nothing is held before it.
 - After a pause, a server's searches visit every partition for a round trip.
 - A change of a list is announced three times. Format 4's `Recall`, `LastSeen` and `lost-lists` have changed.
+
+**Since then,** ffd48fd3 replaced all this by [leased lists](leased-summaries.md), and removed these files of `node` and their tests. The test is `no_list_in_use_ever_lacks_a_saved_vector_under_random_faults`. What is left is part of [219](bug-219-what-nothing-leads-to.md).

@@ -38,3 +38,5 @@ Taking up pointers costs time in proportion to their number and to that list's l
 A search that finds `k` other vectors can still miss one that is reassigned past it, and returns the next nearest. That counts against its recall, as any other
 miss does, but ARCHITECTURE.md promises that no search misses such a vector. Only the pointer's point could tell whether the vector is near enough, at the cost
 that the table gives. `known_issue_w18_a_search_that_finds_enough_others_misses_no_reassigned_vector` is expected to fail.
+
+**Since then,** 2b4aaaba [fixed the rest](moved-vectors.md). The expected failure is now the test `a_search_that_finds_enough_others_misses_no_reassigned_vector`.

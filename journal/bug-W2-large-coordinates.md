@@ -273,3 +273,5 @@ lack a saved vector among millions of equal points. Exporting and importing give
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
   So do vectors whose distances f32 cannot tell apart for other reasons: a tight cluster seen from a thousand times its length away, or multiples of one vector under `cosine`.
+
+**Since then,** a7b6aead [replaced the walk](fast-walk.md), and removed `doubts.rs`. The searches that are still partial are known issue 220.

@@ -40,3 +40,5 @@ features of unequal scale under each metric, or 0.5 to 20% of longer rows.
 **Cost.** Searches by dot product among vectors of unequal length scan more, as above, and hand off more often. Three older cases that
 already reached the target scan 1.1 to 4 times as many codes (`varied-norms-dot`, `weighted-ranking` and `social-graph`). Beyond 160 cells the search
 relies on edges as before. Nothing was measured above 500,000 rows. The frame is W2's, and so takes format 4.
+
+**Since then,** a7b6aead [replaced the walk](fast-walk.md), and removed `doubts.rs`.

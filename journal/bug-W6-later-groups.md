@@ -188,3 +188,5 @@ The scans are also bounded by the size of a small collection, so in a larger one
 - **A coarser summary** does not exist for unrelated groups in many dimensions, and a bound from their distances alone rules out next to nothing. Unbounded lists would be sent to every server at each change.
 - **A power cut that takes all three replicas** left no list, until [lists were saved as they change](leased-summaries.md)
   (`far_groups_are_known_after_a_power_cut_...` in `node`).
+
+**Since then,** a7b6aead [replaced the walk](fast-walk.md), and removed `groups.rs`. What is left is part of [219](bug-219-what-nothing-leads-to.md).

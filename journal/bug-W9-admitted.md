@@ -115,3 +115,5 @@ after a stop of 14 s if two clocks are 10% apart, or of three hours if they are 
 
 The estimate also allows for drift only over the search's age, and not over the time since the trips. A coordinator whose clock is 10% fast can so hide up to 50 ms of a pause,
 or 250 ms from a distant server, and more in a cluster of over 60 or after lost heartbeats. Allowing for that would make healthy searches partial after each move of a replica.
+
+**Since then,** 2b4aaaba replaced `peer_clocks.rs` by [log indexes](moved-vectors.md).

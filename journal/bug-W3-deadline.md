@@ -195,7 +195,7 @@ budget. Linking may wait 40 ms where it waited 20. A visit may take two more mes
 
 ## The zero query
 Only a read can show that a vector is no shorter than the rest, and taking a few hundred ties as proof would hide a shorter one in a full reply. So a replica whose
-`f32` vectors are all equally long keeps the least length, in RAM (`store/src/records/lengths.rs`). A search that sifts skips the replica if that length
+`f32` vectors are all equally long keeps the least length, in RAM (`store/src/records/bounds.rs`). A search that sifts skips the replica if that length
 leaves no room for a better hit. In `unit-rows` a zero query now reads 36 records, where it read 130,000.
 
 The cost is that such a replica reads its vectors when it is loaded, if they take up to 32 MiB. Any other of that size under `l2` reads 256 KiB. No format has changed. Tests:

@@ -3,14 +3,14 @@
 //! It has three parts: the [`Query`], its [`Progress`], and the notes of the present [`Visit`].
 
 use std::cell::OnceCell;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
-use trellis_store::{InlineGrantors, PayloadWish, SharedIndex, VectorIndex};
+use trellis_store::{InlineGrantors, PayloadWish, PointerCursor, SharedIndex, VectorIndex};
 use trellis_types::{ClockReading, CollectionId, Fence, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
@@ -66,8 +66,8 @@ pub(crate) struct Progress {
 
     /// Whether holders must report each hand-off to the coordinator.
     pub report_hand_offs: bool,
-    /// Whether this baton replaces one that was lost with its holder. The search has been admitted
-    /// once, so it is not shed as a new search would be.
+    /// Whether this baton replaces one that was lost with its holder, or outrun by moves. The search has
+    /// been admitted once, so it is not shed as a new search would be.
     pub replaces_lost: bool,
     /// Whether this baton is a hedge that has not visited a holder yet. The earlier baton may still
     /// finish.
@@ -99,6 +99,8 @@ pub(crate) struct Visit {
     /// The first round of [probes](crate::probes) since the search reached this server.
     pub first_round: Option<u64>,
     pub lease_check: Option<CheckHandle>,
+    /// How far a long exact search has looked through the forwarding pointers of each replica here.
+    pub pointer_cursors: Vec<(Weak<SharedIndex>, PointerCursor)>,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     pub finest: Option<f32>,

@@ -8,7 +8,9 @@
 //! provisional, and is set aside like any other.
 //!
 //! A vector that is reassigned to a new cell can slip past a search in the same way. Its pointer is
-//! followed like any other. [`crate::read_positions`] covers the pointers that are gone.
+//! followed like any other. [`crate::read_positions`] covers the pointers that are gone. An exact search may
+//! outlast any number of them. So after each batch it looks through those of all replicas on its server, and
+//! keeps a cursor in each. It does not miss a pointer that it has seen.
 //!
 //! A pointer does not say whether its vector matches a filter, and under a narrow one nearly every
 //! pointer is near enough. So a [scan](Baton::scans_cell) leaves out those to vertices that it finds itself.
@@ -17,7 +19,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::{Route, RoutingLayout};
-use trellis_store::{ForwardingPointer, LogPosition, POINTERS_KEPT_FOR, SharedIndex};
+use trellis_store::{
+    ForwardingPointer, LogPosition, POINTERS_KEPT_FOR, PointerCursor, SharedIndex,
+};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
@@ -98,10 +102,17 @@ impl ForwardedHits {
 
 /// The forwarding pointers that a search must look through at the end of one visit.
 pub(crate) struct PointerSources {
-    /// Each replica, with the log index up to which an earlier visit has been through its pointers.
-    replicas: Vec<(Arc<SharedIndex>, Option<u64>)>,
+    sources: Vec<Source>,
     query_point: Vec<f32>,
     scannable_cells: usize,
+}
+
+struct Source {
+    replica: Arc<SharedIndex>,
+    /// The log index up to which an earlier visit has been through its pointers.
+    seen_through: Option<u64>,
+    /// If not, the search is only looking ahead.
+    is_needed: bool,
 }
 
 impl PointerSources {
@@ -112,29 +123,35 @@ impl PointerSources {
         collection: &CollectionView,
         point: &[f32],
     ) -> Option<Self> {
-        let progress = &mut baton.progress;
+        let (keeps_cursors, progress) = (baton.keeps_cursors(), &mut baton.progress);
         let seen_before = std::mem::replace(
             &mut progress.forwarded_hits.partitions_seen,
             progress.walk.searched.len(),
         );
-        let mut replicas = Vec::new();
+        let mut sources = Vec::new();
         for (&partition, replica) in &collection.local {
-            let seen_through = match progress.walk.searched.iter().position(|&id| id == partition) {
+            let position = progress.walk.searched.iter().position(|&id| id == partition);
+            let is_needed = position.is_some() || progress.resolution.is_some();
+            let seen_through = match position {
                 // An id may have been overwritten again by the time that its forwarded hit is followed.
                 _ if progress.resolution.is_some() => None,
                 Some(position) if position < seen_before && !progress.is_second_try => {
-                    progress.read.earliest.get(partition)
+                    progress.read.earliest.get(partition).filter(|_| !keeps_cursors)
                 }
                 Some(_) => None,
+                None if keeps_cursors && replica.has_had_lease() => None,
                 None => continue,
             };
             let pointers = &replica.forwarding_pointers;
-            if !pointers.is_empty() || pointers.has_forgotten_since(&progress.read.earliest) {
-                replicas.push((replica.clone(), seen_through));
+            if keeps_cursors
+                || !pointers.is_empty()
+                || pointers.has_forgotten_since(&progress.read.earliest)
+            {
+                sources.push(Source { replica: replica.clone(), seen_through, is_needed });
             }
         }
-        (!replicas.is_empty()).then(|| Self {
-            replicas,
+        (!sources.is_empty()).then(|| Self {
+            sources,
             scannable_cells: scannable_cells(baton, &collection.layout),
             query_point: point.to_vec(),
         })
@@ -157,6 +174,8 @@ impl PointerSources {
         let kth = baton.progress.results.hits.get(k - 1).map(|kth| kth.hit.distance);
         let (read, is_long) =
             (baton.progress.read.earliest.clone(), baton.query.lifetime > POINTERS_KEPT_FOR);
+        let (keeps_cursors, mut cursors) =
+            (baton.keeps_cursors(), std::mem::take(&mut baton.visit.pointer_cursors));
         let mut collect = |pointer: &ForwardingPointer| {
             let &ForwardingPointer { id, version, to, there_by, .. } = pointer;
             let Progress { forwarded_hits, results, .. } = &baton.progress;
@@ -174,24 +193,37 @@ impl PointerSources {
                 baton.progress.forwarded_hits.add(forwarded_hit, k);
             }
         };
-        let scorer = self.replicas[0].0.forwarding_pointers.scorer(scoring, &self.query_point);
-        for (replica, seen_through) in &self.replicas {
+        let scorer = self.sources[0].replica.forwarding_pointers.scorer(scoring, &self.query_point);
+        let mut lacks_one = false;
+        for Source { replica, seen_through, is_needed } in &self.sources {
+            let pointers = &replica.forwarding_pointers;
+            let advanced = keeps_cursors.then(|| pointers.cursor(&read));
             if is_walking {
                 let near = (&scorer, space.to_score(kth.unwrap_or(f32::INFINITY)));
-                replica.forwarding_pointers.for_each_near(near, *seen_through, &mut collect);
+                pointers.for_each_near(near, *seen_through, &mut collect);
             } else {
-                replica.forwarding_pointers.for_each(&mut collect);
+                pointers.for_each(&mut collect);
+            }
+            let known = cursors.iter().position(|(of, _)| of.as_ptr() == Arc::as_ptr(replica));
+            let start = PointerCursor::default();
+            let cursor = known.map_or(&start, |at| &cursors[at].1);
+            // Pointers expire meanwhile, so this must come after the look through the others.
+            if pointers.has_forgotten_since(&read)
+                && !(is_long
+                    && replica.has_had_lease()
+                    && pointers.recall_since(&read, cursor, &mut collect))
+            {
+                // A replica that has just arrived has no older pointers, but no search has relied on it.
+                lacks_one |= *is_needed && replica.has_had_lease();
+            } else if let Some(advanced) = advanced {
+                match known {
+                    Some(at) => cursors[at].1 = advanced,
+                    None => cursors.push((Arc::downgrade(replica), advanced)),
+                }
             }
         }
-        // Pointers expire meanwhile, so this must come after the look through the others.
-        let lacks_one = |(replica, _): &(Arc<SharedIndex>, _)| {
-            let pointers = &replica.forwarding_pointers;
-            // A replica that has just arrived has no older pointers, but no search has relied on it.
-            pointers.has_forgotten_since(&read)
-                && replica.has_had_lease()
-                && !(is_long && pointers.recall_since(&read, &mut collect))
-        };
-        if self.replicas.iter().any(lacks_one) {
+        baton.visit.pointer_cursors = cursors;
+        if lacks_one {
             baton.mark_partial(Reason::Moved);
         }
     }
@@ -251,14 +283,26 @@ pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
 }
 
 impl Baton {
-    /// Makes a new search of a filtered one past which too many vectors have moved, if there is time. A
-    /// pointer does not say whether its vector matches, but a new scan finds them all in place. If
-    /// the columns cannot judge the filter, only an exact one is sure to. Returns whether it has.
+    /// Once its walk is over, a search takes no new forwarded hits, so its cursors must not advance.
+    fn keeps_cursors(&self) -> bool {
+        self.query.is_exact
+            && self.query.lifetime > POINTERS_KEPT_FOR
+            && self.progress.resolution.is_none()
+    }
+
+    /// Makes a new search of one past which too many vectors have moved, if there is time. Returns
+    /// whether it has. For pointers that have gone it does so only once, as it may well lose more.
+    ///
+    /// A filtered search may also have met more than it can follow. A pointer does not say whether its
+    /// vector matches, but a new scan finds them all in place. If the columns cannot judge the filter,
+    /// only an exact one is sure to.
     pub fn start_over_if_outrun(&mut self, collection: &CollectionView) -> bool {
-        if !self.progress.forwarded_hits.is_outrun
-            || self.query.filter.is_none()
-            || self.progress.time_left < self.age()
-        {
+        let has_too_many = self.progress.forwarded_hits.is_outrun && self.query.filter.is_some();
+        let lacks_one = self.progress.results.trace.partial == Some(Reason::Moved)
+            && self.progress.results.missing_partitions.is_empty()
+            && !self.progress.replaces_lost
+            && self.is_for_client();
+        if !(has_too_many || lacks_one) || self.progress.time_left < self.age() {
             return false;
         }
         let Progress { walk, results, mut detours, report_hand_offs, time_left, .. } =
@@ -268,11 +312,11 @@ impl Baton {
         self.progress =
             Progress { detours, report_hand_offs, replaces_lost, time_left, ..Progress::default() };
         self.progress.results.trace = Trace { partial: None, ..results.trace };
-        self.query.is_exact |= walk.filtering.spare > 0;
+        self.query.is_exact |= has_too_many && walk.filtering.spare > 0;
         self.progress.walk.filtering.spare = walk.filtering.spare;
         self.visit = Visit { lease_check: self.visit.lease_check.take(), ..Visit::default() };
         self.plan_walk(walk.effort, &Route::default(), collection);
-        if !self.query.is_exact {
+        if has_too_many && !self.query.is_exact {
             self.progress.walk.filtering.plan = Plan::Scan { covered: Vec::new(), advances: 0 };
         }
         true

@@ -7,7 +7,7 @@
 //! - The forwarding pointer is still there, and the search [follows it](crate::forwarded_hit).
 //! - The pointer is forgotten, and the search has read the new place. If it did so before the vertex
 //!   was there, the [positions show that](trellis_store::ForwardingPointers::has_forgotten_since),
-//!   and the reply is partial.
+//!   and the search starts over or is partial.
 //! - The pointer is forgotten, and the search has yet to read the new place. Then only a stale replica
 //!   lacks the vertex. So every holder has its leases [confirmed](crate::lease_checks) after the baton
 //!   has reached it. A confirmation from earlier in the search could be older than the move.

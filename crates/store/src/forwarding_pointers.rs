@@ -90,6 +90,16 @@ struct Archive {
     bytes: usize,
     /// As `forgotten`, for the pointers that are not here either.
     lost: LogPositions,
+    lost_count: usize,
+}
+
+/// How far a search has looked through one replica's pointers, with none missing that it needed.
+#[derive(Clone, Debug, Default)]
+pub struct PointerCursor {
+    /// How many pointers the replica had left by then.
+    seen: usize,
+    /// The search's earliest reads by then.
+    read: LogPositions,
 }
 
 impl Archive {
@@ -101,11 +111,12 @@ impl Archive {
 
     /// A pointer that was crowded out before it had a date would never age.
     fn trim(&mut self, now: Moment) {
-        let Self { pointers, bytes, lost } = self;
+        let Self { pointers, bytes, lost, lost_count } = self;
         while let Some((_, oldest)) = pointers.pop_front_if(|&mut (at, _)| {
             *bytes > MAX_ARCHIVED_BYTES || at == Moment::NEVER || at + ARCHIVED_FOR < now
         }) {
             oldest.positions().into_iter().for_each(|position| lost.raise(position));
+            *lost_count += 1;
             *bytes -= oldest.bytes();
         }
     }
@@ -155,11 +166,30 @@ impl ForwardingPointers {
             && self.kept.read().forgotten.is_anywhere_past(read)
     }
 
+    /// The cursor of such a search, if it now looks through the pointers and lacks none.
+    pub fn cursor(&self, read: &LogPositions) -> PointerCursor {
+        let Kept { pointers, archive, .. } = &*self.kept.read();
+        let seen = archive.lost_count + archive.pointers.len() + pointers.len();
+        PointerCursor { seen, read: read.clone() }
+    }
+
     /// Calls `visit` with each forgotten pointer that such a search may need. Returns false if the
-    /// archive may lack one.
-    pub fn recall_since(&self, read: &LogPositions, visit: impl FnMut(&ForwardingPointer)) -> bool {
+    /// archive may lack one that the search had not dealt with at `cursor`.
+    pub fn recall_since(
+        &self,
+        read: &LogPositions,
+        cursor: &PointerCursor,
+        visit: impl FnMut(&ForwardingPointer),
+    ) -> bool {
         let archive = &self.kept.read().archive;
-        if archive.lost.is_anywhere_past(read) {
+        // A pointer that was of no use then is needed if a stale replica has been read since.
+        let is_dealt_with = |at: &LogPosition| {
+            archive.lost_count <= cursor.seen && cursor.read.get(at.partition) == Some(at.index)
+        };
+        if read
+            .iter()
+            .any(|at| archive.lost.get(at.partition) > Some(at.index) && !is_dealt_with(at))
+        {
             return false;
         }
         let is_later =

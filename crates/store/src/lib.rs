@@ -38,7 +38,9 @@ pub use disk::{
     TemporaryFile, volume_identity,
 };
 pub use error::{Error, Result};
-pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers, POINTERS_KEPT_FOR};
+pub use forwarding_pointers::{
+    ForwardingPointer, ForwardingPointers, POINTERS_KEPT_FOR, PointerCursor,
+};
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use inline_grantors::{InlineGrantors, InlineQuorum};

@@ -42,6 +42,10 @@ impl LogPositions {
         self.0.clear();
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &LogPosition> {
+        self.0.iter()
+    }
+
     /// Whether any partition that both have is at a later position here.
     pub fn is_anywhere_past(&self, other: &Self) -> bool {
         other.0.iter().any(|other| self.get(other.partition) > Some(other.index))

@@ -246,6 +246,7 @@ impl Baton {
             }
             return false;
         }
+        self.visit.pointer_cursors.clear();
         let (listed, walk) = (self.ranks_to_list(), &mut self.progress.walk);
         (walk.best, walk.candidates, walk.expanded, walk.searched, walk.sifting) =
             Default::default();

@@ -7,7 +7,7 @@ use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
 use trellis_search::{Answer, Engine, EngineRequest, Read};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
-use trellis_types::{Metric, Moment, Schema, ServerId};
+use trellis_types::{Datatype, Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
 use crate::rig::{Rig, request};
@@ -365,26 +365,41 @@ fn known_issue_220_a_query_that_is_almost_equally_far_from_all_vectors_is_answer
     assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue 220");
 }
 
-fn sparse_rows_and_a_query_that_ties_most() -> (Rig, EngineRequest) {
-    let rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
-    let mut rig = lone_server(Schema { metric: Metric::Dot, ..SCHEMA }, &rows);
-    rig.read_time = Duration::from_micros(20);
+/// Sparse rows, of which `negative` has a slightly negative component, and a query that ties most at zero.
+fn sparse_rows_and_a_query_that_ties_most(
+    datatype: Datatype,
+    negative: Option<usize>,
+) -> (Rig, EngineRequest) {
+    let mut rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
+    negative.inspect(|row| rows[row * DIM + 3] = -1e-4);
     let mut query = [0.0; DIM];
     query[3] = -1.0;
-    (rig, request(&query, 10))
+    (lone_server(Schema { metric: Metric::Dot, datatype, ..SCHEMA }, &rows), request(&query, 10))
 }
 
 #[test]
-fn a_query_that_ties_most_sparse_rows_at_zero_needs_more_time() {
-    let (mut rig, request) = sparse_rows_and_a_query_that_ties_most();
-    assert_needs_more_time(&mut rig, request);
+fn a_query_that_ties_most_sparse_rows_at_zero_is_answered_in_full() {
+    for datatype in [Datatype::F32, Datatype::F16] {
+        let (mut rig, request) = sparse_rows_and_a_query_that_ties_most(datatype, None);
+        rig.read_time = Duration::from_micros(20);
+        let answer = rig.search(request).unwrap();
+        println!("{:?}", answer.trace);
+        assert!(!answer.partial && answer.hits[9].distance == 0.0);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue 220")]
-fn known_issue_220_a_query_that_ties_most_sparse_rows_at_zero_is_answered_in_full() {
-    let (mut rig, request) = sparse_rows_and_a_query_that_ties_most();
-    assert!(!rig.search(request).unwrap().partial, "known issue 220");
+fn a_slightly_negative_component_among_sparse_rows_is_found_but_needs_more_time() {
+    for datatype in [Datatype::F32, Datatype::F16] {
+        let (mut rig, request) = sparse_rows_and_a_query_that_ties_most(datatype, Some(12_007));
+        let mut row = Vec::from_iter(noise(20_000..20_001).iter().map(|x| (x - 0.45).max(0.0)));
+        row[3] = -2e-4;
+        insert(&rig, 20_000, 1, &row);
+        let patient = EngineRequest { deadline: Duration::from_secs(600), ..request.clone() };
+        assert_eq!(ids(&rig.search(patient).unwrap())[..2], [20_000, 12_007]);
+        rig.read_time = Duration::from_micros(20);
+        assert_needs_more_time(&mut rig, request);
+    }
 }
 
 #[test]

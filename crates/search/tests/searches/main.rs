@@ -11,6 +11,7 @@ mod generations;
 mod keys;
 mod later_groups;
 mod leases;
+mod long_searches;
 mod lost_partitions;
 mod magnitudes;
 mod new_topics;

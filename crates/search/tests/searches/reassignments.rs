@@ -126,8 +126,10 @@ fn a_search_that_finds_enough_others_misses_no_reassigned_vector() {
 }
 
 #[test]
-fn a_search_is_partial_if_vectors_went_to_where_it_had_been_and_their_pointers_are_gone() {
-    assert!(search_around_reassignments(45, 10, 0, 4 * SECOND).partial);
+fn a_search_starts_over_if_vectors_went_to_where_it_had_been_and_their_pointers_are_gone() {
+    let [calm, raced] = [0, 10].map(|moved| search_around_reassignments(45, moved, 0, 4 * SECOND));
+    assert_eq!((ids(&raced), raced.partial), (ids(&calm), false));
+    assert_eq!(raced.trace.servers.len(), 2 * calm.trace.servers.len());
 }
 
 #[test]

@@ -238,15 +238,27 @@ impl Rig {
 
     /// Completes reads that were stalled, and all that follows from them.
     pub fn answer_reads(&mut self, reads: Vec<(ServerId, RecordReadId, RecordHandle)>) {
-        for (server, id, record) in reads {
-            let now = self.clock_of(server);
-            let (engine, record) =
-                (self.engines.get_mut(&server).expect("a server"), record.read().unwrap());
-            let read = Read::Fetched(record.as_record());
-            engine.handle_record(&self.views[&server], id, read, now);
-            self.carry_out(server);
-        }
+        reads.into_iter().for_each(|read| self.answer_read(read));
         self.deliver();
+    }
+
+    fn answer_read(&mut self, (server, id, record): (ServerId, RecordReadId, RecordHandle)) {
+        let now = self.clock_of(server);
+        let (engine, record) =
+            (self.engines.get_mut(&server).expect("a server"), record.read().unwrap());
+        engine.handle_record(&self.views[&server], id, Read::Fetched(record.as_record()), now);
+        self.carry_out(server);
+    }
+
+    /// Completes the oldest stalled read, or else delivers a message, or else gives an engine a turn.
+    pub fn step(&mut self) {
+        if let Some(stalled) = self.stalled_reads.as_mut().filter(|stalled| !stalled.is_empty()) {
+            let read = stalled.remove(0);
+            self.answer_read(read);
+        } else if !self.deliver_next() {
+            let busy = self.engines.iter().find(|(_, engine)| engine.has_work());
+            self.resume_walk(*busy.expect("something to do").0);
+        }
     }
 
     pub fn reads(&self) -> u64 {

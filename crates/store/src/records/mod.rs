@@ -5,11 +5,11 @@
 //! record's **place** is its segment and row, packed into a `u32`. This module does not track which
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
+mod bounds;
 mod cursor;
 mod cut;
 mod digests;
 mod in_ram;
-mod lengths;
 mod merge;
 mod parts;
 mod record;
@@ -23,12 +23,12 @@ use std::sync::Arc;
 
 use trellis_types::{Address, PointKey, Schema, payload};
 
+use self::bounds::Bound;
 pub(crate) use self::cursor::RecordCursor;
 pub use self::cut::{Cut, CutReader, CutRecord, Watch};
 pub use self::digests::Sought;
 pub(crate) use self::digests::has_equal_points;
 pub use self::in_ram::RecordsInRam;
-use self::lengths::EqualLengths;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::parts::PayloadWish;
 pub use self::record::{HeldRecord, OwnedRecord, Record, WholeRecord};
@@ -96,14 +96,14 @@ pub struct Records {
     abandoned: Vec<BlobId>,
     /// Whether a segment that is written from these records gets [digests].
     writes_digests: bool,
-    lengths: Option<EqualLengths>,
+    bound: Option<Bound>,
     watchers: cut::Watchers,
 }
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
         let tail = RecordTail::new(record::PLAIN_HEADER_BYTES + schema.vector_bytes());
-        let (segments, abandoned, lengths) = (Vec::new(), Vec::new(), EqualLengths::new(&schema));
+        let (segments, abandoned, bound) = (Vec::new(), Vec::new(), Bound::new(&schema));
         Self {
             schema,
             segments,
@@ -112,7 +112,7 @@ impl Records {
             replacements: 0,
             abandoned,
             writes_digests: false,
-            lengths,
+            bound,
             watchers: cut::Watchers::default(),
         }
     }
@@ -120,7 +120,7 @@ impl Records {
     pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {
         let segments = entries.iter().map(|entry| Segment::open(blobs, &schema, entry));
         let records = Self { segments: segments.collect::<Result<_>>()?, ..Self::new(schema) };
-        Ok(Self { lengths: records.measure_segments(), ..records })
+        Ok(Self { bound: records.measure_segments(), ..records })
     }
 
     /// Adds a new vertex's record, which has no payload, and returns its place.
@@ -132,7 +132,7 @@ impl Records {
     pub fn push(&mut self, record: Record<'_>) -> u32 {
         assert_eq!(record.vector.len(), self.schema.vector_bytes());
         assert!(record.payload_len() <= payload::MAX_STORED_BYTES);
-        self.lengths = self.lengths.and_then(|lengths| lengths.with(record.vector));
+        self.bound = self.bound.and_then(|bound| bound.with(record.vector));
         place(TAIL, self.tail.push(record))
     }
 

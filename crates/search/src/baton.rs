@@ -101,6 +101,8 @@ pub(crate) struct Visit {
     pub lease_check: Option<CheckHandle>,
     /// How far a long exact search has looked through the forwarding pointers of each replica here.
     pub pointer_cursors: Vec<(Weak<SharedIndex>, PointerCursor)>,
+    /// Whether some of those pointers have expired, so that another server may soon lack them.
+    pub has_outlasted_pointers: bool,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     pub finest: Option<f32>,

@@ -194,7 +194,7 @@ impl PointerSources {
             }
         };
         let scorer = self.sources[0].replica.forwarding_pointers.scorer(scoring, &self.query_point);
-        let mut lacks_one = false;
+        let (mut has_outlasted, mut lacks_one) = (false, false);
         for Source { replica, seen_through, is_needed } in &self.sources {
             let pointers = &replica.forwarding_pointers;
             let advanced = keeps_cursors.then(|| pointers.cursor(&read));
@@ -208,7 +208,9 @@ impl PointerSources {
             let start = PointerCursor::default();
             let cursor = known.map_or(&start, |at| &cursors[at].1);
             // Pointers expire meanwhile, so this must come after the look through the others.
-            if pointers.has_forgotten_since(&read)
+            let has_forgotten = pointers.has_forgotten_since(&read);
+            has_outlasted |= has_forgotten;
+            if has_forgotten
                 && !(is_long
                     && replica.has_had_lease()
                     && pointers.recall_since(&read, cursor, &mut collect))
@@ -223,6 +225,7 @@ impl PointerSources {
             }
         }
         baton.visit.pointer_cursors = cursors;
+        baton.visit.has_outlasted_pointers |= keeps_cursors && has_outlasted;
         if lacks_one {
             baton.mark_partial(Reason::Moved);
         }

@@ -18,6 +18,8 @@ const STAYING: f32 = 0.15;
 /// The penalty for a server that the baton avoids. It outweighs any difference in gain, and any
 /// ordinary difference in load score.
 const AVOIDED: f32 = 10.0;
+/// The preference for staying of a search that would lose its [cursors](crate::forwarded_hit) by leaving.
+const STAYING_FOR_CURSORS: f32 = AVOIDED / 2.0;
 /// The most servers that pass one visit on.
 const MOST_DIVERSIONS: usize = 2;
 
@@ -94,10 +96,11 @@ pub(crate) fn next_stop(
     load_score: impl Fn(ServerId) -> Option<f32>,
     me: ServerId,
 ) -> Option<ServerId> {
+    let staying = if baton.visit.has_outlasted_pointers { STAYING_FOR_CURSORS } else { STAYING };
     let preference = |server: ServerId| {
         let load_score =
             load_score(server).filter(|_| !baton.progress.detours.ruled_out.contains(&server))?;
-        let staying = if server == me { STAYING } else { 0.0 };
+        let staying = if server == me { staying } else { 0.0 };
         let avoided = if baton.progress.detours.avoid.contains(&server) { AVOIDED } else { 0.0 };
         Some(preference(load_score) + staying - avoided)
     };

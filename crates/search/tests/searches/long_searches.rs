@@ -30,7 +30,7 @@ fn churn(rig: &Rig, from: PartitionId, to: Address, count: usize) {
 }
 
 /// Makes an exact search. During its first visit the nearest id moves to the query's home. During each
-/// visit that reads records, `moves(visit)` other vectors leave every partition.
+/// visit that reads records, `moves(visit)` other vectors leave every partition, and the holder seems the busiest server.
 fn search_amid(mut rig: Rig, query: &[f32], moves: impl Fn(u64) -> usize) -> Answer {
     let home = home_partition(&rig, query);
     let old = queries().find(|old| home_partition(&rig, old) != home).unwrap();
@@ -46,6 +46,10 @@ fn search_amid(mut rig: Rig, query: &[f32], moves: impl Fn(u64) -> usize) -> Ans
         let is_reading = rig.stalled_reads.iter().flatten().next().is_some();
         if !std::mem::replace(&mut was_reading, is_reading) && is_reading {
             visits += 1;
+            let holder = rig.stalled_reads.as_ref().unwrap()[0].0;
+            for (&server, load) in rig.views.values_mut().flat_map(|view| &mut view.loads) {
+                *load = f32::from(server == holder);
+            }
             old.take().inspect(|&old| supersede(&rig, old, insert(&rig, ROWS, 2, query)));
             rig.layout.partitions.iter().for_each(|from| churn(&rig, from.id, far, moves(visits)));
         }
@@ -57,16 +61,17 @@ fn search_amid(mut rig: Rig, query: &[f32], moves: impl Fn(u64) -> usize) -> Ans
     answer
 }
 
-fn lone_server() -> impl Fn() -> Rig {
+/// Each server has every partition.
+fn three_servers() -> impl Fn() -> Rig {
     let shape = Some(Shape { cells: 64, partitions: 8 });
-    let options = BuildOptions { shape, ..BuildOptions::new(SCHEMA, 1) };
+    let options = BuildOptions { shape, ..BuildOptions::new(SCHEMA, 3) };
     let built = build_in_process(&options, &Vec::from_iter(0..ROWS), &BASE).unwrap();
     move || rig_of(&built)
 }
 
 #[test]
-fn a_search_that_stays_on_one_server_is_full_amid_steady_moves() {
-    let rig = lone_server();
+fn a_search_that_needs_only_one_server_is_full_amid_steady_moves() {
+    let rig = three_servers();
     for query in queries().take(5) {
         assert!(!search_amid(rig(), query, |_| ARCHIVED * 3 / 4).partial);
     }
@@ -74,7 +79,7 @@ fn a_search_that_stays_on_one_server_is_full_amid_steady_moves() {
 
 #[test]
 fn a_search_is_partial_if_pointers_keep_going_before_it_has_seen_them() {
-    let rig = lone_server();
+    let rig = three_servers();
     for query in queries().take(5) {
         assert!(search_amid(rig(), query, |visit| ARCHIVED * 2 * usize::from(visit > 1)).partial);
     }

@@ -304,6 +304,8 @@ impl Baton {
         let lacks_one = self.progress.results.trace.partial == Some(Reason::Moved)
             && self.progress.results.missing_partitions.is_empty()
             && !self.progress.replaces_lost
+            // Its hits are probably right, and a new search that was cut short would have worse ones.
+            && self.progress.time_left >= 2 * self.age()
             && self.is_for_client();
         if !(has_too_many || lacks_one) || self.progress.time_left < self.age() {
             return false;

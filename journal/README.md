@@ -299,6 +299,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-222-gets-starve.md](bug-222-gets-starve.md): Gets of a busy point could time out.
 - [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
 - [bug-224-stray-misses.md](bug-224-stray-misses.md): One stray miss began a fallback, which overloaded a large collection.
+- [bug-220-hard-queries.md](bug-220-hard-queries.md): Some hard queries are partial in a healthy cluster.
 - [bug-225-long-searches.md](bug-225-long-searches.md): A search of over a second was never full beside overwrites.
 - [bug-226-lone-batch-overloads.md](bug-226-lone-batch-overloads.md): one batch of searches overloaded a small, idle server.
 - [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows missed its nearest.

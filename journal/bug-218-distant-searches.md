@@ -13,3 +13,20 @@ such a cell. A cell that is five of their standard deviations away gets no vote.
 
 **Still open.** Under `dot` every search needs every partition, for [the reason given before](bug-A3-long-vectors-after-a-restart.md). That needs a committed bound on lengths, which was not tried.
 Nothing is ruled out while cells change, and nearly all searches with a narrow or an undeclared filter were still partial beside one lost partition of 28.
+
+## Which filters
+In one process we lost each of five partitions of 28 in turn, among 300 clusters of 200 rows, and made 300 searches for ten results with each random filter.
+These are the partial ones, of those with no true neighbour in the lost partition. All that had one there were partial.
+
+| Matching | 90% | 50% | 20% | 10% | 5% | 1% |
+|---|---|---|---|---|---|---|
+| Declared | 0 of 288 | 0 of 288 | 0 of 288 | 0 of 288 | 286 of 286 | 244 of 250 |
+| Undeclared | 0 of 288 | 0 of 288 | 131 of 288 | not run | 224 of 286 | not run |
+
+At 5% a cluster has about ten matches, so the search must judge by others, which are all about equally far. The undeclared 20% is needless. By reading, its second try lists six times as many
+spare vertices, which is more than the cluster has. Widening by the share that has matched might mend it. That changes when searches stop, and was not tried.
+
+## Why a bound on lengths is not enough
+This is by reasoning, and nothing was built. Among vectors of about one length, the bound times the query's length beats every real result, so alone it rules no partition out. The partition
+would have to promise that its *list* of long vectors stays as it is, and refuse a longer vector until that promise is withdrawn. A server that is cut off cannot learn of the withdrawal, so it needs a lease from a
+third party. From the metadata's majority, that would stop such writes whenever the majority is lost, against promise 9.

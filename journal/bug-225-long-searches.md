@@ -11,4 +11,24 @@ Keeping them all for longer would have every search score them.
 
 **Test.** `a_search_of_several_seconds_is_full_and_has_an_id_that_moved_as_it_began`, which failed first. The finder's script passes.
 
-**Undone.** ecb5d66a to 3f7ebb4b mended more of this bug and of 220. They were undone because `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial` then failed, probably since such a search starts over.
+## Beyond the archive (in part)
+- **Cursors.** A long exact search, which a narrow undeclared filter ends as, looks through the pointers of all of its server's replicas after each batch. It is no longer
+  partial for a pointer that it has seen. A cursor counts one loaded replica's pointers and does not travel, so no format changes. A second try drops it, and it
+  excuses nothing for a partition that has since been read for the first time, as that replica may be stale.
+- **Staying.** That passed its test, but real searches hopped between three servers to even out load, and so lost their cursors. One that has outlasted a pointer now prefers to stay.
+- **Starting over.** A search that lacks a pointer starts over once, if two thirds of its time are left and it has not been restarted before. That mends a burst.
+
+We ran text searches of 2 to 6 s on real servers of a very busy host: 40,000 rows of 768 dimensions, amid about 1,000 overwrites a second in two tight groups. All had the right hits.
+
+| Servers | Partial before | After |
+|---|---|---|
+| 3 | 5 of 6 | 4 of 12, each of which had changed servers |
+| 5 | not run | 11 of 12 |
+
+**Tests.** `search/tests/searches/long_searches.rs`, where those of steady moves and of a burst failed first. `a_search_is_partial_if_vectors_went_...` is now
+`a_search_starts_over_if_vectors_went_...`, which requires the very hits of an undisturbed search.
+
+**Cost.** A search that starts over does its work twice, and may still be partial. One that stays does not spare a busy server.
+
+**Still open** (`known_issue_225_...`). A search that comes to a server late finds its pointers gone. We did not find out why some still left one of three servers. The baton could tour the servers twice a second, with cursors
+that travel. That was not built: it takes a format, and under a narrow filter it would have to follow pointers on the way, since it carries only `k` + 256.

@@ -227,7 +227,7 @@ With its files on a disk, `attention-keys` had none in 1,494. Only `log-lines` w
 - A zero query is still partial if the lengths differ by over a millionth but too little for codes to tell, if a replica is too large to measure, or with over 1,024 cells
   (`known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full`). A length for each record would take a new format.
 - Under `dot`, a negative one-hot query ties most sparse rows at zero. No code shows a product to be exactly zero, so nearly all are read. Among 30,000 rows the reply was full
-  if reads took no time, and among 100,000 it was partial even so (`known_issue_w3_a_query_that_ties_...`).
+  if reads took no time, and among 100,000 it was partial even so. [Bug 220](bug-220-hard-queries.md) has since mended that in part.
 
 **Since then,** a7b6aead [replaced the walk](fast-walk.md), and removed `equals.rs`, `a_late_search_for_one_result_...` and `a_long_scan_fills_the_pool_...`. 0676c2f2 removed `a_costly_search_keeps_other_work_away_while_it_reads`.
 The test of earlier holders is `an_earlier_holders_hits_are_the_searchs_own`. What is open is known issue 220, and its expected failures are named `known_issue_220_*`.

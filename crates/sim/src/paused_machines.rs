@@ -11,7 +11,7 @@ use trellis_cluster::MetadataCommand;
 use trellis_node::{Growth, Reply, Request, Write, WriteOutcome, WritePathReply};
 
 use crate::checks;
-use crate::history::{ClientCall, Operation, Response};
+use crate::history::{ClientCall, Operation, Response, Time};
 use crate::nemesis::GRACE;
 use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
@@ -273,9 +273,20 @@ fn switch(world: &mut World, target: Option<trellis_types::CollectionId>) {
     assert!(matches!(world.ask(1, Request::Change(command)), Ok(Reply::Changed { .. })));
 }
 
-/// Ids are overwritten in every partition during the pause, and their pointers expire.
+/// A full reply is checked as that of a search which was sent after the pause.
 #[test]
-fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial() {
+fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_starts_over_or_is_partial() {
+    pause_searches_after(Duration::from_millis(4), |search, woke| search.sent = woke);
+}
+
+#[test]
+fn a_search_that_is_paused_with_its_coordinator_too_late_to_start_over_is_partial() {
+    pause_searches_after(Duration::from_millis(20), |search, _| panic!("{search:?} is full"));
+}
+
+/// Ids are overwritten in every partition during the pause, and their pointers expire. `if_full` gets
+/// each search that is then handed off and yet is full, and the time at which the pause ended.
+fn pause_searches_after(age: Duration, if_full: fn(&mut Operation, Time)) {
     let handed_off = (0..SEEDS).into_par_iter().map(|seed| {
         let mut world = busy_world(seed, 7);
         let search = |world: &mut World| {
@@ -297,7 +308,7 @@ fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial()
         let (searches, coordinator) = (search(&mut world), world.api_view(paused).unwrap().server);
         // The coordinator has had its leases confirmed, and is still reading its visit's records.
         let disk_delay = std::mem::replace(&mut world.machines[paused].disk_delay, PAUSE / 25);
-        world.run_for(Duration::from_millis(4));
+        world.run_for(age);
         world.machines[paused].disk_delay = disk_delay;
         world.set_stall(paused, Some(Stall::Everything));
         world.run_for(2 * PAUSE);
@@ -306,12 +317,14 @@ fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial()
         let woke = world.now();
         world.run_for(Duration::from_secs(1));
         let mut handed_off = 0;
-        for search in world.history.operations[searches].iter().filter(|s| s.server == paused) {
+        for search in world.history.operations[searches].iter_mut().filter(|s| s.server == paused) {
             if let Some((answered, Response::Hits(answer))) = search.response()
                 && answered > woke
                 && matches!(answer.trace.servers[..], [holder, _, ..] if holder == coordinator)
             {
-                assert!(answer.partial, "seed {seed}: {:?}", answer.trace);
+                if !answer.partial {
+                    if_full(search, woke);
+                }
                 handed_off += 1;
             }
         }

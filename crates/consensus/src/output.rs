@@ -41,10 +41,12 @@ pub enum GroupEvent {
     Deposed,
     /// Nothing that this replica has proposed at index `from` or later will ever be applied.
     Overruled { from: u64 },
-    /// At the leader: no replica will ever again answer without the entries up to `index`.
+    /// At the leader: no replica will ever again answer without the entries up to `index`, and they may
+    /// be acknowledged.
     Settled { index: u64 },
-    /// Like `Settled`, but at a replica that does not lead. Such a replica finds out later, and
-    /// only while all voters keep up, unless the entry is
+    /// Like `Settled`, but it permits no acknowledgement. With a voter down, the leader emits it one
+    /// sync before `Settled`. Other replicas find out later, and only while all voters keep up,
+    /// unless the entry is
     /// [announced](crate::Groups::announce_once_settled). While the group is changing its leader,
     /// this is the only way to learn that an entry has settled.
     SeenSettled { index: u64 },

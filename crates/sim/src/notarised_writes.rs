@@ -39,8 +39,7 @@ fn searches_amid_overwrites_are_full_on_slow_disks() {
 }
 
 #[test]
-#[should_panic(expected = "over 0.1% of searches are partial")]
-fn known_issue_229_searches_amid_overwrites_are_full_on_slow_disks_beside_a_dead_server() {
+fn searches_amid_overwrites_are_full_on_slow_disks_beside_a_dead_server() {
     expect_full_searches(slow_world(&[0]));
 }
 

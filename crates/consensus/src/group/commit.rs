@@ -54,6 +54,10 @@ impl Commitment {
         self.replies.get(&voter).copied().unwrap_or_default()
     }
 
+    pub fn notarised_by(&self, voter: MemberId) -> u64 {
+        self.replies_of(voter).notarised
+    }
+
     /// How far a voter's log is notarised, and known on its disk to be committed.
     pub fn secured_by(&self, voter: MemberId) -> u64 {
         let Replies { notarised, commit_saved } = self.replies_of(voter);
@@ -75,7 +79,7 @@ impl Group {
     pub(super) fn commit_notarised(&mut self) {
         let Some(Leadership { commitment, .. }) = &self.leadership else { return };
         let raft = &mut self.node.raft.r;
-        let by = |id| commitment.replies_of(id).notarised;
+        let by = |id| commitment.notarised_by(id);
         if by(self.me) > raft.raft_log.committed {
             let index = self.membership.majority_value(by).min(by(self.me));
             raft.raft_log.maybe_commit(index, raft.term);

@@ -4,7 +4,8 @@
 //! Those rules need a majority of voters that remember what they reported. One whose disk is rolled
 //! back may forget an entry, and then grant a lease to a replica that has not applied it. So an entry
 //! settles by the reports of all voters, or else by those of a majority whose logs are notarised that
-//! far (see `commit`).
+//! far (see `commit`). Searches may rely on it from then on. An acknowledgement also waits until that
+//! majority has synced the commit index, so that not even a fork loses the write (see `fork`).
 //!
 //! Here a *report* is a member's `LeaseReport`, which says how far it and the holders of its grants
 //! have applied.
@@ -57,16 +58,22 @@ impl Group {
     pub(super) fn settle(&mut self, effects: &mut Effects) {
         let committed = self.node.raft.raft_log.committed;
         let Some(Leadership { settlement, commitment, .. }) = &mut self.leadership else { return };
-        let (index, by_any_majority) = {
+        let (index, for_searches, by_any_majority) = {
             let vouched = self.leases.vouched(&self.membership);
             let by_all = self.membership.voters().map(&vouched).min().unwrap_or(0);
             let for_good = |id| vouched(id).min(commitment.secured_by(id));
             let index = self.membership.majority_value(for_good).max(by_all);
-            (index, self.membership.majority_value(vouched))
+            let notarised = |id| vouched(id).min(commitment.notarised_by(id));
+            let for_searches = self.membership.majority_value(notarised);
+            (index, for_searches, self.membership.majority_value(vouched))
         };
         if index > settlement.settled {
             settlement.settled = index;
             effects.tell(self.id, GroupEvent::Settled { index });
+        }
+        if for_searches > settlement.settled.max(self.seen_settled) {
+            self.seen_settled = for_searches;
+            effects.tell(self.id, GroupEvent::SeenSettled { index: for_searches });
         }
         let needs_notaries = by_any_majority > settlement.settled;
         let newly_committed = settlement.prompt.partition_point(|&index| index <= committed);

@@ -391,7 +391,8 @@ impl Partitions {
         match *event {
             GroupEvent::Deposed => replica.step_down(&mut self.cx),
             GroupEvent::Overruled { from } => replica.hand_back(&mut self.cx, from..),
-            GroupEvent::Settled { index } | GroupEvent::SeenSettled { index } => {
+            GroupEvent::SeenSettled { index } => replica.state.index.raise_settled(index),
+            GroupEvent::Settled { index } => {
                 replica.state.index.raise_settled(index);
                 let Some(leader) = &mut replica.leader else { return };
                 leader.handle_settled(index);

@@ -41,8 +41,6 @@ const QUICK: Duration = Duration::from_millis(2);
 /// With longer ones, a write or a get is allowed this many delays for each turn in its id's queue,
 /// since every step of those ahead waits for notaries.
 const TURN_STEPS: u32 = 50;
-/// And a search is allowed this many disk delays, for an overwrite to be notarised (known issue 229).
-const NOTARY_STEPS: u32 = 30;
 
 impl World {
     pub fn start_clients(&mut self) {
@@ -199,10 +197,6 @@ impl World {
                 let mut deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
                 if (is_shadow || is_exact) && !self.history.calm.is_empty() {
                     deadline = deadline.max(SHADOW_STEPS * self.scenario.disk_delay);
-                }
-                if self.scenario.disk_delay > QUICK && is_any_down && !self.history.calm.is_empty()
-                {
-                    deadline = deadline.max(NOTARY_STEPS * self.scenario.disk_delay);
                 }
                 let mut request =
                     trellis_search::EngineRequest::new(collection, vector, k, deadline);

@@ -4,9 +4,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from lab import known_issue, matching, old_build, points, promised, within
+from lab import known_issue, matching, old_build, points, promised, run, within
 
-from harness import TRELLIS, random_vectors
+from harness import TRELLIS, eventually, random_vectors
 
 PATIENT = {"deadline_ms": 20_000}
 
@@ -87,6 +87,27 @@ def test_a_count_goes_round_a_broken_link(lab):
     for server in range(3):
         _, reply = lab.post("count", {"filter": matching("seller", value=3), **PATIENT}, via=server)
         promised(reply.get("count") == 20_000, reply)
+
+
+def test_calls_by_filter_are_served_through_a_rolling_restart_during_a_drain(lab):
+    lab.up(3)
+    lab.load(random_vectors(250, 1024), "--field=seller=integer", seller=np.arange(250) // 10)
+    for server in (3, 4, 5):
+        # No copy ends during the test.
+        lab.start(server, "--rebuild-rate=1KiB")
+        lab.await_ready(server)
+    for server in range(3):
+        run(TRELLIS, "drain", server, "--no-wait", f"--url={lab.url(3)}")
+    for server in range(3):
+        lab.kill(server)
+        eventually(lambda old=server: old not in lab.status(3)["partitions"][0]["replicas"])
+        lab.start(server)
+        lab.await_ready(server)
+    for server in (0, 3):
+        wanted = {"filter": matching("seller", value=server), **PATIENT}
+        for verb in ("count", "delete-by-filter"):
+            _, reply = lab.post(verb, wanted, via=server)
+            promised(reply.get("count") == 10, reply)
 
 
 def test_a_reply_without_payloads_is_not_refused_for_their_size(lab):

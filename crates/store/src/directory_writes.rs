@@ -23,6 +23,8 @@ pub struct FinishedWrite {
 pub struct LogSpan {
     pub applied: u64,
     pub last: u64,
+    /// Only a voter's log is sure to have a write's intent before the write's first step is sent.
+    pub votes: bool,
 }
 
 #[derive(Default)]

@@ -318,6 +318,10 @@ impl Group {
         LogRecord::State { group: self.id, state }
     }
 
+    pub fn keeps_vote(&self) -> bool {
+        self.membership.new_voters().any(|id| id == self.me)
+    }
+
     pub fn is_up_to_date(&self) -> bool {
         let of_leader = self.leader().map_or(0, |leader| self.leases.applied_by(leader));
         self.membership.is_voter(self.me) && (1..=self.applied()).contains(&of_leader)

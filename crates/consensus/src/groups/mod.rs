@@ -319,6 +319,11 @@ impl Groups {
         }
     }
 
+    /// Whether the local replica votes, and is not on its way out of a joint configuration.
+    pub fn keeps_vote(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(Group::keeps_vote)
+    }
+
     /// Whether the local replica votes, and has applied all that its leader last said it had.
     pub fn is_up_to_date(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_some_and(Group::is_up_to_date)

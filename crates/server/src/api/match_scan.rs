@@ -83,7 +83,8 @@ impl Service {
         Ok(None)
     }
 
-    /// Gives each partition to a voter that has failed the least, and sends the first step.
+    /// Gives each partition to a likely voter that has failed the least, and sends the first step. The
+    /// placement says only who should vote, so a replica that has no vote refuses.
     fn share_out(
         &self,
         call: &Call,
@@ -97,10 +98,16 @@ impl Service {
         };
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         for partition in layout.partitions_in_use() {
-            let voters = metadata.voters(partition.id);
-            let serving = partition.servers.iter().filter(|server| voters.contains(server));
+            let non_voters = metadata.non_voters(partition.id);
+            let mut likely = partition.servers.clone();
+            likely.retain(|server| !non_voters.contains(server));
+            // Searches go to read replicas alone while all voters are cold.
+            if likely.is_empty() && !partition.servers.is_empty() {
+                likely = metadata.placement(partition.id).to_vec();
+            }
             let failures = |server| failed.iter().filter(|&other| other == server).count();
-            let Some(&server) = serving.min_by_key(|&server| (failures(server), *server != me))
+            let Some(&server) =
+                likely.iter().min_by_key(|&server| (failures(server), *server != me))
             else {
                 return Err(Error::unavailable(format!(
                     "partition {} is out of reach; try again when its servers are back",

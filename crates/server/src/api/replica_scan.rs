@@ -106,11 +106,7 @@ impl ReplicaScan {
     async fn moves(&self) -> Result<ScanReply> {
         catch_up(&self.replicas).await.map_err(failure)?;
         let (mut ids, mut reply) = (BTreeSet::new(), ScanReply::default());
-        // A write's first step needs its intent on every voter's disk, but not applied there.
-        let logs = self.replicas.iter().map(|replica| &replica.directory_writes);
-        for (writes, last) in Vec::from_iter(logs.map(|writes| (writes, writes.log().last))) {
-            wait_until(|| writes.log().applied >= last.min(writes.log().last)).await?;
-        }
+        await_intents(&self.replicas).await?;
         for (replica, watch) in self.replicas.iter().zip(&self.watches) {
             let unfinished = replica.directory_writes.await_unfinished(watch);
             ids.extend(unfinished.into_iter().filter(|_| !self.is_count));
@@ -167,6 +163,19 @@ impl ReplicaScan {
     }
 }
 
+/// Waits until the directories know of every write whose first step has been sent. That needs its intent
+/// on every voter's disk, but not applied there.
+async fn await_intents(replicas: &[Arc<SharedIndex>]) -> Result<()> {
+    let logs = replicas.iter().map(|replica| &replica.directory_writes);
+    for (writes, log) in Vec::from_iter(logs.map(|writes| (writes, writes.log()))) {
+        if !log.votes {
+            return Err(Error::unavailable("this replica has no vote"));
+        }
+        wait_until(|| writes.log().applied >= log.last.min(writes.log().last)).await?;
+    }
+    Ok(())
+}
+
 /// Returns a test of whether a [`SLICE`] has passed.
 fn begin_slice() -> impl Fn() -> bool {
     let began = Instant::now();
@@ -202,4 +211,22 @@ pub fn pack_keys(keys: impl IntoIterator<Item = PointKey>) -> Bytes {
 
 pub fn unpack_keys(bytes: &[u8]) -> impl Iterator<Item = PointKey> {
     bytes.as_chunks().0.iter().map(|&bits| PointKey::from_bits(u128::from_le_bytes(bits)))
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_graph::Graph;
+    use trellis_store::{LogSpan, VectorIndex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replica_without_a_vote_cannot_tell_which_ids_are_moving() {
+        let schema = trellis_api::CollectionSettings::new(2).schema();
+        let replicas = [Arc::new(SharedIndex::new(VectorIndex::new(schema, Graph::new(2, 4))))];
+        for votes in [false, true] {
+            replicas[0].directory_writes.set_log(LogSpan { applied: 7, last: 7, votes });
+            assert_eq!(await_intents(&replicas).await.is_ok(), votes);
+        }
+    }
 }

@@ -104,7 +104,8 @@ impl LocalReplica {
         if let Some((index, (applied, last))) =
             cx.partitions.index(self.id).zip(cx.groups.log_span(self.id))
         {
-            index.directory_writes.set_log(trellis_store::LogSpan { applied, last });
+            let votes = cx.groups.keeps_vote(self.id);
+            index.directory_writes.set_log(trellis_store::LogSpan { applied, last, votes });
         }
         let revivals = cx.groups.revivals(self.id);
         cx.partitions.handle_lease(self.id, self.lease_until, self.grantors.clone(), revivals);

@@ -295,16 +295,16 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-219-what-nothing-leads-to.md](bug-219-what-nothing-leads-to.md): Full replies missed lone vectors, long vectors and near ties (partly open).
 - [leads-on-replication.md](leads-on-replication.md): What became of the suspicions about replication and membership.
 - [leads-on-searches.md](leads-on-searches.md): The leads that three studies of searches left.
+- [bug-220-hard-queries.md](bug-220-hard-queries.md): Some hard queries are partial in a healthy cluster.
 - [bug-221-distant-server.md](bug-221-distant-server.md): One server 12 ms away failed searches.
 - [bug-222-gets-starve.md](bug-222-gets-starve.md): Gets of a busy point could time out.
 - [bug-223-filters-while-spreading.md](bug-223-filters-while-spreading.md): Filtered searches missed far matches while a new collection spread.
 - [bug-224-stray-misses.md](bug-224-stray-misses.md): One stray miss began a fallback, which overloaded a large collection.
-- [bug-220-hard-queries.md](bug-220-hard-queries.md): Some hard queries are partial in a healthy cluster.
 - [bug-225-long-searches.md](bug-225-long-searches.md): A search of over a second was never full beside overwrites.
 - [bug-226-lone-batch-overloads.md](bug-226-lone-batch-overloads.md): one batch of searches overloaded a small, idle server.
 - [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows missed its nearest.
 - [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query missed the nearest run of near-duplicates.
-- [bug-229-searches-wait-for-notaries.md](bug-229-searches-wait-for-notaries.md): beside a dead server, searches wait for slow disks (open).
+- [bug-229-searches-wait-for-notaries.md](bug-229-searches-wait-for-notaries.md): beside a dead server, searches waited for slow disks.
 - [bug-230-diffuse-cells.md](bug-230-diffuse-cells.md): diffuse cells hide the results, the more so on more servers (open).
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
@@ -352,6 +352,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-344-commands-on-a-slow-link.md](bug-344-commands-on-a-slow-link.md): imports, appends and exports failed on a slow link.
 - [bug-345-threads-for-small-calls.md](bug-345-threads-for-small-calls.md): a burst of small async calls made a search late.
 - [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (open).
+- [bug-347-scans-during-a-drain.md](bug-347-scans-during-a-drain.md): calls by filter were refused after restarts during a drain.
 - [bug-349-python-get-on-a-slow-link.md](bug-349-python-get-on-a-slow-link.md): Python's `get` timed out while its reply was arriving.
 - [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounds a payload's integers of over 64 bits (open).
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.

@@ -28,6 +28,14 @@ We ran text searches of 2 to 6 s on real servers of a very busy host: 40,000 row
 **Tests.** `search/tests/searches/long_searches.rs`, where those of steady moves and of a burst failed first. `a_search_is_partial_if_vectors_went_...` is now
 `a_search_starts_over_if_vectors_went_...`, which requires the very hits of an undisturbed search.
 
+**Undone once.** All this was reverted when the simulator's `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial` got full replies. They were right: those searches had
+started over, and kept nothing from before the pause. With the writers stopped, five of five had the very ids of an undisturbed search. A first comparison, with searches made a second after the pause,
+seemed to show up to 22 missing ids, probably because the paused server's queued writes had landed by then. To require an exact search's ids is too much, since undisturbed searches miss some too.
+The test is now two, and both catch the planted bug `unchecked-forgetting`:
+
+- `..._starts_over_or_is_partial` checks a full reply as that of a search sent after the pause.
+- `..._too_late_to_start_over_is_partial` pauses the searches later, and requires what the old test did.
+
 **Cost.** A search that starts over does its work twice, and may still be partial. One that stays does not spare a busy server.
 
 **Still open** (`known_issue_225_...`). A search that comes to a server late finds its pointers gone. We did not find out why some still left one of three servers. The baton could tour the servers twice a second, with cursors

@@ -173,6 +173,7 @@ impl Cluster {
                 let term =
                     self.process(server).replica(group).leading.expect("only leaders settle");
                 self.history(group).settled = self.settled(group).max(index);
+                self.history(group).acknowledged = self.histories[&group].acknowledged.max(index);
                 self.history(group).settled_by_term.insert(term, index);
             }
             GroupEvent::SeenSettled { index } => {

@@ -53,6 +53,8 @@ struct History {
     initial_members: Vec<(ServerId, Incarnation)>,
     states: BTreeMap<u64, State>,
     settled: u64,
+    /// How much of that a leader has been allowed to acknowledge.
+    acknowledged: u64,
     settled_by_term: BTreeMap<u64, u64>,
     /// The reads under way: the server, the read's id, and the lowest index that the read must see.
     reads: Vec<(usize, ReadId, u64)>,
@@ -285,6 +287,7 @@ impl Cluster {
         let history = self.histories.get_mut(&group).unwrap();
         history.states.split_off(&(kept + 1));
         history.settled = history.settled.min(kept);
+        history.acknowledged = history.acknowledged.min(kept);
         history.settled_by_term.clear();
     }
 
@@ -343,7 +346,8 @@ impl Cluster {
                     taken.extend(index.map(|index| (leader, index)));
                 }
                 let applied = self.state(leader, group).map_or(0, |state| state.last_index);
-                if taken.get(&leader).is_some_and(|&i| i <= self.settled(group).min(applied)) {
+                let acknowledged = self.histories[&group].acknowledged;
+                if taken.get(&leader).is_some_and(|&i| i <= acknowledged.min(applied)) {
                     return Some(self.now - began);
                 }
             }

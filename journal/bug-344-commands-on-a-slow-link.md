@@ -10,3 +10,11 @@ whole one for silence. An export asked again and again for the megabyte that had
 **Cost.** On such a link each batch of an export still fails once or twice first. A program's own `get` keeps its limit of 8 s.
 
 **Test.** `test_a_command_moves_its_rows_over_a_slow_link`, whose three cases fail without the fix.
+
+## The fix slowed an export after an outage
+
+**Found by** an independent test of the clients, as a lead. Every failure quartered a batch's gets, and nothing made them grow. So after five failures, the rest of up to 1,024 ids were read one at a time.
+
+**Fix.** A get that takes under a second doubles the next.
+
+**Test.** `gets_grow_again_after_an_outage`, which fails without the fix.

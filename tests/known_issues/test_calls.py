@@ -234,6 +234,18 @@ def test_a_command_moves_its_rows_over_a_slow_link(lab, name, words, rows):
     promised(lab.succeeds(*words, name=name))
 
 
+def test_a_page_of_long_ids_is_small_enough_for_a_slow_link(lab):
+    ids = [f"{row:/>500}" for row in range(2500)]
+    lab.up(1)
+    lab.load(random_vectors(len(ids)), id=ids)
+    pages = [lab.ask("ids")]
+    while pages[-1]["next"]:
+        pages.append(lab.ask("ids", **{"from": pages[-1]["next"]}))
+    assert sorted(id for page in pages for id in page["ids"]) == sorted(ids)
+    # 1 Mbit/s carries this in half of a read's 8 s.
+    promised(max(len(json.dumps(page)) for page in pages) < 500_000)
+
+
 def test_a_python_upsert_is_saved_over_a_slow_link(lab):
     lab.up(1)
     lab.create(dim=256)

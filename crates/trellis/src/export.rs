@@ -22,6 +22,8 @@ use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
+/// After a get as quick as this, one of twice the size is still well within its time limit.
+const QUICK_GET: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing. \
     If some were rescued from a damaged replica, deleted or overwritten points may be back.";
@@ -144,7 +146,9 @@ async fn copy_points(
     let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
     let ids_per_get = Cell::new(batch_ids);
     let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
-    let batches = batches.map_ok(|ids| get(client, args, ids, &ids_per_get));
+    // The listing at the export's end tells whether a partition has been lost.
+    let read = async |ids| Ok(client.get_surviving(&args.collection, ids).await?.points);
+    let batches = batches.map_ok(|ids| get(&read, args, ids, &ids_per_get));
     let mut batches = pin!(batches.try_buffered(args.parallel as usize));
     let progress = ProgressBar::new(collection.count);
     while let Some(points) = batches.try_next().await? {
@@ -157,9 +161,10 @@ async fn copy_points(
     Ok(Some(progress.position()))
 }
 
-/// Gets points, fewer at a time from now on if their payloads make a reply too large.
+/// Gets points, fewer at a time from now on if their payloads make a reply too large. Any other
+/// failure may be due to a slow link, so it too makes the gets smaller, until they prove quick.
 async fn get(
-    client: &Client,
+    read: &impl AsyncFn(Vec<Id>) -> Result<Vec<StoredPoint>, Error>,
     args: &Args,
     ids: Vec<Id>,
     ids_per_get: &Cell<usize>,
@@ -168,15 +173,19 @@ async fn get(
     while !rest.is_empty() {
         let get_some = async || {
             let part = &rest[..rest.len().min(ids_per_get.get()).min(link_carries.get())];
-            // The listing at the export's end tells whether a partition has been lost.
-            match client.get_surviving(&args.collection, part.to_vec()).await {
-                Ok(found) => Ok((found.points, part.len())),
+            let began = Instant::now();
+            match read(part.to_vec()).await {
+                Ok(found) => {
+                    if began.elapsed() < QUICK_GET {
+                        link_carries.set(2 * part.len());
+                    }
+                    Ok((found, part.len()))
+                }
                 Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
                     ids_per_get.set(ids_per_get.get().min(part.len() / 2));
                     Ok((Vec::new(), 0))
                 }
                 Err(error) => {
-                    // The reply may be too large for a slow link.
                     link_carries.set(part.len().div_ceil(4));
                     Err(error)
                 }
@@ -237,5 +246,29 @@ where
             }
             result => return result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use clap::{Args as _, Command, FromArgMatches};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn gets_grow_again_after_an_outage() {
+        let words = ["export", "--collection", "c", "out.parquet"];
+        let matches = Args::augment_args(Command::new("export")).get_matches_from(words);
+        let args = Args::from_arg_matches(&matches).unwrap();
+        let sizes = RefCell::new(Vec::new());
+        let read = async |ids: Vec<Id>| {
+            sizes.borrow_mut().push(ids.len());
+            let is_down = sizes.borrow().len() <= 2;
+            if is_down { Err(Error::new(ErrorCode::Unavailable, "down")) } else { Ok(Vec::new()) }
+        };
+        get(&read, &args, (0..16).map(Id::Integer).collect(), &Cell::new(16)).await.unwrap();
+        assert_eq!(sizes.into_inner(), [16, 4, 1, 2, 4, 8, 1]);
     }
 }

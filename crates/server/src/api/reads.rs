@@ -29,7 +29,10 @@ pub const POINTS_PER_READ: usize = 120;
 const SHORT_LIST_BYTES: usize = 64 << 10;
 /// A page of ids ends once it has spent this long on such reads.
 const PAGE_READING_TIME: Duration = Duration::from_millis(250);
-/// Keeps a page of the longest string ids under gRPC's usual limit of 4 MB.
+/// A page of string ids ends once it has this much text. A caller cannot ask for a smaller page, so it
+/// must cross a slow link within the time of one read.
+const PAGE_TEXT_BYTES: usize = 256 << 10;
+/// Bounds the memory of a page of short string ids.
 const MAX_PAGE_STRINGS: usize = 7000;
 pub const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
                                 the rest, export with --allow-partial, or set `allow_partial`";
@@ -92,7 +95,10 @@ impl Service {
             page.ids.split_off(page.next.insert(next));
         }
         let (began, mut rest, mut string_ids) = (Instant::now(), page.ids.into_iter(), Vec::new());
-        while rest.len() > 0 && (string_ids.is_empty() || began.elapsed() < PAGE_READING_TIME) {
+        while rest.len() > 0
+            && string_ids.iter().map(String::len).sum::<usize>() < PAGE_TEXT_BYTES
+            && (string_ids.is_empty() || began.elapsed() < PAGE_READING_TIME)
+        {
             let mut hashed = Vec::new();
             while hashed.len() < POINTS_PER_READ
                 && let Some(key) = rest.next()

@@ -1,9 +1,12 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
 import fcntl
+import http.client
+import http.server
 import signal
 import socket
 import subprocess
+import threading
 
 import numpy as np
 import pyarrow as pa
@@ -92,6 +95,48 @@ def test_what_cannot_be_read_is_named_with_the_cause(load):
     assert "s3://lake/absent: there are no files" in load("none", "s3://lake/absent").stderr
     assert "NoSuchBucket" in load("none", "s3://pond/rows").stderr
     assert "403" in load("none", "s3://lake/rows", secret="wrong").stderr
+
+
+@pytest.fixture
+def cut_listings(s3):
+    """As `s3`, but every other reply to each listing breaks off half way."""
+    cut = set()
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def relay(self):
+            link = http.client.HTTPConnection(s3["AWS_ENDPOINT_URL"].removeprefix("http://"))
+            sent = self.rfile.read(int(self.headers.get("content-length", 0)))
+            link.request(self.command, self.path, sent, dict(self.headers))
+            reply = link.getresponse()
+            body = reply.read()
+            link.close()
+            self.send_response_only(reply.status)
+            for header in reply.getheaders():
+                self.send_header(*header)
+            self.end_headers()
+            if "list-type" in self.path:
+                cut.symmetric_difference_update([self.path])
+            self.wfile.write(body[: len(body) // 2] if self.path in cut else body)
+
+        do_GET = do_HEAD = do_PUT = do_POST = relay
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        yield s3 | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_port}"}
+        proxy.shutdown()
+
+
+def test_a_listing_that_breaks_off_is_made_again(cut_listings, tmp_path):
+    (tmp_path / "buckets/lake/night").mkdir()
+    np.save(tmp_path / "buckets/lake/night/rows.npy", vectors := random_vectors(9))
+    env = cut_listings | {"TRELLIS_BACKUPS": "s3://lake/backups"}
+    commands = ["import s3://lake/night", "backup create", "backup create"]
+    commands += ["backup prune --keep=1", "backup restore --as=copy"]
+    with Cluster(tmp_path, 1, env=env) as cluster, cluster.client() as client:
+        for command in commands:
+            words = [TRELLIS, *command.split(), "--collection=photos"]
+            subprocess.run(words, env=env | {"TRELLIS_URL": cluster.urls[0]}, check=True)
+        assert np.array_equal(client.collection("copy").get(range(9)).vectors, vectors)
 
 
 def test_backups_in_a_bucket_restore_onto_more_servers(cluster, s3, tmp_path):

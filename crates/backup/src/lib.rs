@@ -35,4 +35,4 @@ pub use names::{Name, ObjectId};
 pub use place::{Place, S3_SCHEME, open_bucket};
 pub use prune::{Pruned, prune};
 pub use repository::Repository;
-pub use store::is_outage;
+pub use store::{is_outage, list_again_if_cut};

@@ -1,5 +1,6 @@
 //! Files in S3. An import reads each several times, so they are downloaded once, to a temporary folder.
 
+use std::future::ready;
 use std::io::Write;
 use std::path::Path;
 
@@ -11,6 +12,7 @@ use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 pub use trellis_backup::S3_SCHEME as SCHEME;
+use trellis_backup::list_again_if_cut;
 
 use super::listing::{ICEBERG_LOG, Listed, TABLE_LOGS, is_data, is_iceberg_log, refuse_log};
 
@@ -62,18 +64,15 @@ pub async fn download(place: &str, folder: &Path, progress: &ProgressBar) -> Res
 async fn refuse_table(store: &AmazonS3, folder: &str) -> Result<()> {
     for log in TABLE_LOGS.into_iter().chain([ICEBERG_LOG]) {
         let key = Key::parse(format!("{folder}/{log}"))?;
-        let is_log = |it: &ObjectMeta| {
-            log != ICEBERG_LOG || it.location.filename().is_some_and(is_iceberg_log)
+        let is_log = |it: ObjectMeta| {
+            ready(log != ICEBERG_LOG || it.location.filename().is_some_and(is_iceberg_log))
         };
-        let mut listing = store.list(Some(&key)).take(MOST_LOG_FILES);
-        while let Some(object) = listing.next().await {
-            match object {
-                Ok(object) if is_log(&object) => return refuse_log(key),
-                Ok(_) => {}
-                // A key may be allowed to read only what it was asked to import.
-                Err(object_store::Error::PermissionDenied { .. }) => break,
-                Err(error) => return Err(error.into()),
-            }
+        let has_log = || store.list(Some(&key)).take(MOST_LOG_FILES).try_any(is_log);
+        match list_again_if_cut(has_log).await {
+            Ok(true) => return refuse_log(key),
+            // A key may be allowed to read only what it was asked to import.
+            Ok(false) | Err(object_store::Error::PermissionDenied { .. }) => {}
+            Err(error) => return Err(error.into()),
         }
     }
     Ok(())
@@ -90,8 +89,8 @@ async fn find(store: &AmazonS3, key: &Key) -> Result<Vec<(Vec<String>, ObjectMet
             Err(error) => failure = Some(error),
         }
     }
-    let (mut listing, mut objects) = (store.list(Some(key)), Vec::new());
-    while let Some(object) = listing.try_next().await? {
+    let mut objects = Vec::new();
+    for object in list_again_if_cut(|| store.list(Some(key)).try_collect::<Vec<_>>()).await? {
         let names = object.location.prefix_match(key).into_iter().flatten();
         let names = Vec::from_iter(names.map(|name| name.as_ref().to_owned()));
         objects.push((names, object));

@@ -94,7 +94,12 @@ async fn find_garbage(
     let series = series(repository.owners(&first).await?, replaced);
     let backups = series.values().flat_map(|names| names.iter().skip(keep)).copied().collect();
     for &name in finished.difference(&backups) {
-        needed.extend(needed_by(repository, manifest_key(name)).await?);
+        // It may yet be mended, and any file may be one of its own.
+        let unknown = || {
+            let key = manifest_key(name);
+            format!("cannot tell which files {name} needs; if it is beyond repair, delete {key}")
+        };
+        needed.extend(needed_by(repository, manifest_key(name)).await.with_context(unknown)?);
     }
     for names in series.values().filter(|names| names.len() > keep) {
         check_one_is_whole(repository, &names[..keep]).await?;

@@ -170,6 +170,23 @@ async fn the_last_whole_backup_is_never_pruned() {
 }
 
 #[tokio::test]
+async fn a_kept_backup_whose_manifest_is_damaged_loses_no_file_until_that_is_deleted() {
+    let (folder, replica) = (Folder::new(), Replica::with(0..9));
+    folder.back_up(&Replica::with(10..19)).await;
+    let manifest = format!("{}.json", folder.back_up(&Replica::with(20..29)).await.name);
+    folder.back_up(&replica).await;
+    let files = folder.files();
+    let file = files.iter().find(|file| file.ends_with(&manifest)).unwrap();
+    DAMAGES[1](file);
+    let refusal = format!("{:#}", folder.prune(2).await.err().unwrap());
+    assert!(refusal.contains(&format!("delete {manifest}")), "{refusal}");
+    assert_eq!(folder.files(), files);
+    fs::remove_file(file).unwrap();
+    assert!(folder.prune(2).await.unwrap().bytes > 0);
+    assert_eq!(folder.read(None).await.unwrap(), replica.points);
+}
+
+#[tokio::test]
 async fn each_cluster_keeps_its_own_backups_until_it_is_called_replaced() {
     let (folder, mut names) = (Folder::new(), Vec::new());
     for (id, cluster) in (0..).zip(["live", "live", "staging", "staging"]) {

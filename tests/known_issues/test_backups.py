@@ -84,6 +84,28 @@ def test_a_backup_outlives_a_server_that_cannot_reach_its_place(lab):
     promised(lab.succeeds("backup", "create"))
 
 
+def test_a_backup_goes_to_the_place_that_most_servers_share_or_fails(lab):
+    lab.up(3, shared := f"--backups={lab.directory}/backups")
+    lab.load(random_vectors(20_000))
+    lab.create("small")
+
+    def unmount(server):
+        lab.flags[-1] = f"--backups={lab.directory}/empty-{server}"
+        lab.restart(server)
+        lab.await_ready(server)
+        lab.await_whole()
+
+    unmount(2)
+    for name in ["c", "small"]:
+        for via in [0, 2]:
+            promised(lab.succeeds("backup", "create", name=name, via=via))
+            promised(lab.succeeds("backup", "verify", shared, name=name))
+    unmount(1)
+    command = lab.begin("backup", "create", via=1)
+    promised("is not shared" in command.stdout.read() and command.wait() == 1)
+    promised(not list(lab.directory.glob("empty-*/*/*")))
+
+
 @pytest.mark.parametrize("via", [0, 2])
 def test_a_backup_goes_round_a_server_to_which_s3_is_silent(lab, s3, monkeypatch, via):
     for name, value in s3.items():

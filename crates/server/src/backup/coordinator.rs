@@ -3,12 +3,13 @@
 //! another round. That builds on the parts that were written, and so writes little of them again.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::channel::oneshot;
-use futures::future::{join_all, ready, try_join_all};
+use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Request, Streaming};
@@ -65,9 +66,18 @@ pub async fn run(
             new_bytes: 0,
             parts: BTreeMap::new(),
         });
-        let (folder, (failures, read_rows, unverified)) = (name, Default::default());
-        let coordinator =
-            Coordinator { handle, events, id, folder, manifest, failures, read_rows, unverified };
+        let (folder, (failures, has_place, read_rows, unverified)) = (name, Default::default());
+        let coordinator = Coordinator {
+            handle,
+            events,
+            id,
+            folder,
+            manifest,
+            failures,
+            has_place,
+            read_rows,
+            unverified,
+        };
         let work = async {
             let manifest = while_wanted(events, coordinator.back_up(&repository, &request)).await?;
             let until = Instant::now() + patience;
@@ -112,6 +122,10 @@ fn own_fault(error: anyhow::Error) -> Error {
     Error::timed_out(format!("{error:#}"))
 }
 
+fn blames_request(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &Error| error.code.blames_request())
+}
+
 fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
     CollectionSettings {
         metric: stored.schema.metric,
@@ -132,6 +146,8 @@ struct Coordinator<'a> {
     manifest: RefCell<Manifest>,
     /// How many rounds each server has failed. Later ones avoid it.
     failures: RefCell<BTreeMap<ServerId, usize>>,
+    /// Whether each server that has answered has the same place as this one.
+    has_place: RefCell<BTreeMap<ServerId, bool>>,
     read_rows: RefCell<u64>,
     /// The parts whose servers did not read back what they built on, as in a rolling upgrade.
     unverified: RefCell<BTreeMap<u32, ObjectId>>,
@@ -157,7 +173,9 @@ impl Coordinator<'_> {
         let (mut waiting_since, mut failed_copies) = (Instant::now(), 0);
         loop {
             let avoided = self.failures.borrow().len();
-            let error = match self.watch_all().await {
+            let watched = self.watch_all().await;
+            self.check_place(repository, watched.is_ok())?;
+            let error = match watched {
                 Ok(shares) => match self.copy_all(repository, shares).await {
                     Ok(()) => break,
                     Err(error) if failed_copies == MAX_FAILED_COPIES => return Err(error),
@@ -171,13 +189,30 @@ impl Coordinator<'_> {
                 Err(error) if waiting_since.elapsed() >= patience => return Err(error),
                 Err(error) => error,
             };
-            if error.downcast_ref().is_some_and(|error: &Error| error.code.blames_request()) {
+            if blames_request(&error) {
                 return Err(error);
             }
             tracing::warn!("a backup begins another round: {error:#}");
             sleep(RETRY_PAUSE).await;
         }
         Ok(self.manifest.borrow().clone())
+    }
+
+    /// A server with another place, such as an empty mount point, is gone round. But that may be this one,
+    /// whose backup nobody would find. So before anything is copied, most that have answered must agree.
+    fn check_place(&self, repository: &Repository, is_ready: bool) -> Result<()> {
+        let mut has_place = self.has_place.borrow_mut();
+        has_place.insert(self.handle.id()?, true);
+        let others = Vec::from_iter(has_place.keys().filter(|id| !has_place[id]).map(|id| id.0));
+        let is_outvoted = match (2 * others.len()).cmp(&has_place.len()) {
+            Ordering::Less => false,
+            Ordering::Equal => is_ready,
+            Ordering::Greater => true,
+        };
+        let advice = "give every server the same --backups, in S3 or on a shared volume";
+        let unshared = || anyhow!("{repository} is not shared with servers {others:?}; {advice}");
+        ensure!(!is_outvoted, own_fault(unshared()));
+        Ok(())
     }
 
     /// The collection's partitions, by a linearizable lookup.
@@ -194,10 +229,18 @@ impl Coordinator<'_> {
     async fn watch_all(&self) -> Result<Vec<Share>> {
         let partitions = self.partitions().await?;
         let in_time = async |server, share| {
-            timeout(START_TIMEOUT, self.watch(server, share)).await.ok().context(STALLED)?
+            let share = timeout(START_TIMEOUT, self.watch(server, share)).await.ok();
+            let share = match share.context(STALLED)? {
+                // It lacks this backup's mark, or any place. That is no verdict on the backup.
+                Err(error) if blames_request(&error) => Err(anyhow!("{error:#}")),
+                share => Ok(share?),
+            };
+            self.has_place.borrow_mut().insert(server, share.is_ok());
+            share
         };
         let watch = |(server, share)| self.blaming(server, in_time(server, share));
-        let shares = try_join_all(self.deal(&partitions)?.into_iter().map(watch)).await?;
+        let shares = join_all(self.deal(&partitions)?.into_iter().map(watch)).await;
+        let shares = shares.into_iter().collect::<Result<_>>()?;
         // A point may have left for a partition that nobody watches.
         ensure!(self.partitions().await? == partitions, "the collection has new partitions");
         Ok(shares)

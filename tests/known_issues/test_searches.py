@@ -190,12 +190,40 @@ def test_under_dot_a_search_far_from_a_lost_partition_is_full(lab):
     promised(partial <= len(far) / 10, f"{partial} of {len(far)}")
 
 
-@known_issue(346)
-def test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade(lab):
+def upgrade_one_of_five(lab, rows, shops):
     lab.up(5, program=old_build("54b9b63d"))
-    lab.load(random_vectors(150_000), "--field=shop=integer", shop=np.arange(150_000) % 3000)
+    lab.load(random_vectors(rows), "--field=shop=integer", shop=np.arange(rows) % shops)
     lab.program = TRELLIS
     lab.restart(0)
     lab.await_ready(0)
+
+
+@known_issue(346)
+def test_an_old_servers_count_of_many_matches_ends_in_time_during_an_upgrade(lab):
+    upgrade_one_of_five(lab, 60_000, 30)
+    status, reply = lab.post(
+        "count", {"filter": matching("shop", value=1), "deadline_ms": 500}, via=1
+    )
+    promised(status == 200 and reply["count"] == 2000, reply)
+
+
+def test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade(lab):
+    upgrade_one_of_five(lab, 30_000, 25)
+    shop, ids = matching("shop", value=1), [*range(1, 30_000, 25)]
+    moves = [
+        {"id": id, "vector": vector, "payload": {"shop": 1}}
+        for id, vector in zip(ids * 2, random_vectors(2400).tolist(), strict=True)
+    ]
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(lab.save, "upsert", moves, via=1, batch=20)
+        while not writing.done():
+            promised(lab.ask("count", filter=shop)["count"] == len(ids))
+        writing.result()
+    promised(lab.ask("delete-by-filter", filter=shop)["count"] == len(ids))
+    promised(lab.ask("count")["count"] == 30_000 - len(ids))
+
+
+def test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade(lab):
+    upgrade_one_of_five(lab, 150_000, 3000)
     status, reply = lab.post("count", {"filter": matching("shop", value=1), "deadline_ms": 500})
     promised(status == 200 and reply["count"] == 50, reply)

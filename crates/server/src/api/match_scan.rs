@@ -22,6 +22,7 @@ use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::Filter;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
@@ -68,9 +69,18 @@ impl Service {
         (id, filter): (CollectionId, &Filter),
         wanted: Sought,
     ) -> Result<Option<Scanned>> {
-        let mut failed = Vec::new();
+        // An older server would not refuse, but keep silent. It counts as having failed every try.
+        let metadata = self.handle.metadata()?;
+        let is_old = |id: &ServerId| {
+            let listed = metadata.servers.get(id);
+            listed.is_some_and(|server| *server.build.formats.end() < FormatVersion::PRECONDITIONS)
+        };
+        let mut failed =
+            Vec::from_iter(metadata.servers.keys().copied().filter(is_old)).repeat(TRIES);
         for _ in 0..TRIES {
-            let Some(parts) = self.share_out(call, (id, filter), wanted, &failed)? else { break };
+            let parts = self.share_out(call, (id, filter), wanted, &failed)?;
+            let can_scan = |parts: &Vec<Part>| !parts.iter().any(|part| is_old(&part.server));
+            let Some(parts) = parts.filter(can_scan) else { break };
             match self.run_scan(parts, wanted).await {
                 Ok(scanned) => {
                     let keys = scanned.keys.len() + scanned.moved.len();

@@ -4,6 +4,7 @@
 //!
 //! - While matches are common, the directories list every key, and each point is read and tested.
 //! - Otherwise a [scan](super::match_scan) reads the id of every match, and gives the least.
+//! - If older servers cannot scan, [searches](super::match_search) let the listing skip to the matches.
 
 use std::collections::VecDeque;
 use std::future::ready;
@@ -20,6 +21,7 @@ use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
 use super::match_scan::{Scanned, Sought};
+use super::match_search::MatchSearch;
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::reads::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
@@ -45,6 +47,9 @@ pub struct Matches<'a> {
     /// The next keys that may match, and where those after them begin.
     queue: VecDeque<PointKey>,
     rest: Option<PointKey>,
+    search: Option<MatchSearch>,
+    /// Whether the queue came from that.
+    is_searched: bool,
     /// For the points of the last read, and for the bytes that the caller holds.
     charge: Charge,
     held_bytes: usize,
@@ -110,6 +115,8 @@ impl<'a> Matches<'a> {
             method,
             queue,
             rest,
+            search: None,
+            is_searched: false,
             charge: call.new_charge(),
             held_bytes: 0,
         })
@@ -144,6 +151,9 @@ impl<'a> Matches<'a> {
         let unwanted = found.drain(most.min(found.len())..).next();
         let done = unwanted.map_or(count, |next| self.queue.partition_point(|&key| key < next.id));
         let done = self.queue.drain(..done.min(self.queue.len())).len();
+        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched) {
+            search.credit(found.len());
+        }
         if let Method::Trial { reads_left } = &mut self.method {
             *reads_left = (*reads_left + READS_PER_MATCH * found.len()).saturating_sub(done);
             *reads_left = (*reads_left).min(READS_PER_MATCH * POINTS_PER_READ);
@@ -170,15 +180,23 @@ impl<'a> Matches<'a> {
     }
 
     async fn refill(&mut self) -> Result<()> {
-        let Some(first) = self.rest.filter(|_| self.queue.is_empty()) else { return Ok(()) };
+        let Some(first) = self.cursor() else { return Ok(()) };
         if self.method == Method::Scan
+            && self.queue.is_empty()
             && let Some(Scanned { keys, rest, .. }) = self.scan(Sought::KeysFrom(first)).await?
         {
             (self.queue, self.rest) = (keys.into_iter().collect(), rest);
             return Ok(());
         }
-        let page = self.list(first).await?;
-        (self.queue, self.rest) = (page.ids.into_iter().collect(), page.next);
+        self.is_searched &= !self.queue.is_empty();
+        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched)
+            && let Some((keys, rest)) = search.keys_from(self.call, first, self.ends_at).await
+        {
+            (self.queue, self.rest, self.is_searched) = (keys.into(), rest, true);
+        } else if self.queue.is_empty() {
+            let page = self.list(first).await?;
+            (self.queue, self.rest) = (page.ids.into_iter().collect(), page.next);
+        }
         Ok(())
     }
 
@@ -191,6 +209,10 @@ impl<'a> Matches<'a> {
             timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??
         else {
             self.method = Method::Listing;
+            if self.service.handle.metadata()?.format() < FormatVersion::PRECONDITIONS {
+                let search = |filter| MatchSearch::new(self.collection, filter, self.dim);
+                self.search = self.filter.clone().map(search);
+            }
             return Ok(None);
         };
         for part in scanned.moved.chunks(POINTS_PER_READ) {

@@ -17,6 +17,7 @@ mod latencies;
 mod listed_ids;
 mod maps;
 mod match_scan;
+mod match_search;
 mod matches;
 mod metrics;
 mod paced_filter;

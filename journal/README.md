@@ -351,11 +351,11 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-343-python-programs-broke.md](bug-343-python-programs-broke.md): working Python programs raised errors.
 - [bug-344-commands-on-a-slow-link.md](bug-344-commands-on-a-slow-link.md): imports, appends and exports failed on a slow link.
 - [bug-345-threads-for-small-calls.md](bug-345-threads-for-small-calls.md): a burst of small async calls made a search late.
-- [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (open).
 - [bug-347-scans-during-a-drain.md](bug-347-scans-during-a-drain.md): calls by filter were refused after restarts during a drain.
 - [bug-348-long-ids-on-a-slow-link.md](bug-348-long-ids-on-a-slow-link.md): an export of long ids failed on a slow link.
 - [bug-349-python-get-on-a-slow-link.md](bug-349-python-get-on-a-slow-link.md): Python's `get` timed out while its reply was arriving.
 - [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounds a payload's integers of over 64 bits (open).
+- [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (partly fixed).
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.
@@ -390,6 +390,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-429-caller-loses-the-store.md](bug-429-caller-loses-the-store.md): a backup did not outlive the server that was called.
 - [bug-430-parts-of-two-exports.md](bug-430-parts-of-two-exports.md): parts of two collections passed for one export.
 - [bug-431-null-beside-a-folder.md](bug-431-null-beside-a-folder.md): a null kept a dotted column flat, if one of them was a folder.
+- [bug-432-listing-cut-short.md](bug-432-listing-cut-short.md): a listing of S3 that broke off was not made again.
+- [bug-433-one-empty-mount.md](bug-433-one-empty-mount.md): one server's empty mount point failed every backup.
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.

@@ -5,7 +5,9 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from lab import Lab, known_issue, points, promised, run, within
@@ -101,10 +103,9 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab):
         assert f"tag {row['id']}." in str(row)
 
 
-@known_issue(116)
-def test_a_survivor_that_loads_with_a_bad_block_can_be_exported_in_part(lab):
+def revive_with_a_bad_block(lab, vectors):
     lab.up(3)
-    lab.load(random_vectors(3000), tag=[f"tag {id}." for id in range(3000)])
+    lab.load(vectors, tag=[f"tag {id}." for id in range(3000)])
     assert lab.succeeds("check")
     lab.kill(*range(3), number=signal.SIGTERM)
     for blob in lab.data(2).glob("blob-*"):
@@ -115,6 +116,27 @@ def test_a_survivor_that_loads_with_a_bad_block_can_be_exported_in_part(lab):
     for server in range(3):
         lab.start(server, "--revive")
     eventually(lambda: lab.post("count", {})[1].get("count") == 3000)
+
+
+def test_a_survivor_with_a_bad_block_answers_rightly_and_is_healed_by_upserts(lab):
+    revive_with_a_bad_block(lab, vectors := random_vectors(3000))
+    ids = range(0, 3000, 50)
+    with ThreadPoolExecutor(len(ids)) as pool:
+        replies = pool.map(lambda id: (id, *lab.post("get", {"ids": [id]})), ids)
+    served = {id: reply["points"] for id, status, reply in replies if status == 200}
+    in_bad_blocks = len(lab.status()["partitions"]) * 4096 // vectors[0].nbytes
+    assert len(served) / len(ids) >= 1 - in_bad_blocks / 3000
+    for id, [point] in served.items():
+        assert (np.float32(point["vector"]) == vectors[id]).all()
+    lab.save("upsert", [{"id": id, "vector": row} for id, row in enumerate(vectors.tolist())])
+    lab.await_whole()
+    assert lab.succeeds("export", "all.parquet")
+    assert pq.read_table(lab.directory / "all.parquet").num_rows == 3000
+
+
+@known_issue(116)
+def test_a_survivor_that_loads_with_a_bad_block_can_be_exported_in_part(lab):
+    revive_with_a_bad_block(lab, random_vectors(3000))
     promised(lab.succeeds("export", "--allow-partial", "--patience-s=5", "rest.parquet"))
 
 

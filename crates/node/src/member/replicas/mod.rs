@@ -176,7 +176,11 @@ impl Replicas {
                     (Source::Peer(arrival), Ok(stored)) => {
                         return Some((arrival, *stored));
                     }
-                    (_, Err(error)) => {
+                    (source, Err(error)) => {
+                        if let (Source::Own { .. }, Some(own)) = (source, self.all.get_mut(&id)) {
+                            own.damage.has_failed_a_load =
+                                matches!(error, Error::BadBlob { .. } | Error::Damaged { .. });
+                        }
                         self.try_again_later(cx, id, &error);
                         self.handle_damage(cx, id, &error);
                     }
@@ -269,7 +273,7 @@ impl Replicas {
     fn load(&mut self, cx: &mut MemberContext, id: PartitionId) {
         let replica = &self.all[&id];
         if let Some((index, manifest)) = replica.checkpoints.newest().cloned()
-            && !replica.damage.is_known()
+            && !replica.damage.prevents_loading()
             && layout_of(cx, id).is_some()
             && self.begin(id, FileTask::Load)
         {

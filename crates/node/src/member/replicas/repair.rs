@@ -31,6 +31,8 @@ const PATCH_BYTES: u64 = 256 << 10;
 #[derive(Default)]
 pub struct Damage {
     is_known: bool,
+    /// A load has met the damage. The scrub may be the first to find some that no load would meet.
+    pub(super) has_failed_a_load: bool,
     /// When the next refetch may begin. Damage before then shows that the last refetch failed or
     /// did not help, so the replica asks for a peer's checkpoint instead.
     refetch_at: Moment,
@@ -43,11 +45,20 @@ pub struct Damage {
 impl Damage {
     /// These files must never be refetched, since the backlog may lack the entries that follow them.
     pub(super) fn of_removed_files() -> Self {
-        Self { is_known: true, refetch_at: Moment::NEVER, ..Self::default() }
+        Self {
+            is_known: true,
+            has_failed_a_load: true,
+            refetch_at: Moment::NEVER,
+            ..Self::default()
+        }
     }
 
     pub fn is_known(&self) -> bool {
         self.is_known
+    }
+
+    pub(super) fn prevents_loading(&self) -> bool {
+        self.is_known && self.has_failed_a_load
     }
 
     pub(super) fn has_outlasted_a_refetch(&self) -> bool {
@@ -163,7 +174,7 @@ impl LocalReplica {
         damage.refetch_at = cx.now + damage.refetch_pause;
         if is_sound {
             tracing::info!(partition = %self.id, "the replica's files are sound again");
-            damage.is_known = false;
+            (damage.is_known, damage.has_failed_a_load) = (false, false);
             self.forget_peer_checkpoint();
             cx.is_stale = true;
         } else if self.is_current() && sound_peers(cx, self.id).next().is_none() {

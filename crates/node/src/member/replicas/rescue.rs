@@ -39,6 +39,7 @@ impl Replicas {
                 && cx.groups.revivals(id) > 0
                 && cx.leads(id)
                 && replica.presence() == Presence::OnDisk
+                && replica.damage.prevents_loading()
                 && replica.damage.has_outlasted_a_refetch()
                 && !may_get_help(cx, id);
             let since = &mut replica.damage.hopeless_since;

@@ -24,4 +24,24 @@ An independent review traced it. A job's duration was drawn as it began: 12.5 s,
 No check changed. On 54b9b63d the seed fails, and passes with this rule applied from second 54 only, which keeps the trace up to the failure.
 `jobs_that_began_on_a_slow_disk_end_soon_after_it_recovers` tests the rule.
 
-**Seed 20010104 is unresolved.** With the restored checks, a write was unknown after 900 ms, amid two hand-overs of leadership. Nothing was lost.
+## With the restored checks
+
+Of the 3,000 seeds from 30000000 at de72e65f, 17 failed. We replayed each, and some from other runs. None lost a write or gave a wrong answer.
+
+| Seeds | Cause | Whose | Now |
+|---|---|---|---|
+| 30000297, 30000881, 30000942; by their messages also 30002351 and 30002527 | Three servers of four wait for the dead one | The product's | [627](bug-627-power-cut-beside-an-absent-notary.md). Such seeds still fail. |
+| 30001449 | A running server is taken for a stand-in | The product's | [628](bug-628-once-unmounted-witness.md). It still fails. |
+| 30001699 | Of three servers, one's connection was reset, so it was dropped as a notary. The other notary died before it was taken back. | The product's | [606](bug-606-five-waits.md), with an expected failure. It still fails. |
+| 20010104, 30000611; 30001349, 30001586 and 30002564 pass by the same change | A queued write had too short a deadline | The simulator's | See below |
+| 30000097, 30000578 | A dead server's messages arrived up to 3 s late, and its 11 s of silence were counted from its death | The simulator's | They count from its last message |
+| 30002877 | A power cut came 11.07 s after a death, and 6 ms after the dead server was dropped | The simulator's | The 11 s allow for a clock that is 4% slow |
+| 30000047 | Grace began when `status` counted two replicas, though a voter that had just restarted was still waiting | The simulator's | Only voters that take part count |
+| 30001601 | A leader with no lease had reused a slot, and sent an edge to it. Three replicas with leases were one entry behind, and passed for all. | The simulator's | A partition is inspected only while its furthest replica has a lease |
+| 30001993, 30003083 | A write with 400 ms was refused, or ended unknown | **Not settled** | They still fail |
+
+**20010104.** A write waited 240 ms behind another of its id. Its partition then changed leaders, and by our reading the write, which had been coalesced, had to be made again. A later write of the id was saved 20 ms after this one's 900 ms ran out.
+No promise limits a write to that. [The check was replaced](restored-simulator-checks.md#a-second-reading).
+
+**Not settled.** In 30001993, writes stalled for 0.3 s while cells were changing and a leader was being replaced, 4 s after the last fault. Servers' penalties for that fault seem to have ended at different times, so that the last ones looked slow.
+In 30003083, under `dot` and beside a paused server, writes stalled for over 0.4 s after a change of leader. That fits [the wait for leases on summaries](bug-219-what-nothing-leads-to.md). Neither cause was confirmed, and neither has a directed test.

@@ -62,6 +62,8 @@ pub struct Operation {
     pub call: ClientCall,
     pub sent: Time,
     pub deadline: Duration,
+    /// If the deadline allows for earlier writes of the same ids, how soon after their end the reply is due.
+    pub turn: Option<Duration>,
     /// Every response, with its time. There should be exactly one.
     pub responses: Vec<(Time, Response)>,
     /// Whether the server was stalled during the operation. Only the client library, which is not
@@ -77,6 +79,11 @@ pub struct Operation {
 impl Operation {
     pub fn response(&self) -> Option<(Time, &Response)> {
         self.responses.first().map(|(at, response)| (*at, response))
+    }
+
+    /// The ids that the operation writes.
+    pub fn written_ids(&self) -> Vec<PointKey> {
+        if matches!(self.call, ClientCall::Get(_)) { Vec::new() } else { self.call.ids() }
     }
 
     fn involved_among(&self, item: usize, partitions: &[PartitionId]) -> Vec<PartitionId> {

@@ -172,6 +172,7 @@ impl Import {
             call: ClientCall::Write(writes),
             sent: Time::ZERO,
             deadline: Time::ZERO,
+            turn: None,
             stalled: false,
             is_exact: false,
             involves: Vec::new(),

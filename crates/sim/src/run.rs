@@ -18,7 +18,7 @@ use crate::world::{LifeCycles, Reshaping, SECOND_NAME, UpgradeProgress, World};
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(30);
-/// Longer than any client's deadline.
+/// Longer than any client's deadline, but that of a write with others ahead of it.
 const LAST_REPLIES: Duration = Duration::from_millis(3500);
 
 /// Counts of what a run did, to show that a passing run exercised the system.
@@ -153,6 +153,10 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     }
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);
+    let open = world.history.operations.iter().filter(|operation| operation.responses.is_empty());
+    if let Some(due) = open.map(|operation| operation.sent + operation.deadline).max() {
+        world.run_for(due.saturating_sub(world.now()) + LAST_REPLIES);
+    }
     audit(world, world.workload.collection)?;
     checks::no_vertex_without_edges(&world.leased_graphs())?;
     if world.scenario.schema.metric == Metric::Dot {

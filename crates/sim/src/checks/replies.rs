@@ -7,7 +7,7 @@ use trellis_node::{Refusal, WriteOutcome};
 use trellis_search::Answer;
 
 use super::{Breach, Rule};
-use crate::history::{Calm, ClientCall, History, Operation, Response};
+use crate::history::{Calm, ClientCall, History, Operation, Response, Time};
 
 /// How long a reply may take in true time. A server's clock may run 4% slow, and its timers fire a
 /// little late.
@@ -27,8 +27,8 @@ pub(super) fn one_in_time(history: &History) -> Result<(), Breach> {
 }
 
 pub(super) fn available(history: &History) -> Result<(), Breach> {
-    for operation in &history.operations {
-        let (Some(calm), Some((_, response))) = (history.calm_of(operation), operation.response())
+    for (number, operation) in history.operations.iter().enumerate() {
+        let (Some(calm), Some((at, response))) = (history.calm_of(operation), operation.response())
         else {
             continue;
         };
@@ -60,6 +60,22 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             return Rule::Available
                 .broken(format!("with {lost:?} lost and {waiting:?} waiting, {operation:?}"));
         }
+        if let Some(turn) = operation.turn
+            && let began = turn_began(operation, &history.operations[..number])
+            && at > began + turn
+        {
+            return Rule::Available.broken(format!("its turn came at {began:?}: {operation:?}"));
+        }
     }
     Ok(())
+}
+
+/// When the last of the `earlier` writes of an operation's ids was answered, or else when it was sent.
+fn turn_began(operation: &Operation, earlier: &[Operation]) -> Time {
+    let ids = operation.call.ids();
+    let answered = earlier.iter().filter_map(|write| Some((write.response()?.0, write)));
+    let ahead = answered.filter(|&(at, write)| {
+        at > operation.sent && write.written_ids().iter().any(|id| ids.contains(id))
+    });
+    ahead.map(|(at, _)| at).max().unwrap_or(operation.sent)
 }

@@ -28,6 +28,7 @@ fn operation(sent_s: f32, call: ClientCall, response: Response) -> Operation {
         sent,
         deadline,
         responses,
+        turn: None,
         stalled: false,
         is_exact: false,
         involves: vec![],
@@ -234,6 +235,16 @@ fn a_wait_for_notaries_excuses_no_refusal_that_gives_another_reason() {
     {
         assert_eq!(broken([wrong]), Some(Rule::Available));
     }
+}
+
+/// Seeds 20010104 and 30000611 showed that one limit for a whole queue is too short for some.
+#[test]
+fn a_queued_write_has_one_turn_from_the_end_of_those_ahead_however_long_its_deadline() {
+    let queued =
+        |sent_s| Operation { turn: Some(Time::from_millis(500)), ..put(sent_s, 2., SAVED) };
+    assert_eq!(broken([put(101., 1., SAVED), queued(101.4)]), None);
+    assert_eq!(broken([put(101., 1., SAVED), queued(101.6)]), Some(Rule::Available));
+    assert_eq!(broken([get(101., None), queued(101.4)]), Some(Rule::Available));
 }
 
 #[test]

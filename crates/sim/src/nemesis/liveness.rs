@@ -1,7 +1,6 @@
 //! Checks that a live majority serves by itself. One server dies amid other faults, and once those have
 //! stopped every partition must serve without it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{PartitionStatus, Reply, Request};
@@ -10,13 +9,12 @@ use super::{CALM_FOR, Fault, GRACE, Nemesis};
 use crate::checks::{Breach, Rule};
 use crate::history::{Calm, Time};
 use crate::run::wait_until_whole;
-use crate::world::World;
+use crate::world::{MAX_DRIFT, World};
 
 const RESUMES_WITHIN: Duration = Duration::from_secs(10);
-/// One of three servers that fell silent is needed for a restart until it has been so for this long.
+/// One of three servers that fell silent is needed for a restart until it has been so for this long, by
+/// the others' clocks.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(11);
-/// The longest that a server which has kept pausing is done without, after its last pause.
-const SHUNNED_FOR: Duration = Duration::from_secs(12);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 impl Nemesis {
@@ -46,7 +44,8 @@ impl Nemesis {
             }
         })?;
         world.cut_power(victim);
-        let given_up_at = world.now() + GIVEN_UP_AFTER;
+        let silent_from = world.now().max(world.machines[victim].heard_until);
+        let given_up_at = silent_from + GIVEN_UP_AFTER.div_f64(1.0 - MAX_DRIFT);
         expect_service_without(world, victim)?;
         if servers == 3 && !world.scenario.require_witness {
             serve_without(world, victim, world.now(), given_up_at);
@@ -60,10 +59,14 @@ impl Nemesis {
 
 /// Requests must succeed from a grace period after `status` first shows every partition served.
 fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach> {
-    let began = world.now();
+    let (began, servers) = (world.now(), world.scenario.servers);
     let limit = began + RESUMES_WITHIN;
-    let broken =
-        |at: Time, defect| Rule::Recovers.broken(format!("at {at:?}, without {victim}: {defect}"));
+    // Each late message prolongs its sender's penalty, so for readiness noise ends with the last of those.
+    let heard_until = world.machines.iter().map(|machine| machine.heard_until);
+    let ready_by = heard_until.fold(began, Time::max) + RESUMES_WITHIN;
+    let broken = |at: Time, defect| {
+        Rule::Recovers.broken(format!("at {at:?}, without {victim} of {servers}: {defect}"))
+    };
     while let Some(defect) = defect(world, victim)? {
         if world.now() > limit {
             return broken(limit, defect);
@@ -74,18 +77,12 @@ fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach
     // The calm lasts until leaderships have gone back to the restarted servers.
     let to = from.max(began + RESUMES_WITHIN / 3 + GRACE) + CALM_FOR;
 
-    // A server that its peers shun holds no lease, and so must say that it is not ready.
-    let mut shunned = BTreeSet::new();
     loop {
-        let live = (0..world.scenario.servers).filter(|&machine| machine != victim);
-        shunned.extend(live.clone().filter(|&machine| is_shunned(world, machine)));
-        let unready =
-            Vec::from_iter(live.filter(|&at| !world.api_view(at).is_some_and(|view| view.ready)));
-        let ready_by =
-            |machine| if shunned.contains(machine) { began + SHUNNED_FOR + GRACE } else { limit };
-        if let Some(late) = unready.iter().find(|&machine| world.now() > ready_by(machine)) {
+        let mut live = (0..world.scenario.servers).filter(|&machine| machine != victim);
+        let unready = live.find(|&at| !world.api_view(at).is_some_and(|view| view.ready));
+        if let Some(late) = unready.filter(|_| world.now() > ready_by) {
             return broken(world.now(), format!("{late} is not ready"));
-        } else if unready.is_empty() && world.now() >= to {
+        } else if unready.is_none() && world.now() >= to {
             break;
         }
         world.run_for(POLL_EVERY);
@@ -99,22 +96,20 @@ fn serve_without(world: &mut World, victim: usize, from: Time, to: Time) {
     world.history.calm.push(Calm { from, to, troubled: vec![victim], ..Calm::default() });
 }
 
-fn is_shunned(world: &World, machine: usize) -> bool {
-    let Some(view) = world.api_view(machine) else { return false };
-    let mut nodes = world.machines.iter().filter_map(|peer| peer.process.as_ref()?.node.inspect());
-    nodes.any(|(groups, _)| groups.keeps_spiking(view.server))
+fn is_admitted(world: &World, machine: usize) -> bool {
+    let node = world.machines[machine].process.as_ref().and_then(|process| process.node.inspect());
+    node.is_some_and(|(groups, _)| groups.is_admitted())
 }
 
 fn defect(world: &mut World, victim: usize) -> Result<Option<String>, Breach> {
     let reply = world.ask((victim + 1) % world.scenario.servers, Request::Status)?;
     let Reply::Status(status) = reply else { return Ok(Some(format!("{reply:?}"))) };
-    // For a moment `status` still counts the victim.
-    let live = Vec::from_iter(
-        (0..world.scenario.servers).filter_map(|at| Some(world.api_view(at)?.server)),
-    );
+    // For a moment `status` still counts the victim, and servers that have just restarted.
+    let admitted = (0..world.scenario.servers).filter(|&at| is_admitted(world, at));
+    let live = Vec::from_iter(admitted.filter_map(|at| Some(world.api_view(at)?.server)));
     let is_down = |p: &&PartitionStatus| {
-        p.leader.is_none_or(|leader| !live.contains(&leader))
-            || p.serving.iter().filter(|server| live.contains(server)).count() < 2
+        let voters = p.replicas.iter().filter(|&id| live.contains(id) && p.serving.contains(id));
+        p.leader.is_none_or(|leader| !live.contains(&leader)) || voters.count() < 2
     };
     let down = Vec::from_iter(status.partitions.iter().filter(is_down).map(|p| p.id));
     let is_any_waiting = status.warnings.iter().any(|text| text.contains("--without-witness"));

@@ -38,9 +38,6 @@ const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::fr
 const WRITE_STEPS: u32 = 100;
 /// The longest delay of a disk or a network with which a dead server earns no request more time.
 const QUICK: Duration = Duration::from_millis(2);
-/// With longer ones, a write or a get is allowed this many delays for each turn in its id's queue,
-/// since every step of those ahead waits for notaries.
-const TURN_STEPS: u32 = 50;
 
 impl World {
     pub fn start_clients(&mut self) {
@@ -146,10 +143,12 @@ impl World {
 
         let step = self.scenario.network_delay + self.scenario.disk_delay;
         let is_any_down = self.machines.iter().any(|machine| machine.process.is_none());
-        let mut steps = WRITE_STEPS;
+        // Where every step waits for slow notaries, each write of a queue needs a turn of its own.
+        let mut ahead = 0;
         if is_any_down && self.scenario.network_delay.max(self.scenario.disk_delay) > QUICK {
-            steps = steps.max(TURN_STEPS * (1 + self.writes_ahead_of(collection, &call)));
+            ahead = self.writes_ahead_of(collection, &call);
         }
+        let (steps, turn) = (WRITE_STEPS * (1 + ahead), (ahead > 0).then_some(WRITE_STEPS * step));
         // Only a write that is required to succeed needs a long enough deadline. It is useful for
         // the others to time out half done.
         let least = if self.history.calm.is_empty() { Duration::ZERO } else { steps * step };
@@ -216,6 +215,7 @@ impl World {
             call,
             sent,
             deadline,
+            turn,
             responses,
             stalled,
             is_exact,
@@ -234,10 +234,7 @@ impl World {
             .flat_map(|process| &process.operations);
         let open = open.filter_map(|&number| self.history.operations.get(number));
         let open = open.filter(|operation| operation.collection == collection);
-        let ids = Vec::from_iter(
-            open.filter(|operation| !matches!(operation.call, ClientCall::Get(_)))
-                .flat_map(|operation| operation.call.ids()),
-        );
+        let ids = Vec::from_iter(open.flat_map(Operation::written_ids));
         let ahead = |id| ids.iter().filter(|&&other| other == id).count() as u32;
         call.ids().into_iter().map(ahead).max().unwrap_or(0)
     }

@@ -17,7 +17,7 @@ use crate::rng::SeededRng;
 
 /// How far a clock's rate is from true. It stays within the leases' assumption that no clock runs
 /// 10% faster than another.
-const MAX_DRIFT: f64 = 0.04;
+pub const MAX_DRIFT: f64 = 0.04;
 
 pub struct Machine {
     pub disk: MemoryDisk,
@@ -27,6 +27,8 @@ pub struct Machine {
     pub displaced: Option<MemoryDisk>,
     pub disk_delay: Duration,
     pub clock: Clock,
+    /// When the last to arrive of the messages that it has sent does so. That may be after its death.
+    pub heard_until: Time,
     /// How many times the machine's process has been started.
     pub boots: u32,
     pub has_new_build: bool,
@@ -41,6 +43,7 @@ impl Machine {
             displaced: None,
             disk_delay,
             clock,
+            heard_until: Time::ZERO,
             boots: 0,
             has_new_build: false,
             process: None,

@@ -28,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::builds::UpgradeProgress;
 use self::event_queue::{ControlEvent, EventQueue, SearchEvent, ServerEvent, WorldEvent};
+pub use self::machine::MAX_DRIFT;
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
 use self::network::{Retransmission, SimConnection, SimNetwork};
@@ -189,11 +190,22 @@ impl World {
     }
 
     fn inspect(&mut self) {
-        let replicas = self.leased_graphs();
+        let mut replicas = self.leased_graphs();
+        replicas.retain(|&partition, _| self.is_furthest_replica_leased(partition));
         self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
         if self.inspected.is_ok() {
             self.event_queue.add(INSPECT_EVERY, WorldEvent::Inspection);
         }
+    }
+
+    /// A leader without a lease may have reused a slot, and sent edges to it, before any other replica knows.
+    fn is_furthest_replica_leased(&self, partition: PartitionId) -> bool {
+        let replicas = self.machines.iter().filter_map(|Machine { process, clock, .. }| {
+            let collection = process.as_ref()?.view.collections.get(&self.workload.collection)?;
+            let index = collection.local.get(&partition)?;
+            Some((index.applied(), clock.read(self.now()) < index.lease_until()))
+        });
+        replicas.max().is_some_and(|(_, is_leased)| is_leased)
     }
 
     /// The graphs of the replicas that may answer searches now.
@@ -264,6 +276,8 @@ impl World {
                 }
                 SimConnection::Batons => ServerEvent::Search(SearchEvent::Message(bytes.clone())),
             };
+            let heard_until = &mut self.machines[from].heard_until;
+            *heard_until = (now + stall + delay).max(*heard_until);
             self.event_queue
                 .add(stall + delay, WorldEvent::Server { server: to, boot: None, server_event });
         }

@@ -19,6 +19,6 @@ Syncing the commit index before each reply would not close the gap, since a writ
 
 **Left.** The point's code stays until its partition has a majority, because freeing a slot is a replicated step.
 
-**Test.** `a_server_that_waits_for_a_witness_erases_and_keeps_the_other_points` failed before the fix. It replaces the expected failure, which killed the servers
-at the very moment of the reply, and so asked for the above. The new one allows three seconds, tries each server, and checks the other points afterwards.
+**Test.** `a_server_that_waits_for_a_witness_erases_and_keeps_the_other_points` failed before the fix. It allows three seconds before the kills, tries each server, and checks the other points afterwards.
+`known_issue_712_*` kills the servers at the very moment of the reply, and so asks for the above.
 On real servers, the finder's steps left 100 of 100 vectors before the fix, and none after it.

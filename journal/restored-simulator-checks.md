@@ -8,7 +8,7 @@ An independent review listed checks that had been weakened after they failed. We
 | Three servers had no restarts beside a dead one | They get every other fault as it dies, and restarts 11 s later. Earlier ones wait, as the guarantees say, and so do all with `require_witness` | Nothing in the seeds that were run |
 | Slow runs asked nothing of deadlines under 1 s, which was nearly every search | Every request must succeed | [229](bug-229-searches-wait-for-notaries.md), in four of the first 53 seeds, and [626](bug-626-get-loses-its-place.md) |
 | 3.3 s passed before liveness was judged | It is judged at once, and the calm ends no earlier than it did | Nothing |
-| Live servers need not be ready | They must be within 10 s, and stay so | A server that had kept pausing is shunned for 12 s, and rightly says that it is unready. Only such a server gets 14 s |
+| Live servers need not be ready | They must be within 10 s, and stay so | A server that had kept pausing was shunned for 12 s ([612](bug-612-stalls-and-slow-recovery.md)). It got 14 s, until [a second reading](#a-second-reading) |
 | A job that came up twice was passed over | Only one that was given a second time is | Nothing |
 | No trial of `consensus` swapped a disk in a joint configuration | `a_disk_that_is_lost_in_the_middle_of_a_swap_never_loses_a_write` | Nothing |
 
@@ -19,7 +19,7 @@ A second replay on 54b9b63d agrees with [the first](long-runs-of-seeds.md). A jo
 ## Seed 9106942 was the simulator's fault
 
 We replayed it on 54b9b63d. A change of payload waited behind three writes of its id, which were saved in 1.0, 1.4 and 1.5 s. It was refused after 1.18 s of its 1.62, and never took effect.
-No fixed deadline suits every queue. So in slow runs with a server down, a write or a get with two or more writes ahead of it has 50 delays for each turn, where all had 100. It must still succeed.
+No fixed deadline suits every queue. So in slow runs with a server down, a write or a get with two or more writes ahead of it got 50 delays for each turn, where all had 100. [That has been replaced](#a-second-reading).
 We first tried 33, but a turn takes up to 60 there.
 `a_queue_of_writes_to_one_id_is_saved_within_the_clients_deadlines` fails without that.
 
@@ -33,3 +33,24 @@ We first tried 33, but a turn takes up to 60 there.
 The check of zones now begins when a partition first has three voters. Growth from one voter to two failed it, and no earlier run had such a partition.
 
 Three servers get no bare mount point amid other faults. We tried: a server that crashed after it had taken the stand-in as its notary waited for it, as the guarantees say of a volume that does not return.
+
+## A second reading
+
+A reader who had written none of them judged these changes against the promises.
+
+| Change | Verdict | What was done |
+|---|---|---|
+| 33, and then 50, delays for each turn in an id's queue | **Fitted,** and still wrong: a turn takes up to 60, and five more seeds failed | The constant is gone. Once the writes ahead of it have been answered, a request has the 100 delays of a lone one. That allows more in all behind a slow write, and less behind quick ones. It also binds the half of such requests that draw a deadline of 3 s, which had no other limit. |
+| 14 s for a shunned server | **Looser** than the 10 s, and it outlived the fix of 612 | Removed. Seed 31000767 then failed: noise had delayed messages by up to 3 s, which prolongs a penalty. So the 10 s for readiness count from the arrival of the last message that was under way. Those for service do not. |
+| Zones are checked from the third voter | Sound. Two voters in two zones cannot both be spared, and going from two to three weakens nothing. | |
+| Excuses while notaries lack | Narrower than before, and only where the guarantees say "waits". But that wait is bug 606, and no expected failure showed it. | `known_issue_606_four_serve_after_two_die_together_for_good` |
+| 712's test waits 3 s before its kills | A sound test of the fix, but promise 18 was **narrowed** to match | The old test is back, and fails. 712 is a known issue again. |
+| 6e3ea7c9 made its survivors unloadable | **Looser.** No passing test was left of a survivor that loads, and the expected failure broke in its set-up. | That was [119](bug-119-scrubbed-before-loading.md), which has such a test |
+| The audit takes a full reply under `dot` for a breach only if a true neighbour was lost | Sound. The wider rule demanded bug 218, and `every_search_is_partial_while_a_partition_is_lost_and_none_once_it_is_back` still tests what the guarantees say. | |
+| The audit fails on time only with strong evidence | Stricter than before, when it never did, but **looser than the promise**. CI holds a fault for at most 4 s past grace, which is too few seconds to prove late writes. | Kept, since a shared host would fail a strict rule by chance. `-timely` and the simulator are strict. |
+| The audit's expected failure of 612 | **Stale:** that part was fixed, and no directed test showed it | Removed. In 19 waits after `erasure`, `flurries` and `standing`, the longest was 5.7 s. |
+| Its expected failures of 218 and 606 | Each id had a directed test, but not of "over a fifth lost", nor of three or four servers | One in `test_searches.py`, where 99 of 100 far searches were partial with 39% of the points lost, and three in `majorities.rs` |
+| 610: an import must outlive one server of three, where it had to fail | Stricter. Other tests still require a failed import to leave nothing. Its Python test needs `--without-witness`, which is 606. | |
+| 421: the refusal is tested with two folders, not one | Sound. A folder that holds the whole import tells no rows apart, the documents say that it needs no flag, and both cases are tested. | |
+| 219's tests | As strict: the same queries and 0.95 as before 98b71793, and close and exact queries besides. Lists that had to be empty may now have strays, by design. | |
+| The crowded server's budget follows its measured size (514) | Sound, but the 128 MiB had also bounded its start | That bound is back, and holds |

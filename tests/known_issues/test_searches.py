@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import combinations
 
 import numpy as np
 from lab import known_issue, matching, old_build, points, promised, run, within
@@ -171,6 +172,30 @@ def test_the_recall_of_filtered_searches_is_measured(lab):
         return lab.ok("GET", "/v1/collections/c")["measured_recall"] is not None
 
     promised(within(25, is_measured))
+
+
+@known_issue(218)
+def test_beside_many_lost_partitions_most_searches_with_no_neighbour_in_them_are_full(lab):
+    lab.up(4, memory="256MiB")
+    vectors, queries = np.split(random_vectors(21_000, 16), [20_000])
+    lab.load(vectors, "--metric=l2")
+    got = (lab.ask("get", ids=ids.tolist())["points"] for ids in np.split(np.arange(20_000), 5))
+    homes = np.array([point["partition"] for points in got for point in points])
+    replicas = {p["id"]: set(p["replicas"]) for p in lab.status()["partitions"]}
+
+    def is_lost(dead):
+        return np.isin(homes, [id for id in replicas if set(dead) < replicas[id]])
+
+    pairs = [pair for pair in combinations(range(4), 2) if is_lost(pair).mean() > 0.2]
+    dead = min(pairs, key=lambda pair: is_lost(pair).mean())
+    lost, via = is_lost(dead), min({*range(4)} - {*dead})
+    nearest = [((vectors - query) ** 2).sum(1).argsort()[:10] for query in queries]
+    far = queries[~lost[nearest].any(1)][:100].tolist()
+    assert len(far) >= 10
+    lab.kill(*dead)
+    time.sleep(3)
+    partial = sum(lab.ask("search", via=via, vector=query, **PATIENT)["partial"] for query in far)
+    promised(partial <= len(far) / 2, f"{partial} of {len(far)}, with {lost.mean():.0%} lost")
 
 
 @known_issue(218)

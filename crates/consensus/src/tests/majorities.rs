@@ -142,6 +142,24 @@ fn it_serves_after_two_power_cuts_from_which_a_server_does_not_return() {
     });
 }
 
+fn cut_power_while_one_is_down(cluster: &mut Cluster, down: usize, lost: usize, pause: Duration) {
+    cluster.kill(down);
+    cluster.run_for(pause.min(ms(2000)));
+    cluster.cut_power(|server| server == lost);
+    cluster.start(down);
+}
+
+#[test]
+fn it_serves_after_a_power_cut_that_brings_one_server_back_and_loses_another() {
+    assert_serves(&[5, 6, 9], cut_power_while_one_is_down);
+}
+
+#[test]
+#[should_panic(expected = "of 4, with a pause")]
+fn known_issue_627_four_serve_after_a_power_cut_that_brings_one_back_and_loses_another() {
+    assert_serves(&[4], cut_power_while_one_is_down);
+}
+
 #[test]
 fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
     assert_serves(&[6, 7, 8, 9], |cluster, a, _, pause| {
@@ -202,6 +220,29 @@ fn it_serves_after_restarts_beside_servers_that_died_long_ago_and_long_apart() {
 #[test]
 fn it_serves_after_two_die_together_for_good() {
     assert_serves(&[5, 6, 9], |cluster, a, b, _| [a, b].into_iter().for_each(|s| cluster.kill(s)));
+}
+
+#[test]
+#[should_panic(expected = "of 4, with a pause")]
+fn known_issue_606_four_serve_after_two_die_together_for_good() {
+    assert_serves(&[4], |cluster, a, b, _| [a, b].into_iter().for_each(|s| cluster.kill(s)));
+}
+
+#[test]
+#[should_panic(expected = "of 3, with a pause")]
+fn known_issue_606_three_serve_after_a_power_cut_from_which_a_server_does_not_return() {
+    assert_serves(&[3], |cluster, a, _, _| cluster.cut_power(|server| server == a));
+}
+
+#[test]
+#[should_panic(expected = "of 3, with a pause")]
+fn known_issue_606_three_serve_after_one_hangs_up_for_a_moment_and_another_dies() {
+    assert_serves(&[3], |cluster, a, b, _| {
+        cluster.hang_up(a);
+        cluster.run_for(ms(400));
+        cluster.kill(b);
+        cluster.start(a);
+    });
 }
 
 #[test]

@@ -277,3 +277,14 @@ fn a_server_that_waits_for_a_witness_erases_and_keeps_the_other_points() {
         assert_eq!(cluster.stored(lone, collection), [0, 2, 3, 4, 5, 6, 7, 8, 9]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 712")]
+fn known_issue_712_a_lone_server_erases_a_point_that_was_deleted_just_before_all_were_killed() {
+    let (mut cluster, collection) = loaded(erasing);
+    delete(&mut cluster, collection, 1);
+    let [disk, ..] = SERVERS.map(|address| cluster.kill(address));
+    cluster.start("a", erasing("a"), disk);
+    cluster.run_for(WITHIN_S);
+    assert!(!is_stored(&cluster, &bytes(1)), "known issue 712");
+}

@@ -77,6 +77,7 @@ impl Target {
         let url = format!("http://{}", self.address);
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
         let target = self.restart(&["--memory=128MiB"]);
+        assert!(target.peak_mib() <= 128, "it took {} MiB to start", target.peak_mib());
         let budget_mib = (target.peak_mib() + 20).max(128);
         let target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
         println!("crowded: {} of {budget_mib} MiB", target.peak_mib());

@@ -58,6 +58,14 @@ def test_a_backup_outlives_the_server_that_was_called(lab):
         lab.kill(0)
 
 
+def test_a_backup_begins_though_the_called_server_cannot_describe_the_collection(lab):
+    lab.up(3, f"--backups={lab.directory}/backups")
+    lab.create()
+    lab.await_whole()
+    lab.cut((0, 1), (0, 2))
+    promised(lab.succeeds("backup", "create"))
+
+
 @pytest.mark.parametrize("is_long", [False, True])
 def test_a_backup_outlives_the_called_servers_way_to_its_place(lab, is_long):
     load_five(lab)

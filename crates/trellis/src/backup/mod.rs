@@ -115,10 +115,9 @@ async fn prune(repository: &Repository, keep: NonZeroUsize, replaced: &[String])
 }
 
 async fn create(access: Access, request: BackupRequest) -> Result<()> {
-    let (client, began) = (Client::pinned(access.clone()).await?, Instant::now());
+    let (client, began) = (Client::connect(access).await?, Instant::now());
     let collection = client.collection(&request.collection).await?;
     let progress = ProgressBar::new(collection.count);
-    let client = client.connect_another(access).await?;
     let done = client.back_up(request, |rows| progress.set_position(rows)).await?;
     progress.finish_and_clear();
     let (rows, bytes) = (HumanCount(done.rows), ByteSize(done.new_bytes));

@@ -18,6 +18,9 @@ const SERIALS_SKIPPED_BY_REVIVAL: u32 = 1 << 10;
 /// How many serials lie between one founding of a group and the next, for the same reason.
 const SERIALS_PER_FOUNDING: u32 = 1 << 20;
 
+/// How many removed members a membership names.
+const FORMER_MEMBERS: usize = 32;
+
 /// One replica of a group. A replica that is rebuilt, even on the same server, gets a new serial,
 /// so it inherits none of the votes, acknowledgements and grants that it has forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,6 +80,9 @@ pub(crate) struct Membership {
     /// A number of the host's, which only rises. Whoever holds a lease knows the last one that has settled.
     #[serde(with = "Since::<7>")]
     pub fence: u64,
+    /// The members that were removed last, the latest first.
+    #[serde(with = "Since::<8>")]
+    former: Vec<MemberId>,
 }
 
 impl Format for Membership {
@@ -140,6 +146,7 @@ impl Membership {
             placement_version: 0,
             revivals: after.revivals,
             fence: 0,
+            former: Vec::new(),
         };
         for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
@@ -264,6 +271,20 @@ impl Membership {
     /// membership.
     pub fn has_removed(&self, id: MemberId) -> bool {
         id.serial <= self.last_serial && !self.infos.contains_key(&id)
+    }
+
+    /// Remembers the members of the `last` membership that this one lacks.
+    pub fn note_removals(&mut self, last: &Self) {
+        self.former.splice(..0, last.ids().filter(|id| !self.infos.contains_key(id)));
+        self.former.truncate(FORMER_MEMBERS);
+    }
+
+    /// Whether `id` was added in another history, since this one gave its serial to another server. That does
+    /// not count once a revival has chosen this history.
+    pub fn is_of_another_history(&self, id: MemberId) -> bool {
+        let mut known = self.ids().chain(self.former.iter().copied());
+        known.any(|own| own.serial == id.serial && own != id)
+            && self.last_serial.saturating_sub(id.serial) < SERIALS_SKIPPED_BY_REVIVAL / 2
     }
 
     pub fn has_removed_any(&self) -> bool {

@@ -58,10 +58,10 @@ impl Group {
     /// Marks the replica as forked, so that it takes no part in the group until its server
     /// restarts. It gives no grants either, since those would let others answer from a conflicting
     /// history.
-    pub(super) fn mark_forked(&mut self, leader: MemberId, effects: &mut Effects) {
+    pub(super) fn mark_forked(&mut self, other: MemberId, effects: &mut Effects) {
         tracing::error!(
             group = %self.id,
-            leader = %leader.server,
+            other = %other.server,
             "saved writes are at stake: an old disk has given this group two histories; \
              see \"Two histories\" in docs/operations.md"
         );

@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Grantors, Moment, ServerId};
 
 use self::checkpoints::SavedCheckpoint;
@@ -59,6 +60,8 @@ pub(crate) struct Group {
     id: GroupId,
     me: MemberId,
     boot_id: BootId,
+    /// The format that the cluster had finalized at the last tick.
+    pub format: FormatVersion,
     node: RawNode<LogTail>,
     /// The membership as of the last applied entry.
     membership: Membership,
@@ -154,6 +157,7 @@ impl Group {
             id,
             me: durable.member,
             boot_id,
+            format: FormatVersion::FLOOR,
             membership: durable.checkpoint.membership.clone(),
             terms: durable.checkpoint.terms_so_far(),
             desired: None,
@@ -352,7 +356,10 @@ impl Group {
         effects: &mut Effects,
     ) {
         let GroupEnvelope { from, message, .. } = envelope;
-        if self.paused_until_batch.is_some() || self.is_forked || self.is_halted {
+        let is_stopped = self.is_forked || self.is_halted;
+        if self.paused_until_batch.is_some()
+            || is_stopped && !matches!(message, GroupMessage::Expelled)
+        {
             return;
         }
         self.needs_advance = true;
@@ -368,6 +375,10 @@ impl Group {
         }
         match message {
             GroupMessage::Raft(message) => self.handle_raft(from, sent_by, message, effects),
+            // To expel the sender would discard its history, which may be the true one.
+            GroupMessage::Heartbeat(_) if self.membership.is_of_another_history(from) => {
+                self.mark_forked(from, effects)
+            }
             GroupMessage::Heartbeat(beat) => self.handle_heartbeat(from, beat, now, effects),
             GroupMessage::Settle(commit) => self.handle_settle(from, commit),
             GroupMessage::Settled(index) => self.handle_settled(index),

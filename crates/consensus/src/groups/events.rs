@@ -90,8 +90,11 @@ impl Groups {
             if is_from_nothing && self.predates_loss(id) {
                 return;
             }
-            // A server has one member in a group, so any earlier member here has been removed.
-            self.retire(id);
+            // A server has one member in a group. An earlier one goes once the sender has expelled it, which
+            // a sender from another history does not do.
+            if let Some(earlier) = self.groups.get(&id) {
+                return earlier.introduce(from, None, &mut self.effects);
+            }
             return self
                 .effects
                 .tell(id, GroupEvent::Fetch { from: from.server, snapshot: *snapshot });
@@ -183,6 +186,7 @@ impl Groups {
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
         let senders = self.groups.values().filter(|group| group.is_sending()).count();
         for group in self.groups.values_mut() {
+            group.format = self.format;
             group.tick_windows(senders);
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);

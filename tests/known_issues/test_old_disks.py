@@ -184,7 +184,6 @@ def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(la
     promised(not within(10, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
 
 
-@known_issue(118)
 def test_a_drained_server_that_returns_empty_lets_no_old_disk_in(lab):
     lab.add_volume(0)
     lab.up(3, "--rebuild-after-s=10")
@@ -198,14 +197,22 @@ def test_a_drained_server_that_returns_empty_lets_no_old_disk_in(lab):
     for server in (3, 4):
         lab.start(server)
         lab.await_ready(server)
-    run(TRELLIS, "drain", 2, env=os.environ | {"TRELLIS_URL": lab.url()}, timeout=3 * PATIENCE_S)
+    drain = lab.spawn(TRELLIS, "drain", 2, env=os.environ | {"TRELLIS_URL": lab.url()})
+    wait = "the drain of server 2 waits for server 1"
+    assert within(3 * PATIENCE_S, lambda: drain.poll() == 0 or wait in str(lab.status()))
+    is_drained = within(10, lambda: drain.poll() == 0)
     lab.save("upsert", points([2]))
     lab.kill(0, 2, 3, 4)
     lab.roll_back(0)
-    lab.wipe(2)
+    if is_drained:
+        lab.wipe(2)
     for server in range(3):
         lab.start(server)
     promised(not within(30, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
+    for server in (3, 4):
+        lab.start(server)
+    assert lab.ask("get", ids=[2])["points"]
+    eventually(lambda: len(lab.status()["servers"]) == 4)
 
 
 def up_with_two_volumes(lab):

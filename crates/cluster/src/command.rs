@@ -103,6 +103,8 @@ pub enum MetadataCommand {
     SwitchAliasesIf { assumed: AliasChanges, changes: AliasChanges },
     /// As `Alter`, and has every partition raise its fence if a field is declared. Since format 8.
     Declare(CollectionId, Option<f32>, FieldChanges),
+    /// Records that every server's disk lists the servers with lower ids than this. Since format 8.
+    Introduced(ServerId),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -208,6 +210,7 @@ impl Metadata {
                 let removed = self.servers.remove(&server);
                 self.removed.extend(removed.filter(|server| server.certificate.is_some()));
             }
+            Introduced(below) => self.introduced_below = self.introduced_below.max(below),
             Expect(sizes) => {
                 sizes.iter().try_for_each(|&(id, _)| self.partition_mut(id).map(drop))?;
                 for (id, bytes) in sizes {

@@ -15,6 +15,7 @@ pub mod planner;
 pub mod read_replicas;
 mod registry;
 mod revival;
+pub mod stale;
 mod upgrade;
 mod voters;
 mod zones;

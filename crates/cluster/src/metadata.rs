@@ -84,6 +84,9 @@ pub struct Metadata {
     /// The removed servers that had certificates.
     #[serde(with = "Since::<8>")]
     pub removed: Vec<ServerMetadata>,
+    /// Every server's disk is known to list the servers with lower ids than this.
+    #[serde(with = "Since::<8>")]
+    pub(crate) introduced_below: ServerId,
 }
 
 /// What an operator chooses for the whole cluster.
@@ -247,6 +250,7 @@ impl Metadata {
             history: HistoryMark::default(),
             aliases: Aliases::default(),
             removed: Vec::new(),
+            introduced_below: ServerId::default(),
         };
         (metadata, id)
     }

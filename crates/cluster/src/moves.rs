@@ -13,7 +13,7 @@ use trellis_types::{PartitionId, ServerId};
 use crate::balance::{TargetPlacement, sharers};
 use crate::memory::Room;
 use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts, tally};
-use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
+use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, stale};
 
 /// The most moves under way among the partitions that one server is the preferred leader of. A copy
 /// comes from the leader, and only its receiver paces it. Four moves cost as much as one rebuild.
@@ -251,6 +251,7 @@ pub(crate) fn remove_drained(
     // waited for, if its group is known to have the voters of its placement.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
+            && stale::awaited_by_drain(metadata, health, server).is_empty()
             && (health.down_for(server).is_some() || health.is_empty(server))
             && metadata.groups().all(|group| {
                 let concerned = metadata.voters(group).iter().copied().chain([server]);

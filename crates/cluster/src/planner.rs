@@ -8,7 +8,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::memory::{REPLICA_BYTES, Room};
 use crate::{
-    METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves, voters,
+    METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves, stale, voters,
 };
 
 /// With five voters the metadata survives the loss of any two servers. More would only slow it
@@ -31,6 +31,10 @@ pub trait ClusterHealth {
     fn has_room(&self, server: ServerId) -> bool;
     /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
+    /// Whether the server has been heard to have metadata that lists every present server.
+    fn knows_all_servers(&self, _server: ServerId) -> bool {
+        true
+    }
     /// The memory that a replica of the partition takes, if any of its servers has reported that.
     fn replica_bytes(&self, partition: PartitionId) -> Option<u64>;
     /// Whether the server is up, and reports that it has no replica of any partition.
@@ -89,6 +93,7 @@ pub fn plan(
             .or_else(|| voters::spread(metadata, health, rebuild_after));
         commands.extend(step);
     }
+    commands.extend(stale::note_introductions(metadata, health));
     commands.extend(repairs);
     commands
 }

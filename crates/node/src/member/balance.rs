@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::balance::{self, TargetPlacement};
 use trellis_cluster::planner::{self, ClusterHealth};
-use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, memory};
+use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, memory, stale};
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
@@ -101,6 +101,15 @@ pub fn warnings(cx: &MemberContext) -> Vec<String> {
     let sharers = balance::sharers(&cx.metadata, cx).filter(|_| !warnings.is_empty());
     if sharers.is_some_and(|servers| !cx.metadata.can_keep_spread_on(&servers)) {
         warnings.push(DRAIN_NEEDS_A_ZONE.into());
+    }
+    for &leaver in cx.metadata.draining.iter().filter(|&&id| cx.metadata.replicas_on(id) == 0) {
+        warnings.extend(stale::awaited_by_drain(&cx.metadata, cx, leaver).iter().map(|stale| {
+            format!(
+                "the drain of server {leaver} waits for server {stale}, which may not know of the \
+                 servers that joined last; keep server {leaver}'s disk, and start server {stale}, \
+                 make room on its disk, or drain it if it is gone for good"
+            )
+        }));
     }
     warnings.extend(memory::warnings(&cx.metadata, cx));
     // A move is over only when the group has given the new replica its vote.

@@ -16,6 +16,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::collections::Open;
 use super::disk_watch::DiskWatch;
+use super::introductions::Introductions;
 use super::known_voters::KnownVoters;
 use super::liveness::LivenessTable;
 use super::lone_disk::LoneWait;
@@ -40,6 +41,7 @@ pub struct MemberContext {
     /// taken to.
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
+    pub introductions: Introductions,
     pub known_voters: KnownVoters,
     pub lone_wait: LoneWait,
     /// Whether the disk has a log that was set aside.
@@ -77,6 +79,7 @@ impl MemberContext {
                 .with_memory(config.server.memory_bytes)
                 .erasing(config.erase_within),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            introductions: Introductions::new(me, &metadata),
             known_voters: KnownVoters::default(),
             lone_wait: LoneWait::default(),
             has_old_log: false,
@@ -198,6 +201,10 @@ impl ClusterHealth for MemberContext {
 
     fn has_memory(&self, server: ServerId) -> bool {
         self.liveness.condition(server).is_some_and(|condition| !condition.memory_full)
+    }
+
+    fn knows_all_servers(&self, server: ServerId) -> bool {
+        self.introductions.have_reached(server)
     }
 
     fn replica_bytes(&self, partition: PartitionId) -> Option<u64> {

@@ -9,7 +9,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Member, MemberEnding, admission, known_voters, metadata_voter};
+use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::old_envelope::take_envelope;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
@@ -139,6 +139,7 @@ impl Member {
         self.gossip.hear_of_version(cx, from, header.metadata_version);
         self.witnesses.hear(cx, header);
         self.roll_call.hear(header);
+        introductions::hear(cx, header);
         while !messages.is_empty() {
             match format::take(&mut messages) {
                 Ok(Message::Metadata(MetadataMessage::Copy(metadata)))

@@ -8,7 +8,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
-//! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
+//! | coming and going | `admission`, `introductions`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
@@ -31,6 +31,7 @@ mod eraser;
 mod gossip;
 pub mod growth;
 mod heat;
+mod introductions;
 mod keeper;
 mod known_voters;
 mod leadership;
@@ -438,6 +439,7 @@ impl Member {
                 .collect(),
         });
         metadata.groups().for_each(|group| cx.follow_placement(group));
+        introductions::follow_metadata(cx, &former);
         known_voters::forget_changed(cx, former.version, self.metadata_voter.passed());
         self.witnesses.require(cx);
         if metadata.has_removed(cx.me)

@@ -28,6 +28,7 @@ mod slow_links;
 mod stalled_disks;
 mod stalled_links;
 mod summaries;
+mod turnover;
 mod unreadable;
 mod upgrades;
 mod witnesses;

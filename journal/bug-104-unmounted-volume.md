@@ -29,3 +29,6 @@ The rule covers a server from its first boot in this build, since 54b9b63d named
 `test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk` and `test_a_bind_mount_of_a_bare_mount_point_vouches_for_no_old_disk`, which are the two that were seen to fail.
 
 **A second reader checked** what cannot be had, and it holds. It also covers a snapshot of A from any time after C fell silent, since that is a dead server, a power cut and one lost disk.
+
+**A further cost,** found by an independent test of upgrades. 54b9b63d names no volume, so a server that goes back to it with an empty or old disk counts as a stand-in, and after a power cut two sound servers of three wait.
+To trust it would let this bug back in. The newer build ends the wait, and `status` says so (`a_stand_in_whose_build_names_no_volume_is_told_to_upgrade`).

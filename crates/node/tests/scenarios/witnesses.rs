@@ -6,6 +6,7 @@ use std::time::Duration;
 use trellis_cluster::{ClusterSettings, MetadataCommand, Settings};
 use trellis_node::{Config, Input, Reply, Request, RequestId, WriteOutcome};
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
 
@@ -86,6 +87,28 @@ fn a_restarted_server_names_a_dead_witness_and_waits_until_an_operator_does_with
         way_out(&mut cluster);
         cluster.until_ready("d");
     }
+}
+
+#[test]
+fn a_stand_in_whose_build_names_no_volume_is_told_to_upgrade() {
+    let older = |address| {
+        let mut config = config(address);
+        config.server.build.formats = FormatVersion::FLOOR..=FormatVersion::FLOOR;
+        config
+    };
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c"] {
+        cluster.start(address, older(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    cluster.run_for(3);
+    ["a", "b"].into_iter().for_each(|address| restart(&mut cluster, address, config(address)));
+    cluster.start("c", Config { volume: 1, ..older("c") }, Arc::default());
+    cluster.run_for(10);
+    let warnings = cluster.warnings("a").concat();
+    assert!(warnings.contains("start it with the newer build"), "{warnings}");
+    restart(&mut cluster, "c", config("c"));
+    cluster.until_ready("a");
 }
 
 #[test]

@@ -18,6 +18,7 @@ Raft read until its own entries were synced, and a switch writes entries. That a
 
 **Tests.** In the simulator, `a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk`, and `no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch`, which allows no failure with syncs of 60 ms.
 The latter replaces a test on real servers that compared two rates of failure, and so depended on the host.
+At first its syncs took up to 60 ms, and one in fifty up to 600. That had the leader deposed as slow, and a lookup failed, for 2 seeds of 40. Each sync now takes the full 60 ms.
 
 **A fault of the harness.** The new timing made seed 8 of `random_faults_allow_no_stale_answer_while_read_replicas_come_and_go` end with no leader. It swaps a disk only once a group is whole, so that a minority is lost.
 But it took an outgoing voter for a read replica, and so took the disk from one of a joint configuration's two outgoing voters. A whole group must now also have left its joint configuration.

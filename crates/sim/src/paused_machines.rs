@@ -173,7 +173,7 @@ fn a_lookup_of_an_alias_that_has_just_changed_waits_for_no_disk() {
 /// A search has 50 ms by default, and may wait for two lookups. Here a sync takes longer than that.
 #[test]
 fn no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch() {
-    for (seed, servers) in [(1, 3), (2, 4), (3, 7)] {
+    for (seed, servers) in (1..=6).zip([3, 4, 7].into_iter().cycle()) {
         let mut world = busy_world(seed, servers);
         let collection = world.workload.collection;
         let set = |alias: &str, target| {
@@ -186,7 +186,9 @@ fn no_lookup_of_an_alias_waits_for_a_disk_or_a_timer_at_any_moment_of_its_switch
             panic!("no second collection");
         };
         world.run_for(PAUSE);
-        world.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(60));
+        for machine in &mut world.machines {
+            (machine.disk_delay, machine.is_steady) = (Duration::from_millis(60), true);
+        }
         world.tell(1, set("live", next));
         let has_switched = |world: &World, server| {
             world.api_view(server).unwrap().metadata.aliases.targets.get("live") == next.as_ref()

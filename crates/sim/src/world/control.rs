@@ -150,7 +150,7 @@ impl World {
             Lane::Log | Lane::Quick | Lane::Transfer => disk_delay,
             Lane::Slow | Lane::Plan => 10 * disk_delay,
         };
-        let delay = self.rng.delay(usual);
+        let delay = if self.machines[server].is_steady { usual } else { self.rng.delay(usual) };
         self.schedule(server, delay, ServerEvent::Job(number));
     }
 

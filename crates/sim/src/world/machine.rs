@@ -26,6 +26,8 @@ pub struct Machine {
     /// The server's own data, while `disk` only stands in for it.
     pub displaced: Option<MemoryDisk>,
     pub disk_delay: Duration,
+    /// Every job takes exactly its usual time, so that this machine never stands out as slow.
+    pub is_steady: bool,
     pub clock: Clock,
     /// When the last to arrive of the messages that it has sent does so. That may be after its death.
     pub heard_until: Time,
@@ -42,6 +44,7 @@ impl Machine {
             volume: 0,
             displaced: None,
             disk_delay,
+            is_steady: false,
             clock,
             heard_until: Time::ZERO,
             boots: 0,

@@ -29,3 +29,6 @@ All five were then seen to be caught, and so were the eleven bugs of `scripts/ch
 
 **At 1ee3939 all 93 that there then were are caught,** the latest by seed 49. A run just before it missed `unchecked-forgetting`, but another run was overwriting its programs, and it was not repeated.
 So give each run its own `--scratch`.
+
+**Just after 2995d9d2, 93 of 94 were caught.** `revival-without-all` was missed, probably because other waits now hold its test's revival back too.
+Its patch names a new test of `consensus` alone, which was seen to catch it.

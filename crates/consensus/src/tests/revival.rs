@@ -175,21 +175,23 @@ fn a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one() {
 
 #[test]
 fn a_replica_that_the_placement_has_given_up_is_used_if_it_is_the_latest() {
-    wait_until_whole(&mut revive_beside_a_later_replica(), &[0, 1, 2]);
+    wait_until_whole(&mut revive_beside_a_later_replica(&[2]), &[0, 1, 2]);
 }
 
 #[test]
 fn a_revival_waits_for_a_server_outside_the_placement_that_has_the_latest_replica() {
-    let mut cluster = revive_beside_a_later_replica();
-    cluster.kill(3);
+    let mut cluster = revive_beside_a_later_replica(&[]);
+    cluster.wait_until("it takes part", |c| c.groups(2).is_admitted());
+    (3..5).for_each(|server| cluster.kill(server));
+    cluster.act(2, |process| process.groups.allow_revival());
     cluster.run_for(ms(10_000));
     assert_eq!(cluster.groups(2).revivals(GROUP), 0);
-    cluster.start(3);
+    (3..5).for_each(|server| cluster.start(server));
     wait_until_whole(&mut cluster, &[0, 1, 2]);
 }
 
-/// Asks server 2 to revive the group, whose latest replica has moved to server 3 without its knowledge.
-fn revive_beside_a_later_replica() -> Cluster {
+/// The group's latest replica has moved to server 3, which server 2 does not know.
+fn revive_beside_a_later_replica(asked: &[usize]) -> Cluster {
     let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
     cluster.kill(2);
     for placement in [[0, 1, 4], [0, 1, 3]] {
@@ -202,6 +204,6 @@ fn revive_beside_a_later_replica() -> Cluster {
     cluster.run_for(ms(500));
     (0..2).for_each(|server| cluster.kill(server));
     cluster.start(2);
-    revive(&mut cluster, &[0, 1], &[2], &[0, 1, 2]);
+    revive(&mut cluster, &[0, 1], asked, &[0, 1, 2]);
     cluster
 }

@@ -5,10 +5,10 @@ An independent review listed checks that had been weakened after they failed. We
 | Weakening | Now | What failed |
 |---|---|---|
 | With notaries down, any `NoMajority` and `Overloaded` passed | A refusal must name a partition that waits. Unknown writes and failed gets stay excused, but not for a minority of seven | [625](bug-625-wait-called-overload.md) |
-| Three servers had no restarts beside a dead one | They get every other fault as it dies, and restarts 11 s later. Earlier ones wait, as the guarantees say, and so do all with `require_witness` | Nothing in the seeds that were run |
-| Slow runs asked nothing of deadlines under 1 s, which was nearly every search | Every request must succeed | [229](bug-229-searches-wait-for-notaries.md), in four of the first 53 seeds, and [626](bug-626-get-loses-its-place.md) |
+| Three servers had no restarts beside a dead one | They get every other fault as it dies, and restarts 11.46 s after its death or its last message, whichever is later. Earlier ones wait, as the guarantees say, and so do all with `require_witness` | Nothing at first. Later [four seeds](long-runs-of-seeds.md#with-the-restored-checks), one of them by bug 606. |
+| Slow runs asked nothing of deadlines under 1 s, which was nearly every search | Every request that is sent and answered within a calm must succeed | [229](bug-229-searches-wait-for-notaries.md), in four of the first 53 seeds, and [626](bug-626-get-loses-its-place.md) |
 | 3.3 s passed before liveness was judged | It is judged at once, and the calm ends no earlier than it did | Nothing |
-| Live servers need not be ready | They must be within 10 s, and stay so | A server that had kept pausing was shunned for 12 s ([612](bug-612-stalls-and-slow-recovery.md)). It got 14 s, until [a second reading](#a-second-reading) |
+| Live servers need not be ready | They must be within 10 s of the last delayed message, and stay so | A server that had kept pausing was shunned for 12 s ([612](bug-612-stalls-and-slow-recovery.md)). It got 14 s, until [a second reading](#a-second-reading) |
 | A job that came up twice was passed over | Only one that was given a second time is | Nothing |
 | No trial of `consensus` swapped a disk in a joint configuration | `a_disk_that_is_lost_in_the_middle_of_a_swap_never_loses_a_write` | Nothing |
 
@@ -40,11 +40,11 @@ A reader who had written none of them judged these changes against the promises.
 
 | Change | Verdict | What was done |
 |---|---|---|
-| 33, and then 50, delays for each turn in an id's queue | **Fitted,** and still wrong: a turn takes up to 60, and five more seeds failed | The constant is gone. Once the writes ahead of it have been answered, a request has the 100 delays of a lone one. That allows more in all behind a slow write, and less behind quick ones. It also binds the half of such requests that draw a deadline of 3 s, which had no other limit. |
+| 33, and then 50, delays for each turn in an id's queue | **Fitted,** and still wrong: a turn takes up to 60, and five more seeds failed | The constant is gone. Once the writes ahead of it have been answered, a request has the 100 delays of a lone one. Its deadline doubles, to 100 delays for each turn. That allows more behind one write or slow ones, and less behind several quick ones. It also binds the half of such requests that draw a deadline of 3 s, but like the rest [only if they are answered within the calm](#a-reading-of-those-replacements). |
 | 14 s for a shunned server | **Looser** than the 10 s, and it outlived the fix of 612 | Removed. Seed 31000767 then failed: noise had delayed messages by up to 3 s, which prolongs a penalty. So the 10 s for readiness count from the arrival of the last message that was under way. Those for service do not. |
 | Zones are checked from the third voter | Sound. Two voters in two zones cannot both be spared, and going from two to three weakens nothing. | |
 | Excuses while notaries lack | Narrower than before, and only where the guarantees say "waits". But that wait is bug 606, and no expected failure showed it. | `known_issue_606_four_serve_after_two_die_together_for_good` |
-| 712's test waits 3 s before its kills | A sound test of the fix, but promise 18 was **narrowed** to match | The old test is back, and fails. 712 is a known issue again. |
+| 712's test waits 3 s before its kills | A sound test of the fix, but promise 18 was **narrowed** to match | The old test is back, and fails. 712 is a known issue again, but promise 18 still has the narrower wording. |
 | 6e3ea7c9 made its survivors unloadable | **Looser.** No passing test was left of a survivor that loads, and the expected failure broke in its set-up. | That was [119](bug-119-scrubbed-before-loading.md), which has such a test |
 | The audit takes a full reply under `dot` for a breach only if a true neighbour was lost | Sound. The wider rule demanded bug 218, and `every_search_is_partial_while_a_partition_is_lost_and_none_once_it_is_back` still tests what the guarantees say. | |
 | The audit fails on time only with strong evidence | Stricter than before, when it never did, but **looser than the promise**. CI holds a fault for at most 4 s past grace, which is too few seconds to prove late writes. | Kept, since a shared host would fail a strict rule by chance. `-timely` and the simulator are strict. |
@@ -54,3 +54,22 @@ A reader who had written none of them judged these changes against the promises.
 | 421: the refusal is tested with two folders, not one | Sound. A folder that holds the whole import tells no rows apart, the documents say that it needs no flag, and both cases are tested. | |
 | 219's tests | As strict: the same queries and 0.95 as before 98b71793, and close and exact queries besides. Lists that had to be empty may now have strays, by design. | |
 | The crowded server's budget follows its measured size (514) | Sound, but the 128 MiB had also bounded its start | That bound is back, and holds |
+
+## A reading of those replacements
+
+Another reader judged f4865933, 9c6c84ac, 157883ac and eda226cd from the code alone. Nothing was run, and the seeds' traces were taken [as recorded](long-runs-of-seeds.md#with-the-restored-checks).
+No check of lost writes or wrong answers changed.
+
+| Change | Was the old check wrong? | Can the new one pass a breach that the old one caught? |
+|---|---|---|
+| A queued request has one turn after those ahead | Yes. Its 50 delays were fitted, and no promise gives them. | **Yes, of promise 8.** `calm_of` passes over a request that is answered after the calm, which may last only 1.5 s. At 9 ms a step, one that hangs behind one write used to fail at 0.9 s. It now has 1.8 s, and so outlasts such a calm unjudged. It should be judged whenever its turn ends within the calm. |
+| Readiness counts from the last delayed message | Yes. The 14 s for a shunned server were too many. | **Yes, narrowly.** After noise every server has up to 13 s, where one that was never shunned had 10 s, as in the audit. The reason given holds only for shunned ones. Service keeps its 10 s. |
+| The 11 s count from a dead server's last message | Yes. A server that is still heard is not silent. | No |
+| The 11 s allow for a slow clock | Only if they are by the servers' clocks, as deadlines are. [operations.md](../docs/operations.md#requiring-a-witness) does not say so. | **Yes, as that is worded.** No crash comes between 11 and 11.46 s now, and seed 30002877 waited after one at 11.07 s. |
+| Only admitted voters count as serving | Yes. The guarantees count a waiting server as down. | No. Grace may begin later, but the 10 s are harder to meet. |
+| Edges are inspected only while the furthest replica has a lease | Yes. Three replicas that lag do not show that a slot is free. | Only a passing one. Such a partition's own edges are skipped too, though only its free slots are in doubt. The final `check` is unchanged. The last recorded run of `early-slot-reuse` was before this change. |
+| A run waits for its last replies | Yes. A deadline can be over 3.5 s. | No. A late or missing reply still fails. |
+| The audit no longer expects 612 | Yes. It excused a miss. | No, it is stricter |
+| The crowded server starts within 128 MiB | The bound had been lost | No, it is stricter |
+| Expected failures of 218, 606, 627, 628 and 712 | They replace nothing. That of 712 has its old body. | No. But 627's row in the guarantees says "waits" where four servers were promised to serve. That is a narrower promise, and no fix. |
+| `revival-without-all` names a test of `consensus` | The scenario is right, but no longer caught the patch. Nor did the first form of the new test. | No. The scenario stays, and so do the new test's assertions. That patch no longer shows that the scenario can fail. |

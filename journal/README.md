@@ -305,7 +305,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-227-blended-queries.md](bug-227-blended-queries.md): a blend of two rows missed its nearest.
 - [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query missed the nearest run of near-duplicates.
 - [bug-229-searches-wait-for-notaries.md](bug-229-searches-wait-for-notaries.md): beside a dead server, searches waited for slow disks.
-- [bug-230-diffuse-cells.md](bug-230-diffuse-cells.md): diffuse cells hide the results, the more so on more servers (open).
+- [bug-230-diffuse-cells.md](bug-230-diffuse-cells.md): diffuse cells hide the results, the more so on more servers.
+- [bug-231-results-left-on-other-servers.md](bug-231-results-left-on-other-servers.md): results in farther cells are left on other servers (open).
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
 - [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.

@@ -52,8 +52,9 @@ Where a scan of everything costs no more than a walk may, any miss still begins 
 | Nine of the set `unseen`, run after the rule was chosen | 102 | 0.9986, 0.9986 | 0.983, 0.983 |
 | 32 others of `tests/hard`, most of them drawn | 342 | 0.9956, 0.9954 | 0.865, 0.865 |
 
-Six of those last rows are under 0.95 with or without the fix: `composed-04` central (0.865 and 0.875 at k of 1 and 10, although every search falls back),
-three kinds of `composed-06` at k = 1, and `normalised-02` stretched (0.946). On five or ten real servers the first has 0.995 or more, so the runner may be at fault. The others were not run there.
+Six of those last rows were under 0.95 with or without the fix: `composed-04` central (0.865 and 0.875 at k of 1 and 10, although every search falls back),
+three kinds of `composed-06` at k = 1, and `normalised-02` stretched (0.946). They have passed since the fixes of [227](bug-227-blended-queries.md) and 228.
+On ten real servers, with those of 230 too and 1,000 queries a row, the first has 1.000 and 0.999, and the last 1.000 and 0.995. Six kinds of `composed-06` have at least 0.981 at k = 1.
 
 **Still open.** More searches are partial than at 54b9b63d. Every search pays for its first spot check and its wider slack, which do not grow much with the collection.
 About one in a thousand still falls back at 10M, at a cost that does. Nothing larger was measured.

@@ -5,7 +5,18 @@ import zlib
 
 import numpy as np
 
-from . import cases, costly, drawn, fifth_set, fourth_set, magnitudes, second_set, third_set, unseen
+from . import (
+    cases,
+    costly,
+    drawn,
+    fifth_set,
+    fourth_set,
+    magnitudes,
+    second_set,
+    sixth_set,
+    third_set,
+    unseen,
+)
 from .cases import CASES
 
 
@@ -20,6 +31,7 @@ SETS = {
     "third": names_in(third_set),
     "fourth": names_in(fourth_set),
     "fifth": names_in(fifth_set),
+    "sixth": names_in(sixth_set),
     "magnitudes": names_in(magnitudes),
     "unseen": names_in(unseen),
     "costly": names_in(costly),

@@ -15,10 +15,10 @@ def unit(rows):
 def recall(lab, rows, queries, k, metric="dot", servers=4):
     lab.up(servers)
     lab.load(rows, f"--metric={metric}")
-    shares = []
+    shares, halves = [], (rows**2).sum(axis=1) / 2 if metric == "l2" else 0
     for batch in np.array_split(queries, len(queries) // 50):
         searches = [{"vector": query, "k": k, "deadline_ms": 60_000} for query in batch.tolist()]
-        best = np.argpartition(batch @ rows.T, -k)[:, -k:]
+        best = np.argpartition(batch @ rows.T - halves, -k)[:, -k:]
         replies = lab.ask("search/batch", searches=searches)["results"]
         for reply, ids in zip(replies, best.tolist(), strict=True):
             if not reply["partial"]:
@@ -54,7 +54,6 @@ def test_a_long_walk_finds_its_nearest_among_many_small_cells(lab):
     promised(found >= 0.95, found)
 
 
-@known_issue(230)
 def test_a_query_of_fragments_finds_its_nearest_among_fingerprints_in_tight_cells(lab):
     rng, dim = np.random.default_rng(3), 256
     scaffolds, fragments = rng.random((3000, dim)) < 0.07, rng.random((1500, dim)) < 0.025
@@ -67,4 +66,12 @@ def test_a_query_of_fragments_finds_its_nearest_among_fingerprints_in_tight_cell
     # The noise breaks ties, which `recall` would count as misses.
     queries = draw(fragments, (1000, 3), 0.8) + 1e-3 * rng.normal(size=(1000, dim))
     found = recall(lab, unit(rows), unit(queries), 10, "cosine", servers=10)
+    promised(found >= 0.95, found)
+
+
+@known_issue(231)
+def test_a_query_of_objects_finds_its_nearest_among_scenes_on_other_servers(lab):
+    case = catalog.make("scenes-with-objects")
+    queries = 1.5 * case.queries["object"]
+    found = recall(lab, np.float32(case.rows), np.float32(queries), 10, "l2", servers=10)
     promised(found >= 0.95, found)

@@ -216,7 +216,8 @@ impl Walk<'_, '_> {
     }
 
     /// Begins the fallback, or lengthens its order. Each router in use has a turn in it. So has the order
-    /// by distance under the dot product, which favours tight cells, whose centroids are long.
+    /// by distance under the dot product, which favours tight cells, whose centroids are long. Distance favours
+    /// [diffuse](super::diffuse) cells, so among those the order along the residual has a turn.
     pub(super) fn rank_more_cells(&mut self) {
         let (layout, walk) = (self.graph.layout, &self.baton.progress.walk);
         let count = (4 * walk.cells.asked).max(RANKED_CELLS.0);
@@ -227,17 +228,21 @@ impl Walk<'_, '_> {
             [layout.starting_router()].into_iter().chain(is_changing.then_some(&layout.router))
         {
             let mut order = router.nearest_widely(self.scoring, self.point, count);
+            let mut along_residual = Vec::new();
             if let Some(&(home, nearest)) = order.first().filter(|_| self.scoring == Scoring::L2) {
                 // A cell's vectors lie beyond the plane half way between its centroid and the home's.
                 let radius = BORDER_SHARE * self.notes.beam.ceiling().max(0.0).sqrt();
                 let apart =
                     |cell| squared_distance(router.centroid(cell), router.centroid(home)).sqrt();
-                order.retain(|&(cell, score)| {
+                let is_border_near = |&(cell, score): &(CellId, f32)| {
                     score - nearest
                         <= self.lost(score, 0.0).unwrap_or(0.0).max(2.0 * radius * apart(cell))
-                });
+                };
+                along_residual = self.cells_along_residual(router, count);
+                along_residual.retain(is_border_near);
+                order.retain(is_border_near);
             }
-            orders.push(order);
+            orders.extend([order, along_residual]);
             if self.scoring == Scoring::Dot {
                 let lengths =
                     results.iter().map(|found| found.length).filter(|&length| length > 0.0);

@@ -286,3 +286,17 @@ def test_qdrant_gives_as_many_groups_as_asked_while_their_values_change(lab):
                 reply = lab.ok("POST", f"{QDRANT}/points/query/groups", query)
                 assert len(reply["result"]["groups"]) == 5
             writing.result()
+
+
+@known_issue(629)
+def test_a_server_that_has_just_restarted_refuses_no_write(lab):
+    lab.up(4)
+    lab.create()
+    for server in [0, 1, 2, 3] * 2:
+        lab.restart(server)
+        status, deadline = 0, time.monotonic() + 60
+        while status != 200:
+            assert time.monotonic() < deadline
+            status, reply = lab.post("upsert", {"points": points([1])}, via=server)
+        promised(reply["results"][0]["outcome"] == "saved", reply)
+        lab.await_ready(server)

@@ -1,0 +1,26 @@
+# 629: a server that had just started refused writes for want of a majority that was there (open)
+
+**Found by** the process test `a_rolling_restart_under_load_fails_no_search_and_no_write`, once, on a busy host.
+
+**How it showed.** A write was refused with "partition 9 has no live majority", though only one server of four was away at a time.
+
+**Cause.** A server counts a peer as down until their heartbeats have crossed, but takes writes as soon as it has opened the collection. In the failed run's logs, 60 to 145 ms passed from
+then until it took part. A peer dials again only 100 ms after a failure, so peers come into sight one by one, and the Rust client returns as soon as any one of them calls the server up.
+The logs do not say which server refused the write, so it is an inference that this was that run's cause.
+
+**A wrong guess** was that a server is ready before its peers count it as up. That would matter only once the next server had gone, and a server that stops stays for 800 ms.
+
+**An attempt** held a starting server's writes until it saw a majority of every partition's voters, or for the 8 ticks after which a silent peer is taken for dead. The wait counted towards
+the write's time-out. Answering 503 was not tried, since that helps only a client that knows another server.
+
+Four real servers were restarted eight times in turn, and each was sent upserts over HTTP from its start until one was saved:
+
+| Build | Restarts with that refusal |
+|---|---|
+| 54b9b63d | 8 |
+| Without the attempt | 8 |
+| With it | 0 |
+
+**Why it is open.** The attempt held a write with a time-out of 400 ms beyond its deadline, which failed the simulator's `OneReplyInTime`. Each write must be let go at its deadline.
+
+**Test.** `test_a_server_that_has_just_restarted_refuses_no_write`.

@@ -79,6 +79,27 @@ impl Routers {
         named.cloned().collect()
     }
 
+    /// A router that the metadata names, and that this server has tried and failed to get.
+    pub fn missing(&self, metadata: &Metadata, id: CollectionId) -> Option<BlobId> {
+        let loaded = self.loaded.get(&id).into_iter().flatten();
+        let mut named = named_routers(metadata, id).into_iter();
+        named.find(|blob| {
+            self.suspect.contains(&id) && loaded.clone().all(|(known, _)| known != blob)
+        })
+    }
+
+    pub fn warnings(&self, cx: &MemberContext) -> Vec<String> {
+        let warnings = cx.metadata.visible_collections().filter_map(|(id, collection)| {
+            let (me, file) = (cx.me, self.missing(&cx.metadata, id)?.file_name());
+            Some(format!(
+                "server {me} can neither read nor fetch the router of collection {}, {file}; see \
+                 \"When the only survivor is damaged\" in docs/operations.md",
+                collection.name
+            ))
+        });
+        warnings.collect()
+    }
+
     pub fn retry_failures(&mut self) {
         self.failed.clear();
     }
@@ -175,7 +196,7 @@ impl Routers {
                 if let Error::Unreadable(error) = &error {
                     cx.report_unreadable(format_args!("the router of collection {id}"), error);
                 }
-                tracing::warn!(collection = %id, "cannot get the router yet");
+                tracing::warn!(collection = %id, "cannot get the router yet: {error}");
                 self.failed.insert(id);
                 self.suspect.insert(id);
             }

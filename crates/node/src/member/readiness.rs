@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 
@@ -27,6 +27,8 @@ pub struct Readiness {
     served: BTreeSet<PartitionId>,
     /// Since when each trouble has lasted.
     troubles: BTreeMap<Trouble, Moment>,
+    /// The collections whose routers this server cannot get, and since when nobody has served them.
+    unserved: BTreeMap<CollectionId, Moment>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -50,11 +52,21 @@ impl Readiness {
         takes_part: bool,
         has_settled_in: bool,
         keeps_up: impl Fn(PartitionId) -> bool,
+        lacks_router: impl Fn(CollectionId) -> bool,
     ) -> bool {
+        let is_served = |&&id: &&PartitionId| cx.servers_serving(id).next().is_some();
+        let was_unserved = std::mem::take(&mut self.unserved);
         let (mut partitions, mut unopened) = (Vec::new(), Vec::new());
         for (id, _) in cx.metadata.visible_collections() {
             match cx.collections.get(&id) {
                 Some(open) => partitions.extend(open.layout.partitions_in_use()),
+                // If the router is lost, no other server would do better.
+                None if lacks_router(id)
+                    && !cx.metadata.partitions_of(id).any(|id| is_served(&&id)) =>
+                {
+                    let since = was_unserved.get(&id).copied().unwrap_or(cx.now);
+                    self.unserved.insert(id, since);
+                }
                 None => unopened.extend(cx.metadata.partitions_of(id)),
             }
         }
@@ -67,7 +79,6 @@ impl Readiness {
         self.served.retain(|id| idle.contains(id));
         self.served.extend(serving);
 
-        let is_served = |&&id: &&PartitionId| cx.servers_serving(id).next().is_some();
         let behind = idle.intersection(&self.served).chain(&unopened).filter(is_served);
         let is_cut_off = 2 * cx.liveness.heartbeats().count() <= cx.metadata.servers.len()
             && 2 * partitions.iter().filter(is_served).count() < partitions.len();
@@ -82,6 +93,7 @@ impl Readiness {
             && has_settled_in
             && self.troubles.is_empty()
             && unopened.is_empty()
+            && self.unserved.values().all(|&since| cx.now >= since + AWAIT_PEERS_FOR)
             && !partitions.iter().any(|&id| may_miss_this_server(cx, id))
             && idle.iter().all(|&id| has_lost_majority(cx, id));
         self.was_ever_ready

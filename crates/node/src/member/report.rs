@@ -45,7 +45,8 @@ impl Member {
             && visible.flatten().all(|open| self.has_long_vectors(open))
             && (votes || !cx.metadata.voters.contains(&cx.me));
         let keeps_up = |id| self.resource_monitor.has_kept_up_within(id, LEASE, cx.now);
-        self.readiness.revise(cx, takes_part, has_settled_in, keeps_up)
+        let lacks_router = |id| self.routers.missing(&cx.metadata, id).is_some();
+        self.readiness.revise(cx, takes_part, has_settled_in, keeps_up, lacks_router)
     }
 
     pub(super) fn summary(&self) -> ServerSummary {
@@ -97,6 +98,7 @@ impl Member {
                 cx.unreadables.warnings(cx.now),
                 self.gossip.warnings(cx),
                 self.keeper.warnings(cx),
+                self.routers.warnings(cx),
                 self.replicas.unsavable(cx).into_iter().map(cannot_save).collect(),
             ]
             .concat(),

@@ -7,12 +7,15 @@
 //! The replicas need not be at one index. A record that is still in the bad block, or an entry
 //! that no later change overrides, has been the same ever since that block was written. So any
 //! answer will do that was given at an index between the survey's and this replica's present one.
+//!
+//! A revival's only survivor has nobody to ask. But if its server has a replica of every partition, their
+//! records show what its directory listed.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_store::{BlobId, Located, LostRecord, WholeRecord};
+use trellis_store::{BlobId, Located, LostRecord, VectorIndex, WholeRecord};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 
 use crate::checkpoint::Saver;
@@ -45,6 +48,8 @@ pub(crate) enum Found {
 /// What a replica's bad blocks hold that it still needs.
 pub(crate) struct Survey {
     pieces: Vec<Piece>,
+    /// The blocks of the directory for which no peer is needed, with their entries.
+    derived: Vec<(LostRows, Vec<(PointKey, DirectoryEntry)>)>,
     bad_blobs: Vec<BlobId>,
 }
 
@@ -68,18 +73,31 @@ pub(crate) struct Salvage {
 }
 
 impl Salvage {
-    pub fn begin(cx: &mut WriteContext, state: &PartitionState, peers: Vec<ServerId>) -> Self {
+    /// `collection` has the index of every partition, if lost entries are to be derived from those.
+    pub fn begin(
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        peers: Vec<ServerId>,
+        collection: Option<Vec<VectorIndex>>,
+    ) -> Self {
+        let (layout, partition) = (state.layout.clone(), state.partition);
         let (number, directory) = (cx.number(), state.directory.clone());
         let index = state.index.read();
         let (graph, records) = (index.graph.clone(), index.records.clone());
         let piece_records = PIECE_BYTES / state.layout.space.schema().vector_bytes();
         cx.spawn(state.partition, Lane::Slow, move || {
             let (mut bad_blobs, lost) = records.survey(&graph, MAX_RECORD_PIECES * piece_records);
-            let (bad_table, rows) = directory.survey(MAX_TABLE_BLOCKS);
+            let (bad_table, mut rows) = directory.survey(MAX_TABLE_BLOCKS);
             bad_blobs.extend(bad_table);
+            let is_own = |id| layout.directory_owner(id) == partition;
+            let collection = collection.filter(|_| !rows.is_empty());
+            let derived = match collection.and_then(|all| directory.derive(&rows, &all, is_own)) {
+                Some(entries) => rows.drain(..).zip(entries).collect(),
+                None => Vec::new(),
+            };
             let records = lost.chunks(piece_records).map(|lost| Piece::Records(lost.to_vec()));
             let pieces = records.chain(rows.into_iter().map(Piece::Entries)).collect();
-            Product::Surveyed(number, Survey { pieces, bad_blobs })
+            Product::Surveyed(number, Survey { pieces, derived, bad_blobs })
         });
         let surveyed_at = state.protocol.totals.entries;
         Self { number, surveyed_at, peers, survey: None, asked: 0, ask_at: cx.now, answer: None }
@@ -105,10 +123,12 @@ impl Salvage {
         state: &mut PartitionState,
         saver: &mut Saver,
     ) -> bool {
-        let Some(Survey { pieces, bad_blobs }) = self.survey.as_mut().filter(|_| saver.is_idle())
+        let Some(Survey { pieces, derived, bad_blobs }) =
+            self.survey.as_mut().filter(|_| saver.is_idle())
         else {
             return false;
         };
+        derived.drain(..).for_each(|(rows, entries)| state.directory.restore(&rows, entries));
         if pieces.is_empty() {
             state.index.write().records.abandon(bad_blobs);
             state.directory.abandon(bad_blobs);

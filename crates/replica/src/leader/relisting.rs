@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_store::{Located, RecordHandle, Result, VectorIndex, directory_share};
+use trellis_store::{Result, VectorIndex, directory_share};
 use trellis_types::{Address, PartitionId, PointKey};
 
 use super::Proposals;
@@ -24,6 +24,7 @@ use crate::job::{Lane, Product};
 use crate::message::ItemResponse;
 use crate::state::{
     Directory, DirectoryEntry, InTransit, Ownership, PartitionCommand, PartitionState,
+    for_each_record,
 };
 use crate::{IdPage, Output};
 
@@ -118,12 +119,14 @@ impl Relisting {
         let has_settled = state.index.settled() >= state.applied;
         if self.holdings.is_none() && has_settled && !std::mem::replace(&mut self.is_reading, true)
         {
-            let (index, directory) = (state.index.read().clone(), state.directory.clone());
+            let index = state.index.read().clone();
+            // One that is not trusted is not read, so that a bad block in it holds nothing up.
+            let directory = trusts_directory(state).then(|| state.directory.clone());
             let intents = state.protocol.intents.iter();
             let writing: Vec<_> = intents.map(|(&id, intent)| (id, !intent.is_delete)).collect();
             let (job, in_transit) = (self.job, state.ranges_in_transit());
             let read = move || {
-                Product::Holdings(job, Holdings::read(&index, &directory, &writing, in_transit))
+                Product::Holdings(job, Holdings::read(&index, directory, &writing, in_transit))
             };
             cx.spawn(state.partition, Lane::Slow, read);
         }
@@ -350,11 +353,15 @@ impl Relisting {
     }
 }
 
+/// Whether the partition was sealed with all of its own entries, so that its directory is right.
+fn trusts_directory(state: &PartitionState) -> bool {
+    state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind)
+}
+
 impl Holdings {
     /// Whether this directory has lost nothing, and knows that the record was deleted.
     fn shows_deleted(&self, state: &PartitionState, id: PointKey, record: DirectoryEntry) -> bool {
-        let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
-        is_sound
+        trusts_directory(state)
             && match state.ownership(id) {
                 // An id that was being inserted is listed, though any earlier vector of it was deleted.
                 Ownership::Here => {
@@ -373,28 +380,16 @@ impl Holdings {
     /// has the ids with an unfinished write, and whether each was to exist after it.
     fn read(
         index: &VectorIndex,
-        directory: &Directory,
+        directory: Option<Directory>,
         writing: &[(PointKey, bool)],
         in_transit: Vec<InTransit>,
     ) -> Result<Self> {
         let mut records = Vec::new();
-        let mut add =
-            |address, id, version| records.push((id, DirectoryEntry { address, version }));
-        for slab in index.graph.all_slabs() {
-            let mut on_disk = Vec::new();
-            for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
-                match index.locate(address) {
-                    Some(Located::Memory(record)) => add(address, record.id, record.revision),
-                    Some(Located::Disk(handle)) => on_disk.push((address, handle)),
-                    None => {}
-                }
-            }
-            RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.revision))?;
-        }
+        for_each_record(index, |id, entry| records.push((id, entry)))?;
         records.sort_unstable_by_key(|&(id, entry)| (id, entry.version));
 
         let (mut listed, mut next) = (Vec::new(), Some(PointKey::FIRST));
-        while let Some(from) = next {
+        while let Some((directory, from)) = directory.as_ref().zip(next) {
             let page = directory.page(from, writing.iter().copied()).read()?;
             listed.extend(page.ids);
             next = page.next;

@@ -288,12 +288,18 @@ impl Partitions {
     /// Begins to replace what a damaged replica's bad blocks held, from these other replicas, unless
     /// it has begun already. When that is done, a checkpoint is due.
     pub fn salvage(&mut self, partition: PartitionId, peers: Vec<ServerId>) {
-        if let Some(replica) = self.replicas.get_mut(&partition)
-            && replica.salvage.is_none()
-        {
-            replica.salvage = Some(Salvage::begin(&mut self.cx, &replica.state, peers));
-            self.cx.resume_soon();
-        }
+        let Some(Replica { state, salvage: None, .. }) = self.replicas.get(&partition) else {
+            return;
+        };
+        // A sealed collection's records need not match its directories.
+        let is_only_survivor =
+            peers.is_empty() && state.protocol.revivals.harmless > 0 && !state.is_sealed();
+        let index_of = |id| Some(self.replicas.get(id)?.state.index.read().clone());
+        let collection =
+            is_only_survivor.then(|| state.layout.partitions.iter().map(index_of).collect());
+        let salvage = Salvage::begin(&mut self.cx, state, peers, collection.flatten());
+        self.replicas.entry(partition).and_modify(|replica| replica.salvage = Some(salvage));
+        self.cx.resume_soon();
     }
 
     /// Whether enough has changed for a checkpoint to be worth its cost.

@@ -36,7 +36,7 @@ pub use self::command::may_begin_a_write;
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
     Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable,
-    LostRows, TableWriter,
+    LostRows, TableWriter, for_each_record,
 };
 pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;

@@ -20,7 +20,7 @@ use trellis_types::{Address, PointKey};
 
 pub use self::page::IdPage;
 use self::range_scan::RangeScan;
-pub(crate) use self::salvage::LostRows;
+pub(crate) use self::salvage::{LostRows, for_each_record};
 
 /// How much of the old table a rewrite holds in RAM.
 const REWRITE_BLOCKS: usize = 64;

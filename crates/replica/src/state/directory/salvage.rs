@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use trellis_store::BlobId;
+use trellis_store::{BlobId, Located, RecordHandle, Result, VectorIndex};
 use trellis_types::PointKey;
 
-use super::{Directory, DirectoryEntry, DirectoryLookup, DirectoryTable};
+use super::{Directory, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable};
 
 /// A block of a table that cannot be read, and the ids that it may have listed.
 pub(crate) struct LostRows {
@@ -33,7 +33,31 @@ impl Directory {
         ((!rows.is_empty() || !table.restored_blocks.is_empty()).then_some(id), rows)
     }
 
-    /// Puts a peer's entries in place of a bad block, except where later changes override it.
+    /// Works out each lost block's entries from the records of all partitions, blocking on the disk.
+    /// It is `None` unless the records of this directory's ids have its count and its checksum, so
+    /// it does not matter how far each index has got.
+    pub fn derive(
+        &self,
+        lost: &[LostRows],
+        indexes: &[VectorIndex],
+        is_own: impl Fn(PointKey) -> bool,
+    ) -> Option<Vec<Vec<(PointKey, DirectoryEntry)>>> {
+        let (mut summary, mut entries) =
+            (DirectorySummary::default(), vec![Vec::new(); lost.len()]);
+        let mut add = |id, entry| {
+            if is_own(id) {
+                summary.add(id, entry);
+                let at = lost.partition_point(|rows| *rows.ids.end() < id);
+                if lost.get(at).is_some_and(|rows| rows.ids.contains(&id)) {
+                    entries[at].push((id, entry));
+                }
+            }
+        };
+        indexes.iter().try_for_each(|index| for_each_record(index, &mut add)).ok()?;
+        (summary == self.summary).then_some(entries)
+    }
+
+    /// Puts these entries in place of a bad block, except where later changes override it.
     pub fn restore(&mut self, lost: &LostRows, entries: Vec<(PointKey, DirectoryEntry)>) {
         let Some(table) = self.table.clone().filter(|table| *table.blob.id() == lost.table) else {
             return;
@@ -54,4 +78,24 @@ impl Directory {
             Arc::make_mut(table).is_abandoned = true;
         }
     }
+}
+
+/// Gives `found` each live record's id, and the entry that would list it. Blocks on the disk.
+pub(crate) fn for_each_record(
+    index: &VectorIndex,
+    mut found: impl FnMut(PointKey, DirectoryEntry),
+) -> Result<()> {
+    let mut add = |address, id, version| found(id, DirectoryEntry { address, version });
+    for slab in index.graph.all_slabs() {
+        let mut on_disk = Vec::new();
+        for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
+            match index.locate(address) {
+                Some(Located::Memory(record)) => add(address, record.id, record.revision),
+                Some(Located::Disk(handle)) => on_disk.push((address, handle)),
+                None => {}
+            }
+        }
+        RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.revision))?;
+    }
+    Ok(())
 }

@@ -26,8 +26,26 @@ block in a segment or its directory's table did load, but could never be copied 
 One bad block made a collection read-only for good, where upserting its points again would have healed it. And after an empty rescue or a restart, nobody founded the
 partition again. So a replica that loads is kept, as before.
 
+**Three more ways,** found by an independent test of recoveries.
+
+1. A survivor that would have loaded was given up, if the scrub found its bad block first. That is bug 119.
+2. A bad block in the directory's table refused the upserts that were to heal it, since a write first looks its id up. The salvage of a revived replica with no peer now derives
+   the block from the records of all partitions, if its server has them (`Directory::derive`). The result is used only if it has the count and the checksum that the directory
+   keeps of itself, so a lagging replica or a write under way only puts it off. Each attempt reads all of the collection's records. All 24,000 points of the first case were then exported.
+   A sibling: a sealed collection answered nothing, because it read such a table although it would not have trusted it. It no longer reads it.
+3. A bad block in a router's last copy kept every server unready, and nothing said why. A server now stops waiting for a collection whose router it cannot get and that nobody
+   serves, and `status` names the file. A copy that is put back heals the collection.
+
+Their tests are in `tests/known_issues/test_survivors.py`. The three that pass were seen to fail without the fixes.
+
 **What is left.**
 
+- A directory's bad block stays if the survivor's server lacks another partition, or if a record is bad too. Deriving it across servers needs a new message. In the first case a backup
+  and a restore keep every point, as `test_a_survivors_directory_is_mended_though_its_server_lacks_other_partitions` checks before its expected failure.
+- A collection with no sound router cannot be read (`test_a_collection_whose_router_is_lost_can_be_exported`, expected to fail).
+  One attempt failed. After five failed reads, each server took a stand-in router with a cell for each partition, under which the survivor was to be rescued as lost. In its one run a get
+  was answered, but the export failed and nothing was sealed. It seems that the emptied servers copied the replicas and served them under the stand-in, where writes would be misplaced.
+  A safe fix needs all servers to agree that the router is lost, and the metadata to record that. It must also wait for an operator, since sealing forfeits the full recovery that a copy of the router gives.
 - A survivor that loads, with a bad block that it needs, cannot be copied or exported until those points are upserted again.
 - A damaged log is set aside whole, and with it the manifests. The partition waits. No fix for this was built.
 - A rescued partition is not searched, and its collection is read-only, even if every record was sound. Exporting and importing rebuilds it.

@@ -216,6 +216,21 @@ def test_a_server_whose_reply_trickles_is_overtaken():
     assert len(received) > 1
 
 
+def test_a_get_turns_to_a_third_server_beside_a_slow_one_and_a_silent_one():
+    async def silent(request):
+        await asyncio.Future()
+
+    received = []
+    play([trickle(50), silent, trickle(0)], lambda c: c.get([1]), received, timeout=2)
+    assert len(received) == 3
+
+
+def test_a_get_fetches_no_third_copy_while_two_arrive():
+    received = []
+    play([trickle(25)] * 3, lambda c: c.get([1]), received, timeout=2)
+    assert len(received) == 2
+
+
 def test_a_get_ends_though_every_reply_stops_half_way():
     with pytest.raises(trellis.TrellisError) as raised:
         play([trickle(1, stalls=True)] * 3, lambda points: points.get([1]), [], timeout=1)

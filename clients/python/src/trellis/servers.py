@@ -126,12 +126,14 @@ class Servers:
         asked: dict[asyncio.Task[Any], str] = {}
         failure = None
         partials: dict[str, Any] = {}
+        arriving: set[asyncio.Task[Any] | None] = set()
         is_link_slow = False
 
         def extend() -> None:
             nonlocal deadline
             if is_bulky:
                 deadline = monotonic() + timeout_s
+                arriving.add(asyncio.current_task())
 
         try:
             while (left_s := deadline - monotonic()) > 0 and (untried or asked):
@@ -140,10 +142,10 @@ class Servers:
                     call = self._call(url, "POST" if body else "GET", path, request, None, extend)
                     asked[asyncio.create_task(call)] = url
                 wait_s = min(patience_s, left_s) if untried or partials else left_s
-                former_deadline = deadline
+                arriving.clear()
                 ended, _ = await asyncio.wait(asked, timeout=wait_s, return_when="FIRST_COMPLETED")
-                # If a second server is no quicker, a third copy would only crowd the link.
-                is_link_slow = not ended and deadline > former_deadline and len(asked) > 1
+                # While two replies are arriving, a third copy would only crowd the link.
+                is_link_slow = not ended and len(arriving) > 1
                 if partials and not (ended or untried):
                     break
                 for task in ended:

@@ -355,7 +355,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-347-scans-during-a-drain.md](bug-347-scans-during-a-drain.md): calls by filter were refused after restarts during a drain.
 - [bug-348-long-ids-on-a-slow-link.md](bug-348-long-ids-on-a-slow-link.md): an export of long ids failed on a slow link.
 - [bug-349-python-get-on-a-slow-link.md](bug-349-python-get-on-a-slow-link.md): Python's `get` timed out while its reply was arriving.
-- [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounds a payload's integers of over 64 bits (open).
+- [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounded a payload's integers of over 64 bits.
 - [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (partly fixed).
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.

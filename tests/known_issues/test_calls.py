@@ -29,17 +29,22 @@ def test_only_one_of_concurrent_qdrant_creates_succeeds(lab):
         lab.ok("DELETE", QDRANT)
 
 
-@known_issue(350)
-def test_python_returns_a_payloads_long_integer_as_it_was_sent(lab):
+@pytest.mark.parametrize("serial", [2**64 + 1, -(2**63) - 1, 10**40 + 1])
+def test_python_returns_a_payloads_long_integer_as_it_was_sent(lab, serial):
     lab.up(1)
-    payloads = [{"serial": 2**64 + 1}]
+    payloads = [{"serial": serial}]
     with trellis.Client(f"http://{lab.address(0)}") as client:
         collection = client.create("c", dim=2)
         collection.upsert([1], [[1, 0]], payloads)
         (stored,) = lab.ok("POST", "/v1/collections/c/get", {"ids": [1]})["points"]
         assert [stored["payload"]] == payloads
-        read = collection.get([1]).payloads
-    promised(read == payloads, read)
+        reads = [
+            collection.get([1]).payloads,
+            collection.scroll().payloads,
+            collection.search([1, 0], with_payload=True, deadline=20).payloads,
+            *collection.search_many([[1, 0]], with_payload=True, deadline=20).payloads,
+        ]
+    promised(reads == [payloads] * 4, reads)
 
 
 def test_a_qdrant_hit_has_the_vector_and_the_payload_of_one_upsert(lab):

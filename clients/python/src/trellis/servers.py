@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import math
 import random
+import re
 from collections.abc import Callable, Iterable
 from time import monotonic
 from typing import Any
@@ -29,6 +31,9 @@ PROBE_INTERVAL_S = 0.5
 PROBES_PER_DISCOVERY = 120
 # How many servers that seem well are probed each time, since one that is cut off still answers.
 SPOT_CHECKS = 4
+# An integer of over 64 bits has 19 digits or more. A literal is found sooner than a class of bytes.
+DIGITS_TO_ZEROS = bytes.maketrans(b"123456789", b"0" * 9)
+MANY_ZEROS = re.compile(b"0" * 19 + b"+")
 
 # The API's errors. A reply with any other code, or with another status, is not a server's.
 STATUS_OF = {
@@ -63,6 +68,22 @@ async def send_once(
 
 def encoded(body: Any) -> bytes:
     return orjson.dumps(body, option=orjson.OPT_SERIALIZE_NUMPY)
+
+
+def decoded(text: bytearray) -> Any:
+    """orjson is the quicker, but would round a payload's integers of over 64 bits."""
+    if b'"payload"' in text and may_have_long_integer(text):
+        return json.loads(text)
+    return orjson.loads(text)
+
+
+def may_have_long_integer(text: bytearray) -> bool:
+    for run in MANY_ZEROS.finditer(text.translate(DIGITS_TO_ZEROS)):
+        start, end = run.span()
+        largest = 2**63 if text.endswith(b"-", 0, start) else 2**64 - 1
+        if end - start > len(str(largest)) or int(text[start:end]) > largest:
+            return True
+    return False
 
 
 def abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
@@ -296,7 +317,7 @@ class Servers:
                     text += piece
                     if response.status == 200:
                         on_progress()
-                reply = orjson.loads(text)
+                reply = decoded(text)
             if response.status == 200:
                 said = response.headers
                 return reply | {
@@ -313,7 +334,7 @@ class Servers:
         except asyncio.TimeoutError:
             error = TrellisError("connection_lost", f"{url} did not answer in {timeout_s} s")
         # A reply that is not in Trellis's words is a proxy's, which cannot know what became of it.
-        except (aiohttp.ClientError, orjson.JSONDecodeError, KeyError, TypeError) as cause:
+        except (aiohttp.ClientError, json.JSONDecodeError, KeyError, TypeError) as cause:
             error = TrellisError("connection_lost", f"no reply came from {url}: {cause}")
         if error.code in ("unavailable", "connection_lost"):
             self._suspects.add(url)

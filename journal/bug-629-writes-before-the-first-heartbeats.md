@@ -1,4 +1,4 @@
-# 629: a server that had just started refused writes for want of a majority that was there (open)
+# 629: a server that had just started refused writes for want of a majority that was there
 
 **Found by** the process test `a_rolling_restart_under_load_fails_no_search_and_no_write`, once, on a busy host.
 
@@ -10,7 +10,7 @@ The logs do not say which server refused the write, so it is an inference that t
 
 **A wrong guess** was that a server is ready before its peers count it as up. That would matter only once the next server had gone, and a server that stops stays for 800 ms.
 
-**An attempt** held a starting server's writes until it saw a majority of every partition's voters, or for the 8 ticks after which a silent peer is taken for dead. The wait counted towards
+**Fix.** `EarlyWrites` holds a starting server's writes until it sees a majority of every partition's voters, or for the 8 ticks after which a silent peer is taken for dead. The wait counts towards
 the write's time-out. Answering 503 was not tried, since that helps only a client that knows another server.
 
 Four real servers were restarted eight times in turn, and each was sent upserts over HTTP from its start until one was saved:
@@ -18,9 +18,9 @@ Four real servers were restarted eight times in turn, and each was sent upserts 
 | Build | Restarts with that refusal |
 |---|---|
 | 54b9b63d | 8 |
-| Without the attempt | 8 |
-| With it | 0 |
+| Before the fix | 8 |
+| After it | 0 |
 
-**Why it is open.** The attempt held a write with a time-out of 400 ms beyond its deadline, which failed the simulator's `OneReplyInTime`. Each write must be let go at its deadline.
+**Cost.** If a partition really has no majority, all writes to a server in its first 0.8 s wait until that is over, even those for other partitions.
 
-**Test.** `test_a_server_that_has_just_restarted_refuses_no_write`.
+**Tests.** `a_write_is_saved_though_its_server_has_yet_to_hear_from_its_peers` fails without the fix. Its neighbour bounds the wait.

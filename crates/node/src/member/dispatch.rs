@@ -50,7 +50,7 @@ impl Member {
         match request {
             _ if self.departure.refuses(&request) => cx.fail(id, Error::not_a_member()),
             Request::Operate(collection, operation, timeout) => {
-                cx.partitions.handle_request(id, collection, operation, timeout, cx.now)
+                self.early_writes.pass_or_hold(cx, id, collection, operation, timeout)
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.status_polls.request(id),

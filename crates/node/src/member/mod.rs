@@ -27,6 +27,7 @@ mod departure;
 mod disk_watch;
 mod dispatch;
 mod drops;
+mod early_writes;
 mod eraser;
 mod gossip;
 pub mod growth;
@@ -116,6 +117,7 @@ pub struct Member {
     strangers: admission::Strangers,
     witnesses: witnesses::Witnesses,
     lone_disk: lone_disk::LoneDisk,
+    early_writes: early_writes::EarlyWrites,
     departure: departure::Departure,
     upgrade: upgrade::Upgrade,
     changes: changes::MetadataChanges,
@@ -169,6 +171,7 @@ impl Member {
             strangers: Default::default(),
             witnesses: witnesses::Witnesses::new(waivers),
             lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
+            early_writes: Default::default(),
             departure: departure::Departure::new(is_new),
             upgrade: Default::default(),
             changes: changes::MetadataChanges::new(cx.me, seed),
@@ -239,6 +242,7 @@ impl Member {
         if self.ending.is_some() {
             self.close();
         }
+        self.early_writes.poll(&mut self.cx, is_tick);
         self.cx.config.gate.open();
         self.drain_partitions();
         self.drain_groups();
@@ -469,5 +473,6 @@ impl Member {
         self.changes.fail_overdue(cx, Moment::NEVER);
         self.lookups.fail_overdue(cx, Moment::NEVER);
         self.status_polls.fail_all(cx);
+        self.early_writes.fail_all(cx);
     }
 }

@@ -19,6 +19,7 @@ mod migration;
 mod outdated_volumes;
 mod payload_changes;
 mod replacements;
+mod restarts;
 mod revival;
 mod revival_order;
 mod salvage;

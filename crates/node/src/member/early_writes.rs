@@ -1,0 +1,64 @@
+//! Holds the writes that reach a server before it has heard from its peers.
+//!
+//! A server that starts counts every peer as down until their heartbeats have crossed, and would
+//! refuse writes for want of a majority that is there. Clients come as soon as any one peer calls it
+//! up. So writes wait until every partition has a majority in sight, or until the missing servers
+//! have been silent for long enough to be taken for dead.
+
+use std::time::Duration;
+
+use trellis_types::timing::SILENCE_TICKS;
+use trellis_types::{CollectionId, Moment, PartitionId};
+
+use super::MemberContext;
+use crate::{Error, Operation, RequestId};
+
+#[derive(Default)]
+pub struct EarlyWrites {
+    /// Each with its deadline, in order of arrival.
+    held: Vec<(RequestId, CollectionId, Operation, Moment)>,
+    ticks: u32,
+    is_over: bool,
+}
+
+impl EarlyWrites {
+    /// Passes an operation to the write path, unless it is a write that must wait.
+    pub fn pass_or_hold(
+        &mut self,
+        cx: &mut MemberContext,
+        id: RequestId,
+        collection: CollectionId,
+        operation: Operation,
+        timeout: Duration,
+    ) {
+        if !self.is_over && matches!(operation, Operation::Write(_)) {
+            self.held.push((id, collection, operation, cx.now + timeout));
+        } else {
+            cx.partitions.handle_request(id, collection, operation, timeout, cx.now);
+        }
+    }
+
+    /// Ends the wait when it is time. Call it once the topology is up to date.
+    pub fn poll(&mut self, cx: &mut MemberContext, is_tick: bool) {
+        if self.is_over {
+            return;
+        }
+        self.ticks += u32::from(is_tick);
+        self.is_over = self.ticks >= SILENCE_TICKS
+            || cx.metadata.partitions.keys().all(|&id| has_majority_up(cx, id));
+        if self.is_over {
+            for (id, collection, operation, deadline) in std::mem::take(&mut self.held) {
+                self.pass_or_hold(cx, id, collection, operation, deadline.max(cx.now) - cx.now);
+            }
+        }
+    }
+
+    pub fn fail_all(&mut self, cx: &mut MemberContext) {
+        self.held.drain(..).for_each(|(id, ..)| cx.fail(id, Error::not_a_member()));
+    }
+}
+
+fn has_majority_up(cx: &MemberContext, partition: PartitionId) -> bool {
+    let voters = cx.metadata.voters(partition);
+    2 * voters.iter().filter(|&&voter| cx.liveness.is_up(voter)).count() > voters.len()
+}

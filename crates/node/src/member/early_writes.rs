@@ -46,11 +46,15 @@ impl EarlyWrites {
         self.ticks += u32::from(is_tick);
         self.is_over = self.ticks >= SILENCE_TICKS
             || cx.metadata.partitions.keys().all(|&id| has_majority_up(cx, id));
-        if self.is_over {
-            for (id, collection, operation, deadline) in std::mem::take(&mut self.held) {
-                self.pass_or_hold(cx, id, collection, operation, deadline.max(cx.now) - cx.now);
-            }
+        let due = self.held.extract_if(.., |(.., deadline)| self.is_over || *deadline <= cx.now);
+        for (id, collection, operation, deadline) in due {
+            let timeout = deadline.max(cx.now) - cx.now;
+            cx.partitions.handle_request(id, collection, operation, timeout, cx.now);
         }
+    }
+
+    pub fn next_timeout(&self) -> Moment {
+        self.held.iter().map(|&(.., deadline)| deadline).min().unwrap_or(Moment::NEVER)
     }
 
     pub fn fail_all(&mut self, cx: &mut MemberContext) {

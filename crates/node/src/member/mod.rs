@@ -286,6 +286,7 @@ impl Member {
             .min(self.log.next_timeout())
             .min(self.summaries.next_timeout())
             .min(self.lookups.next_timeout())
+            .min(self.early_writes.next_timeout())
     }
 
     fn is_review_due(&self) -> bool {

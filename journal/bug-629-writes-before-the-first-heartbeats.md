@@ -21,6 +21,9 @@ Four real servers were restarted eight times in turn, and each was sent upserts 
 | Before the fix | 8 |
 | After it | 0 |
 
+**What failed.** The first version held a write with a time-out of 400 ms beyond its deadline, which the simulator's `OneReplyInTime` caught. Each write is now let go at its deadline.
+
 **Cost.** If a partition really has no majority, all writes to a server in its first 0.8 s wait until that is over, even those for other partitions.
 
 **Tests.** `a_write_is_saved_though_its_server_has_yet_to_hear_from_its_peers` fails without the fix. Its neighbour bounds the wait.
+`test_a_server_that_has_just_restarted_refuses_no_write` shows the same on real processes.

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import grpc
 import numpy as np
 import pytest
-from lab import known_issue, matching, points, promised, run, within
+from lab import matching, points, promised, run, within
 
 import trellis
 from harness import TRELLIS, is_listening, random_vectors
@@ -293,7 +293,6 @@ def test_qdrant_gives_as_many_groups_as_asked_while_their_values_change(lab):
             writing.result()
 
 
-@known_issue(629)
 def test_a_server_that_has_just_restarted_refuses_no_write(lab):
     lab.up(4)
     lab.create()

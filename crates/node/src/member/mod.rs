@@ -8,7 +8,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
-//! | coming and going | `admission`, `introductions`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
+//! | coming and going | `admission`, `introductions`, `witnesses`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |

@@ -238,10 +238,15 @@ impl History {
 
     /// The calm period in which an operation was required to succeed, if there is one.
     pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
-        let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
+        self.calm_until(operation, operation.response()?.0)
+    }
+
+    /// The calm period that an operation's server had from its sending until after `end`, if any.
+    pub fn calm_until(&self, operation: &Operation, end: Time) -> Option<&Calm> {
         self.calm.iter().find(|calm| {
             calm.from <= operation.sent
-                && answered < calm.to
+                && end < calm.to
+                && !operation.stalled
                 && !calm.troubled.contains(&operation.server)
         })
     }

@@ -568,5 +568,5 @@ fn an_entry_is_committed_although_the_request_for_its_witness_is_lost_and_no_oth
     assert!(cluster.state(0, GROUP).unwrap().last_index < index);
     cluster.cuts.clear();
     cluster.run_for(ms(120));
-    assert!(cluster.settled(GROUP) >= index);
+    assert!(cluster.acknowledged(GROUP) >= index);
 }

@@ -28,7 +28,15 @@ pub(super) fn one_in_time(history: &History) -> Result<(), Breach> {
 
 pub(super) fn available(history: &History) -> Result<(), Breach> {
     for (number, operation) in history.operations.iter().enumerate() {
-        let (Some(calm), Some((at, response))) = (history.calm_of(operation), operation.response())
+        // A reply that was due within a calm is late even if it comes after the calm.
+        if let (Some(turn), Some((at, _))) = (operation.turn, operation.response())
+            && let began = turn_began(operation, &history.operations[..number])
+            && at > began + turn
+            && history.calm_until(operation, began + turn).is_some()
+        {
+            return Rule::Available.broken(format!("its turn came at {began:?}: {operation:?}"));
+        }
+        let (Some(calm), Some((_, response))) = (history.calm_of(operation), operation.response())
         else {
             continue;
         };
@@ -59,12 +67,6 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             let Calm { lost, waiting, .. } = calm;
             return Rule::Available
                 .broken(format!("with {lost:?} lost and {waiting:?} waiting, {operation:?}"));
-        }
-        if let Some(turn) = operation.turn
-            && let began = turn_began(operation, &history.operations[..number])
-            && at > began + turn
-        {
-            return Rule::Available.broken(format!("its turn came at {began:?}: {operation:?}"));
         }
     }
     Ok(())

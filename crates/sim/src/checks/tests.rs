@@ -248,6 +248,21 @@ fn a_queued_write_has_one_turn_from_the_end_of_those_ahead_however_long_its_dead
 }
 
 #[test]
+fn a_turn_that_ends_within_a_calm_is_judged_although_the_reply_comes_after_it() {
+    let is_late = |operation: &Operation, to_s, troubled| {
+        let (from, to) = (Time::from_secs(100), Time::from_secs_f32(to_s));
+        let calm = vec![Calm { from, to, troubled, ..Calm::default() }];
+        let history = History { operations: vec![operation.clone()], calm, ..History::default() };
+        super::replies::available(&history).is_err()
+    };
+    let queued = Operation { turn: Some(Time::from_millis(500)), ..put(101., 1., SAVED) };
+    assert!(is_late(&queued, 101.6, vec![]));
+    assert!(!is_late(&queued, 101.4, vec![]));
+    assert!(!is_late(&queued, 101.6, vec![queued.server]));
+    assert!(!is_late(&Operation { stalled: true, ..queued }, 101.6, vec![]));
+}
+
+#[test]
 fn a_search_must_name_a_lost_home_and_find_what_is_in_a_healthy_one() {
     let search_of = |home, missing_partitions: Vec<_>| {
         let partial = !missing_partitions.is_empty();

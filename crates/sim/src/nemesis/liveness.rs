@@ -1,6 +1,7 @@
 //! Checks that a live majority serves by itself. One server dies amid other faults, and once those have
 //! stopped every partition must serve without it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{PartitionStatus, Reply, Request};
@@ -61,7 +62,7 @@ impl Nemesis {
 fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach> {
     let (began, servers) = (world.now(), world.scenario.servers);
     let limit = began + RESUMES_WITHIN;
-    // Each late message prolongs its sender's penalty, so for readiness noise ends with the last of those.
+    // Each late message prolongs its sender's penalty, so for a shunned server noise ends with the last of those.
     let heard_until = world.machines.iter().map(|machine| machine.heard_until);
     let ready_by = heard_until.fold(began, Time::max) + RESUMES_WITHIN;
     let broken = |at: Time, defect| {
@@ -77,12 +78,17 @@ fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach
     // The calm lasts until leaderships have gone back to the restarted servers.
     let to = from.max(began + RESUMES_WITHIN / 3 + GRACE) + CALM_FOR;
 
+    // A server that its peers shun holds no lease, and so must say that it is not ready.
+    let mut shunned = BTreeSet::new();
     loop {
-        let mut live = (0..world.scenario.servers).filter(|&machine| machine != victim);
-        let unready = live.find(|&at| !world.api_view(at).is_some_and(|view| view.ready));
-        if let Some(late) = unready.filter(|_| world.now() > ready_by) {
+        let live = (0..servers).filter(|&machine| machine != victim);
+        shunned.extend(live.clone().filter(|&machine| is_shunned(world, machine)));
+        let unready =
+            Vec::from_iter(live.filter(|&at| !world.api_view(at).is_some_and(|view| view.ready)));
+        let due = |machine| if shunned.contains(machine) { ready_by } else { limit };
+        if let Some(late) = unready.iter().find(|&machine| world.now() > due(machine)) {
             return broken(world.now(), format!("{late} is not ready"));
-        } else if unready.is_none() && world.now() >= to {
+        } else if unready.is_empty() && world.now() >= to {
             break;
         }
         world.run_for(POLL_EVERY);
@@ -94,6 +100,12 @@ fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach
 fn serve_without(world: &mut World, victim: usize, from: Time, to: Time) {
     world.run_for(to.saturating_sub(world.now()));
     world.history.calm.push(Calm { from, to, troubled: vec![victim], ..Calm::default() });
+}
+
+fn is_shunned(world: &World, machine: usize) -> bool {
+    let Some(view) = world.api_view(machine) else { return false };
+    let mut nodes = world.machines.iter().filter_map(|peer| peer.process.as_ref()?.node.inspect());
+    nodes.any(|(groups, _)| groups.keeps_spiking(view.server))
 }
 
 fn is_admitted(world: &World, machine: usize) -> bool {

@@ -295,6 +295,10 @@ impl Cluster {
         self.histories[&group].settled
     }
 
+    pub fn acknowledged(&self, group: GroupId) -> u64 {
+        self.histories[&group].acknowledged
+    }
+
     pub fn set_replicas(&mut self, group: GroupId, replicas: &[usize]) {
         self.set_roles(group, replicas, &[]);
     }

@@ -38,7 +38,7 @@ Of the 3,000 seeds from 30000000 at de72e65f, 17 failed. We replayed each, and s
 | 30002877 | A power cut came 11.07 s after a death, and 6 ms after the dead server was dropped | The simulator's | The 11 s allow for a clock that is 4% slow |
 | 30000047 | Grace began when `status` counted two replicas, though a voter that had just restarted was still waiting | The simulator's | Only voters that take part count |
 | 30001601 | A leader with no lease had reused a slot, and sent an edge to it. Three replicas with leases were one entry behind, and passed for all. | The simulator's | A partition is inspected only while its furthest replica has a lease |
-| 30001993, 30003083 | A write with 400 ms was refused, or ended unknown | **Not settled** | They still fail |
+| 30001993, 30003083 | A write with 400 ms was refused, or ended unknown | **Not settled** | [630](bug-630-writes-stall-after-grace.md) |
 
 **20010104.** A write waited 240 ms behind another of its id. Its partition then changed leaders, and by our reading the write, which had been coalesced, had to be made again. A later write of the id was saved 20 ms after this one's 900 ms ran out.
 No promise limits a write to that. [The check was replaced](restored-simulator-checks.md#a-second-reading).

@@ -44,7 +44,7 @@ A reader who had written none of them judged these changes against the promises.
 | 14 s for a shunned server | **Looser** than the 10 s, and it outlived the fix of 612 | Removed. Seed 31000767 then failed: noise had delayed messages by up to 3 s, which prolongs a penalty. So the 10 s for readiness count from the arrival of the last message that was under way. Those for service do not. |
 | Zones are checked from the third voter | Sound. Two voters in two zones cannot both be spared, and going from two to three weakens nothing. | |
 | Excuses while notaries lack | Narrower than before, and only where the guarantees say "waits". But that wait is bug 606, and no expected failure showed it. | `known_issue_606_four_serve_after_two_die_together_for_good` |
-| 712's test waits 3 s before its kills | A sound test of the fix, but promise 18 was **narrowed** to match | The old test is back, and fails. 712 is a known issue again, but promise 18 still has the narrower wording. |
+| 712's test waits 3 s before its kills | A sound test of the fix, but promise 18 was **narrowed** to match | The old test is back, and fails. 712 is a known issue again, and promise 18 has [lost the exemption](#what-was-tightened). |
 | 6e3ea7c9 made its survivors unloadable | **Looser.** No passing test was left of a survivor that loads, and the expected failure broke in its set-up. | That was [119](bug-119-scrubbed-before-loading.md), which has such a test |
 | The audit takes a full reply under `dot` for a breach only if a true neighbour was lost | Sound. The wider rule demanded bug 218, and `every_search_is_partial_while_a_partition_is_lost_and_none_once_it_is_back` still tests what the guarantees say. | |
 | The audit fails on time only with strong evidence | Stricter than before, when it never did, but **looser than the promise**. CI holds a fault for at most 4 s past grace, which is too few seconds to prove late writes. | Kept, since a shared host would fail a strict rule by chance. `-timely` and the simulator are strict. |
@@ -73,3 +73,16 @@ No check of lost writes or wrong answers changed.
 | The crowded server starts within 128 MiB | The bound had been lost | No, it is stricter |
 | Expected failures of 218, 606, 627, 628 and 712 | They replace nothing. That of 712 has its old body. | No. But 627's row in the guarantees says "waits" where four servers were promised to serve. That is a narrower promise, and no fix. |
 | `revival-without-all` names a test of `consensus` | The scenario is right, but no longer caught the patch. Nor did the first form of the new test. | No. The scenario stays, and so do the new test's assertions. That patch no longer shows that the scenario can fail. |
+
+## What was tightened
+
+| Finding | Now |
+|---|---|
+| A queued request could outlast its calm unjudged | Its turn is judged if it was sent in a calm and the turn ends within that. Stalled and troubled servers stay excused. `a_turn_that_ends_within_a_calm_is_judged_although_the_reply_comes_after_it` tests the check. |
+| Every server had up to 13 s to be ready | Only one that has been seen shunned counts its 10 s from the last delayed message. The rest count from the end of the faults. |
+| The 11 s allow for a slow clock | The allowance stays. A server counts that silence in its own ticks (`LONG_TICKS`), and operations.md now says that the time is by its clock. |
+| The test of a lost request for a witness asserted on `settled`, which `SeenSettled` also advances | It asserts on `acknowledged`, which only a leader advances |
+| Promise 18 exempted 712, and 627's row said "waits" | Both promises stand, and name their known issue as a shortfall |
+
+The tests of `sim` and `consensus` pass, with no seed changed. So do 20010104, 30000611, 30002877 and 31000767, though their runs may have shifted since they were traced.
+Of the 300 seeds from 31000000, 299 passed. Seed 31000229 failed a check that had not changed, and is filed under [630](bug-630-writes-stall-after-grace.md).

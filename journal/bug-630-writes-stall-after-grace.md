@@ -1,0 +1,18 @@
+# 630: a write stalls past a short deadline after the grace period (open)
+
+**Found by** the simulator. Of the 300 seeds from 31000000, one failed so. At de72e65f one of the 3,000 from 30000000 did, and so did 30003083.
+
+**How it showed.** Every partition had a live majority and grace was over, yet a write was refused or ended unknown. That falls short of promise 8.
+
+| Seed | Deadline | Circumstances |
+|---|---|---|
+| 30001993 | 400 ms | Cells were changing and a leader was being replaced, 4 s after the last fault |
+| 30003083 | 400 ms | Under `dot`, beside a paused server, after a change of leader |
+| 31000229 | 830 ms, which is 100 of its delays | Under `dot` and `require_witness`, beside a dead server, 2.5 s after noise had ended. Cells were changing and replicas were moving. |
+
+**Cause.** Unknown, and the three need not share one. [The first two have guesses](long-runs-of-seeds.md#with-the-restored-checks).
+In the third, the log shows no election during the write. Noise delays messages by up to 3 s, so some may still have been under way, and the simulator may have begun grace too soon. We did not confirm that.
+
+**Why it is open.** No fix was tried.
+
+**Tests.** It has no directed test, and no expected failure. `cargo run -p trellis-sim -- 31000229 --log debug` showed it, but seeds shift with the code: by then the first two passed, with no fix aimed at them.

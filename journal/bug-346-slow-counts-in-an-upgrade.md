@@ -30,3 +30,7 @@ All of 665 further counts were exact, under `cosine` and `dot` with string ids, 
 
 **Tests.** `test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade`, which fails without the fix, and `test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade`.
 `test_an_old_servers_count_of_many_matches_ends_in_time_during_an_upgrade` is expected to fail.
+
+**The fix first gave wrong answers,** as an independent test of it found. Old servers judged words by their own rules (210), so a count of "GROSSE" gave 14 of 60.
+They now get only outermost conditions made of tests on an allow-list (`Filter::widened_for_format_7`), which has no text. Sets of doubles get margins for their rounding, and are emptied
+under a negation. With no condition left, every point is read. The test is `test_an_upgraded_server_lists_matches_by_its_own_rules_of_words`.

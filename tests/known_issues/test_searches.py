@@ -248,6 +248,19 @@ def test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade(lab):
     promised(lab.ask("count")["count"] == 30_000 - len(ids))
 
 
+def test_an_upgraded_server_lists_matches_by_its_own_rules_of_words(lab):
+    lab.up(5, program=old_build("54b9b63d"))
+    rows = np.arange(12_000)
+    texts = np.where(rows % 200 == 7, "die Große Halle", "other")
+    lab.load(random_vectors(len(rows)), text=texts, shop=rows % 100)
+    lab.program = TRELLIS
+    lab.restart(0)
+    lab.await_ready(0)
+    words = matching("text", text="GROSSE")
+    promised(lab.ask("count", filter={"must": [words, matching("shop", value=7)]})["count"] == 60)
+    promised(lab.ask("delete-by-filter", filter=words)["count"] == 60)
+
+
 def test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade(lab):
     upgrade_one_of_five(lab, 150_000, 3000)
     status, reply = lab.post("count", {"filter": matching("shop", value=1), "deadline_ms": 500})

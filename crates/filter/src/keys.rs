@@ -184,6 +184,12 @@ impl KeySet {
         Sent(spans).into()
     }
 
+    pub(crate) fn with_floats(&self, floats: Vec<Span>) -> Self {
+        let mut spans = self.0.clone();
+        spans[FieldType::Float as usize] = floats;
+        Sent(spans).into()
+    }
+
     /// Every value that has a key, and is not in this set.
     pub fn complement(&self) -> Self {
         let rest = TYPES.map(|kind| {

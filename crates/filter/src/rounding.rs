@@ -6,10 +6,11 @@
 //! is not marked as exact has every double that they would read as one of its members.
 
 use serde_json::Value;
+use trellis_types::FieldType;
 use trellis_types::format::FormatVersion;
 
 use crate::keys::{Span, covers, float_key, float_of_key};
-use crate::tree::{Filter, Test};
+use crate::tree::{Condition, Filter, Node, Test};
 
 /// How many doubles away a misread one can be: one for each rounding on the way, and one to spare.
 const MAX_ERROR: u64 = 5;
@@ -24,6 +25,51 @@ impl Filter {
         }
         self
     }
+
+    /// A filter by which servers of format 7 find every match of this one, and perhaps other points. It
+    /// leaves out the conditions that they judge by other rules. `None` if no condition is left.
+    pub fn widened_for_format_7(&self) -> Option<Self> {
+        let nodes = Vec::from_iter(self.root().1.filter_map(|at| bounding(at, true)).flatten());
+        (!nodes.is_empty()).then_some(Self { nodes })
+    }
+}
+
+/// A condition that holds on such a server wherever this one holds here, or else only where it does.
+fn bounding((test, children): Condition, is_wider: bool) -> Option<Vec<Node>> {
+    let is_loose = |path: &str| !path.starts_with('.');
+    let test = match test {
+        Test::All | Test::AtLeast(_) | Test::NoneOf | Test::HasId(_) => test.clone(),
+        Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) | Test::Count(path, _)
+            if is_loose(path) =>
+        {
+            test.clone()
+        }
+        // How it misreads a payload's double depends on the spelling, which need not be the shortest.
+        Test::In(path, set) if is_loose(path) => {
+            let floats = if is_wider { with_margins(set.spans(FieldType::Float)) } else { vec![] };
+            Test::In(path.clone(), set.with_floats(floats))
+        }
+        _ => return None,
+    };
+    let is_wider = is_wider != (test == Test::NoneOf);
+    let beneath = children.map(|child| bounding(child, is_wider)).collect::<Option<Vec<_>>>()?;
+    let mut nodes = Vec::new();
+    Node::append(&mut nodes, &test, &beneath.concat());
+    Some(nodes)
+}
+
+/// The keys of whatever the doubles in `spans` may be read as.
+fn with_margins(spans: &[Span]) -> Vec<Span> {
+    let mut wider: Vec<Span> = Vec::new();
+    for span in spans {
+        let first = span.first.saturating_sub(MAX_ERROR);
+        let last = span.last.saturating_add(MAX_ERROR);
+        match wider.last_mut() {
+            Some(before) if before.last >= first => before.last = last,
+            _ => wider.push(Span { first, last }),
+        }
+    }
+    wider
 }
 
 pub(crate) fn misread_numbers(json: &mut Value) {

@@ -69,6 +69,32 @@ fn an_exact_filter_stays_exact_when_it_is_sent() {
     }
 }
 
+fn widened(filter: Value) -> Option<Filter> {
+    let old = (Dialect::Own, FormatVersion::FLOOR);
+    Filter::parse_in(old, &filter.to_string(), &|_| unreachable!()).unwrap().widened_for_format_7()
+}
+
+#[test]
+fn old_servers_are_not_asked_about_words() {
+    let shop = json!({"key": "shop", "match": {"value": "a"}});
+    for rule in ["text", "text_any", "phrase"] {
+        let words = json!({"key": "t", "match": {rule: "grosse"}});
+        assert_eq!(widened(json!({"should": [words, shop]})), None);
+        let rest = widened(json!({"must": shop, "must_not": words}));
+        assert_eq!(rest.unwrap(), widened(json!({"must": shop})).unwrap());
+    }
+}
+
+#[test]
+fn a_widened_filter_keeps_a_match_that_is_read_as_its_neighbour() {
+    let below = json!({"key": "t", "range": {"lt": 1}});
+    let above = json!({"key": "t", "range": {"gte": 1}});
+    let payload = Payload { id_text: "", json: r#"{"t":1.0}"# }.encode();
+    for filter in [json!({"must": below}), json!({"must_not": above})] {
+        assert!(widened(filter).unwrap().matches(1.into(), &payload));
+    }
+}
+
 #[test]
 fn golden_bytes_are_unchanged() {
     trellis_golden::check::<Filter>();

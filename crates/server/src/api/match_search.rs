@@ -4,6 +4,9 @@
 //! But a search follows the points that move, and is partial if it may have lost one. So an exact search
 //! whose reply is full, and has room for more hits, has every match. One with no room shows where to
 //! split the range of keys, and the parts are searched in turn.
+//!
+//! Those servers judge some conditions by other rules. So the filter here is a
+//! [wider one](Filter::widened_for_format_7), and the caller tests each hit.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

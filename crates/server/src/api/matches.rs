@@ -211,7 +211,7 @@ impl<'a> Matches<'a> {
             self.method = Method::Listing;
             if self.service.handle.metadata()?.format() < FormatVersion::PRECONDITIONS {
                 let search = |filter| MatchSearch::new(self.collection, filter, self.dim);
-                self.search = self.filter.clone().map(search);
+                self.search = filter.widened_for_format_7().map(search);
             }
             return Ok(None);
         };

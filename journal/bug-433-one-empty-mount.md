@@ -10,3 +10,7 @@ would put a "successful" backup on its own disk. So nothing is copied unless mos
 **Cost.** A round waits for every server's first answer, up to 15 s, where it ended at the first failure. A place that nobody shares is refused after three servers have tried.
 
 **Test.** `test_a_backup_goes_to_the_place_that_most_servers_share_or_fails`, which fails without the fix.
+
+**The fix first asked only servers with a share,** as an independent test of it found. With one partition that could be the called server alone, whose empty mount then got the backup.
+Now every server is asked to watch no partitions, until most agree, so one that is silent delays nothing. One whose answer is no longer needed may log that its caller left.
+The test is `test_a_backup_of_one_partition_does_not_go_to_the_called_servers_empty_mount`, with each server as the odd one.

@@ -114,6 +114,29 @@ def test_a_backup_goes_to_the_place_that_most_servers_share_or_fails(lab):
     promised(not list(lab.directory.glob("empty-*/*/*")))
 
 
+@pytest.mark.parametrize("odd", range(3))
+def test_a_backup_of_one_partition_does_not_go_to_the_called_servers_empty_mount(lab, odd):
+    lab.up(3, shared := f"--backups={lab.directory}/backups")
+    lab.create()
+    lab.flags[-1] = f"--backups={lab.directory}/empty"
+    lab.restart(odd)
+    lab.await_ready(odd)
+    lab.await_whole()
+    promised(lab.succeeds("backup", "create", via=odd))
+    promised(lab.succeeds("backup", "verify", shared))
+
+
+def test_a_backup_of_one_partition_begins_beside_a_hung_or_dead_server(lab):
+    lab.up(3, shared := f"--backups={lab.directory}/backups")
+    lab.create()
+    lab.await_whole()
+    with lab.paused(2):
+        promised(lab.succeeds("backup", "create"))
+    lab.kill(2)
+    promised(lab.succeeds("backup", "create"))
+    promised(lab.succeeds("backup", "verify", shared))
+
+
 @pytest.mark.parametrize("via", [0, 2])
 def test_a_backup_goes_round_a_server_to_which_s3_is_silent(lab, s3, monkeypatch, via):
     for name, value in s3.items():

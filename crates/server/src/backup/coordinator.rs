@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::channel::oneshot;
 use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Request, Streaming};
@@ -201,8 +202,7 @@ impl Coordinator<'_> {
     /// A server with another place, such as an empty mount point, is gone round. But that may be this one,
     /// whose backup nobody would find. So before anything is copied, most that have answered must agree.
     fn check_place(&self, repository: &Repository, is_ready: bool) -> Result<()> {
-        let mut has_place = self.has_place.borrow_mut();
-        has_place.insert(self.handle.id()?, true);
+        let has_place = self.has_place.borrow();
         let others = Vec::from_iter(has_place.keys().filter(|id| !has_place[id]).map(|id| id.0));
         let is_outvoted = match (2 * others.len()).cmp(&has_place.len()) {
             Ordering::Less => false,
@@ -212,6 +212,28 @@ impl Coordinator<'_> {
         let advice = "give every server the same --backups, in S3 or on a shared volume";
         let unshared = || anyhow!("{repository} is not shared with servers {others:?}; {advice}");
         ensure!(!is_outvoted, own_fault(unshared()));
+        Ok(())
+    }
+
+    /// Those with a share may be few, or this one alone. So every server is asked to watch no partitions,
+    /// until most of them have given the same answer.
+    async fn ask_about_place(&self) -> Result<()> {
+        self.has_place.borrow_mut().insert(self.handle.id()?, true);
+        let servers = Vec::from_iter(self.handle.metadata()?.servers.keys().copied());
+        let ask = async |server| {
+            let Share { cut, mut events, .. } = self.watch_in_time(server, Vec::new()).await?;
+            // This lets it end the call without an error.
+            let _ = cut.send(Step::Cut(Empty {}));
+            tokio::spawn(timeout(START_TIMEOUT, async move { events.message().await }));
+            Ok(())
+        };
+        let unheard = servers.iter().filter(|id| !self.has_place.borrow().contains_key(id));
+        let mut answers = FuturesUnordered::from_iter(unheard.map(|&id| self.blaming(id, ask(id))));
+        let most_say = |answer: bool| {
+            2 * self.has_place.borrow().values().filter(|&&has| has == answer).count()
+                > servers.len()
+        };
+        while !most_say(true) && !most_say(false) && answers.next().await.is_some() {}
         Ok(())
     }
 
@@ -228,17 +250,8 @@ impl Coordinator<'_> {
 
     async fn watch_all(&self) -> Result<Vec<Share>> {
         let partitions = self.partitions().await?;
-        let in_time = async |server, share| {
-            let share = timeout(START_TIMEOUT, self.watch(server, share)).await.ok();
-            let share = match share.context(STALLED)? {
-                // It lacks this backup's mark, or any place. That is no verdict on the backup.
-                Err(error) if blames_request(&error) => Err(anyhow!("{error:#}")),
-                share => Ok(share?),
-            };
-            self.has_place.borrow_mut().insert(server, share.is_ok());
-            share
-        };
-        let watch = |(server, share)| self.blaming(server, in_time(server, share));
+        self.ask_about_place().await?;
+        let watch = |(server, share)| self.blaming(server, self.watch_in_time(server, share));
         let shares = join_all(self.deal(&partitions)?.into_iter().map(watch)).await;
         let shares = shares.into_iter().collect::<Result<_>>()?;
         // A point may have left for a partition that nobody watches.
@@ -259,6 +272,17 @@ impl Coordinator<'_> {
             shares.entry(*best).or_default().push(partition);
         }
         Ok(shares)
+    }
+
+    async fn watch_in_time(&self, server: ServerId, share: Vec<PartitionId>) -> Result<Share> {
+        let share = timeout(START_TIMEOUT, self.watch(server, share)).await.ok();
+        let share = match share.context(STALLED)? {
+            // It lacks this backup's mark, or any place. That is no verdict on the backup.
+            Err(error) if blames_request(&error) => Err(anyhow!("{error:#}")),
+            share => Ok(share?),
+        };
+        self.has_place.borrow_mut().insert(server, share.is_ok());
+        share
     }
 
     async fn watch(&self, server: ServerId, partitions: Vec<PartitionId>) -> Result<Share> {

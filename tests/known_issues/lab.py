@@ -222,10 +222,12 @@ class Lab:
             return 0, {"error": repr(error)}
 
     def ok(self, method, path, body=None, via=0):
-        """Repeats a call for as long as the cluster is too busy for it."""
+        """Repeats a call for as long as the cluster is too busy for it, or `via` is starting."""
 
         def answer():
             status, reply = self.call(method, path, body, via)
+            if status == 0 and "Refused" in reply["error"] and self.processes[via].poll() is None:
+                return False
             assert status in (200, 429, 503, 504), reply
             return status == 200 and [reply]
 

@@ -436,6 +436,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted is taken for a stand-in on its own volume (open).
 - [bug-629-writes-before-the-first-heartbeats.md](bug-629-writes-before-the-first-heartbeats.md): a server that had just started refused writes.
 - [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period (open).
+- [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter holds up drains (open).
+- [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization holds up drains (open).
 - [bug-119-scrubbed-before-loading.md](bug-119-scrubbed-before-loading.md): a survivor that would have loaded was given up, if the scrub found its damage first.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.

@@ -64,3 +64,36 @@ With neither recall fix it has 0.942. `spot_checks::known_issue_easy_searches_co
 
 **The fixes of 227 and 228 made it worse.** 4c58bd0b and 54b9b63d alternated three times at 10M and 20,000 skewed searches a second. The first pair met a disturbed host: 44.7% of the new build's
 searches failed, for 990 µs of CPU each, and about 7,700 of the release's 500,000. In the other two the release had 3 and 2 partial. The new build's totals were not kept, but at least 15 and 10 failed in the last seven seconds.
+
+**With filters.** 2995d9d2 and 54b9b63d alternated three times at 10M with payloads. At 20,000 a second, 21 and 28 of 500,000 were partial, against 0 to 3. In the third run, on a disturbed host, 17% failed.
+Under `scripts/filtered`, a search cost 1.5 to 4.8 times the CPU, the most for one seller. Flat out, where a late reply scores zero, the filter of 0.01% had recall 0.910, 0.932 and 0.778, against 0.988 to 0.991.
+The other kinds kept 0.95, but for the far one in the third run (0.907).
+
+## The rated load before these fixes
+
+**By the medians, the rated load is 4.1 times d7f54cc's, and the aim of 6 times is missed.** Searches alone are 3.3 times as fast, where the aim is 5. The builds ran alternately on ten warm servers
+of 6 GiB that shared no files. Each cluster was loaded once, so later runs follow the earlier ones' writes.
+
+    trellis bench load --rows 10M --seed 190811
+    trellis bench run --concurrency 640 --inserts 0 --deletes 0 --deadline-ms 1000
+    trellis bench rated --traffic skewed
+
+| | d7f54cc | 1ee3939 |
+|---|---|---|
+| **Rated load,** skewed, held for 60 s | 11,742, 11,742, 11,402 | **47,890, 48,645, 47,977** |
+| ... recall | 0.975, 0.976, 0.975 | 0.977, 0.978, 0.977 |
+| ... p50 of a search, ms | 3.9, 3.8, 3.7 | 4.1, 4.3, 4.4 |
+| ... p99 | 13.9, 13.7, 13.5 | 10.8, 10.5, 12.1 |
+| ... p99.9 | 18.9, 18.7, 18.7 | 26.1, 16.7, 26.1 |
+| ... p99 of a write, ms | 74, 74, 70 | 63, 65, 66 |
+| ... servers' CPU a search with its writes, µs | 1,637, 1,632, 1,666 | 409, 418, 430 |
+| ... hand-offs | 0.55, 0.53, 0.53 | 0.49, 0.43, 0.49 |
+| Holds that failed first | none | 56,341 and 52,397; none; 51,588 |
+| Searches alone, even, flat out: searches a second | 27,827, 32,830, 27,390 | 96,644, 88,966, 91,400 |
+| ... recall | 0.976, 0.975, 0.978 | 0.979, 0.978, 0.978 |
+| ... servers' CPU a search, µs | 948, 802, 964 | 266, 295, 284 |
+| ... steps | 91, 92, 92 | 118, 131, 134 |
+
+![Latency against load, for both builds](../docs/plots/latency.svg)
+
+![Throughput against recall, for both builds](../docs/plots/recall.svg)

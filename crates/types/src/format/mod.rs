@@ -40,7 +40,10 @@ impl FormatVersion {
     /// Adds what a write, a search or a restart has assumed, so that it can be checked.
     pub const PRECONDITIONS: Self = Self(8);
 
-    pub const NEWEST: Self = Self::PRECONDITIONS;
+    /// Adds the evidence from which searches earn their effort, and that which exposes an old machine.
+    pub const EVIDENCE: Self = Self(9);
+
+    pub const NEWEST: Self = Self::EVIDENCE;
 
     /// The versions in which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::FLOOR..=Self::NEWEST;

@@ -1,7 +1,7 @@
 //! A search from top to bottom, as one search thread's state machine.
 //!
 //! A thread coordinates the searches that it receives, and works on each baton that visits it.
-//! Whatever must wait does so in the [scheduler](crate::scheduler). The functions below are in the
+//! Whatever must wait does so in the [scheduler](crate::schedule::scheduler). The functions below are in the
 //! order in which a search meets them. From `pass`, a baton goes round to `visit` again, here or on
 //! another server, until no server is worth a hand-off.
 //!
@@ -20,18 +20,18 @@ use trellis_types::misfit::contain_request;
 use trellis_types::{Moment, ServerId};
 
 use self::load::Load;
+use crate::baton::message::{MessageBody, News, SearchTicket, ThreadId};
 use crate::baton::{Baton, Visit};
-use crate::coordinator::{Coordinator, Ended};
+use crate::consistency::lease_checks::{LeaseChecks, Waiter};
+use crate::consistency::provisional::{self, BatonStep};
+use crate::handoff::route::next_stop;
 use crate::io::{Output, Read, RecordReadId, WorkCounts};
-use crate::job::{FinishedJob, Job, Outcome, Task};
-use crate::lease_checks::{LeaseChecks, Waiter};
-use crate::message::{MessageBody, News, SearchTicket, ThreadId};
-use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, Reason, SearchError};
 use crate::rerank::{Need, Reranking};
-use crate::route::next_stop;
-use crate::scheduler::{Scheduler, State, Waiting};
-use crate::slices::{self, SlicedWalk, Walker};
+use crate::schedule::coordinator::{Coordinator, Ended};
+use crate::schedule::job::{FinishedJob, Job, Outcome, Task};
+use crate::schedule::scheduler::{Scheduler, State, Waiting};
+use crate::schedule::slices::{self, SlicedWalk, Walker};
 use crate::view::{CollectionView, View};
 
 /// One search thread's state. The host passes events in, calls [`Self::run_next`] while it has work,

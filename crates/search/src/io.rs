@@ -3,7 +3,7 @@
 use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
-use crate::message::{SearchMessage, SearchTicket, ThreadId};
+use crate::baton::message::{SearchMessage, SearchTicket, ThreadId};
 use crate::request::{Answer, SearchError};
 
 /// What the engine wants done.

@@ -9,8 +9,8 @@ use trellis_routing::Route;
 use trellis_store::PayloadWish;
 use trellis_types::{CollectionId, Fence, PartitionId, PointKey, ServerId};
 
-use crate::payloads::CarriedPayload;
-use crate::shares::KeyTag;
+use crate::rerank::payloads::CarriedPayload;
+use crate::schedule::shares::KeyTag;
 
 /// A search for the `k` nearest vectors.
 #[derive(Clone, Debug)]

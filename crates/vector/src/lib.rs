@@ -18,7 +18,7 @@ mod distance;
 mod frame;
 mod kernel;
 mod kmeans;
-mod ladder;
+mod lowest;
 mod one_to_many;
 mod rotation;
 mod scorer;

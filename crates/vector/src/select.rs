@@ -7,7 +7,7 @@ use std::ops::AddAssign;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::kernel::{LANES, with_kernel};
-use crate::ladder::{RUNGS, keep_lowest};
+use crate::lowest::{PLACES, keep_lowest};
 use crate::simd::widest;
 
 const SIGN: u32 = 1 << 31;
@@ -84,7 +84,7 @@ impl Lowest {
         (count, limit): (usize, f32),
     ) -> bool {
         let (known, mut used, all) = (sorted.len(), sorted.len(), sorted.len() + new.len());
-        self.spare.resize(self.spare.len().max(RUNGS).max(all), Ranked(0));
+        self.spare.resize(self.spare.len().max(PLACES).max(all), Ranked(0));
         let keys = &mut self.spare[..];
         for (number, score) in (known as u32..).zip(new) {
             keys[used] = Ranked::new(score, number);
@@ -130,7 +130,7 @@ impl Lowest {
         self.ranked.extend(
             self.positions[..listed].iter().map(|&at| Ranked::new(scores[at as usize], at)),
         );
-        self.ranked.extend_from_slice(&[Ranked(0); RUNGS]);
+        self.ranked.extend_from_slice(&[Ranked(0); PLACES]);
         if !keep_lowest(&mut self.ranked, (0, listed), count, scores.len()) {
             sort_ranked(&mut self.ranked[..listed]);
         }

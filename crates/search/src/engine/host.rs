@@ -9,16 +9,16 @@ use trellis_types::{ClockReading, Moment, ServerId};
 use super::Engine;
 use super::load::Load;
 use crate::baton::Baton;
-use crate::coordinator::{Coordinator, Overdue};
+use crate::baton::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
+use crate::consistency::lease_checks::{Decided, LeaseChecks};
+use crate::consistency::probes::Probes;
 use crate::io::{Output, WorkCounts};
-use crate::job::Job;
-use crate::lease_checks::{Decided, LeaseChecks};
-use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
-use crate::probes::Probes;
-use crate::scheduler::{Scheduler, State};
-use crate::shares::{KeyTag, KeyTags};
-use crate::slices::Walker;
-use crate::timers::Timer;
+use crate::schedule::coordinator::{Coordinator, Overdue};
+use crate::schedule::job::Job;
+use crate::schedule::scheduler::{Scheduler, State};
+use crate::schedule::shares::{KeyTag, KeyTags};
+use crate::schedule::slices::Walker;
+use crate::schedule::timers::Timer;
 use crate::view::View;
 
 impl Engine {

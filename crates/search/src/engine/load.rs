@@ -8,14 +8,14 @@ use trellis_types::{Moment, ServerId};
 
 use super::Engine;
 use crate::baton::Baton;
-use crate::coordinator::MIN_HEDGE_DELAY;
-use crate::fair_queue::Class;
+use crate::handoff::route::divert;
 use crate::request::EngineRequest;
 use crate::rerank::Reranking;
-use crate::route::divert;
-use crate::shares::{KeyTag, has_room};
-use crate::shedding::Shedder;
-use crate::slices::{Allowance, SlicedWalk};
+use crate::schedule::coordinator::MIN_HEDGE_DELAY;
+use crate::schedule::fair_queue::Class;
+use crate::schedule::shares::{KeyTag, has_room};
+use crate::schedule::shedding::Shedder;
+use crate::schedule::slices::{Allowance, SlicedWalk};
 use crate::view::{CollectionView, View};
 
 /// The most searches that a thread coordinates at once.

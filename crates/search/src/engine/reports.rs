@@ -4,10 +4,10 @@ use trellis_types::{Moment, ServerId};
 
 use super::Engine;
 use crate::baton::Baton;
-use crate::findings::{Finding, Findings};
+use crate::baton::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
+use crate::consistency::findings::{Finding, Findings};
+use crate::consistency::lease_checks::Waiter;
 use crate::io::Output;
-use crate::lease_checks::Waiter;
-use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::request::SearchError;
 use crate::view::View;
 

@@ -17,7 +17,7 @@ use trellis_types::{Address, CellId, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 pub use self::visit::LinkScratch;
-use crate::raw::Words;
+use crate::baton::raw::Words;
 
 /// A walk begins in so many of the nearest cells.
 const ENTRY_CELLS: usize = 4;
@@ -82,7 +82,7 @@ impl LinkMap {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkBaton {
     vertex: Address,
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     point: Vec<f32>,
     progress: Progress,
 }
@@ -91,12 +91,12 @@ pub struct LinkBaton {
 struct Progress {
     choice: EdgeChoice,
     /// The scores of the best candidates, ascending, and how many vertices have been among them.
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     scores: Vec<f32>,
     seen: usize,
     /// The near cells, and the far ends of edges with their votes, in partitions yet to be searched.
     near: Vec<NearCell>,
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     leads: Vec<(Address, f32)>,
     /// The votes for each of those partitions.
     gains: Vec<(PartitionId, f32)>,

@@ -10,7 +10,7 @@ use trellis_vector::{Cut, Ranked, Scoring, sort_ranked};
 use super::{
     FIRST_EDGE_DISCOUNT, JUDGED, LinkBaton, LinkMap, is_short, last_judged, share_of_vote,
 };
-use crate::visited::Visited;
+use crate::graph::visited::Visited;
 
 /// The most vertices that are expanded together, so that their cache misses overlap.
 const STRIDE: usize = 16;

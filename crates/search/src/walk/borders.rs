@@ -9,7 +9,7 @@ use trellis_types::CellId;
 use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
-use crate::effort::FEWEST_JUDGED;
+use crate::ladder::effort::FEWEST_JUDGED;
 
 /// A cluster ends within so many standard deviations of its leaders' mean, in any direction.
 const CLUSTER_SIGMAS: f32 = 5.0;

@@ -15,9 +15,9 @@ use trellis_types::CellId;
 use trellis_vector::{Cut, Scoring, squared_distance};
 
 use super::{Notes, OutOfSlice, Walk, may_return};
-use crate::beam::Found;
-use crate::budget::slots_per_step;
-use crate::effort::Rules;
+use crate::graph::beam::Found;
+use crate::ladder::effort::Rules;
+use crate::schedule::budget::slots_per_step;
 
 /// A walk begins in so many of the nearest cells.
 pub(super) const ENTRY_CELLS: usize = 4;
@@ -156,7 +156,7 @@ impl CellQueue {
         least + (rules.patience_per_cell * rank as f32) as usize
     }
 
-    /// Those of the fallback's first `count` cells that it has yet to scan, each with its [gain](crate::gain).
+    /// Those of the fallback's first `count` cells that it has yet to scan, each with its [gain](crate::handoff::gain).
     pub fn due(&self, count: usize) -> Vec<(CellId, f32)> {
         let first = 2.0 * FALLBACK_GAIN / count.min(self.ranked.len()) as f32;
         let gain = |rank| first * (count - rank) as f32 / count as f32;

@@ -13,8 +13,8 @@ use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
 use super::cells::ENTRY_CELLS;
-use crate::effort::FEWEST_JUDGED;
-use crate::filtering::Plan;
+use crate::baton::filtering::Plan;
+use crate::ladder::effort::FEWEST_JUDGED;
 
 /// So many of the best vertices are examined. Every search keeps at least these, so the rule does not vary with k.
 const EXAMINED: usize = 3 * FEWEST_JUDGED;

@@ -11,7 +11,7 @@ use trellis_vector::{Scoring, dot, squared_distance};
 use super::Walk;
 use super::cells::PATIENCE_FOR_UNLISTED;
 use super::state::WalkState;
-use crate::effort::FEWEST_JUDGED;
+use crate::ladder::effort::FEWEST_JUDGED;
 
 /// A query that is like its results is as far from their centre as they are. That makes up about half of its
 /// squared distance from them. Beyond this share, they all lie on one side of it.

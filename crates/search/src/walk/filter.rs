@@ -9,9 +9,9 @@ use trellis_store::{Columns, SlotMask, Verdict};
 use trellis_types::Address;
 
 use super::Walk;
-use crate::effort::FEWEST_JUDGED;
-use crate::filtering::Plan;
-use crate::local_graph::LocalGraph;
+use crate::baton::filtering::Plan;
+use crate::graph::local_graph::LocalGraph;
+use crate::ladder::effort::FEWEST_JUDGED;
 
 /// So many of the nearest cells show what share of the vertices match.
 const SAMPLED_CELLS: usize = 4;

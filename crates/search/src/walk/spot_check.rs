@@ -9,8 +9,8 @@ use trellis_types::CellId;
 
 use super::cells::Near;
 use super::{EARLY_PARTS, Walk};
-use crate::budget::slots_per_step;
-use crate::effort::FEWEST_JUDGED;
+use crate::ladder::effort::FEWEST_JUDGED;
+use crate::schedule::budget::slots_per_step;
 
 #[derive(Default)]
 pub(super) struct SpotCheck {

@@ -10,11 +10,11 @@ use trellis_vector::{Scoring, squared_distance};
 
 use super::cells::CellQueue;
 use crate::baton::Baton;
-use crate::beam::Found;
-use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
-use crate::filtering::{Filtering, Plan};
+use crate::baton::filtering::{Filtering, Plan};
+use crate::graph::beam::Found;
+use crate::ladder::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
 use crate::request::Reason;
-use crate::sifting::Sifting;
+use crate::rerank::sifting::Sifting;
 use crate::view::CollectionView;
 
 /// The gain that is given to the partition of a query's second home. While cells are changing a
@@ -30,14 +30,14 @@ const MOST_FOLLOWERS: usize = 140;
 pub(crate) struct WalkState {
     pub effort: Effort,
     /// The best live vertices so far, nearest first.
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     pub best: Vec<Found>,
     /// The far ends of edges that no holder so far could follow, each with a guess at its score.
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     pub candidates: Vec<Candidate>,
     /// The vertices that have been expanded. Others that a later holder meets again are only scored
     /// again, and dropped again.
-    #[serde(with = "crate::raw")]
+    #[serde(with = "crate::baton::raw")]
     pub expanded: Vec<Address>,
     pub cells: CellQueue,
     pub filtering: Filtering,
@@ -55,7 +55,7 @@ pub(crate) struct WalkState {
     /// lists had reached no holder so far. The search is not complete without those vectors, so
     /// the baton goes to these partitions.
     pub unlisted: Vec<PartitionId>,
-    /// The [gain](crate::gain) of each partition that may still matter. Until the first walk these
+    /// The [gain](crate::handoff::gain) of each partition that may still matter. Until the first walk these
     /// are only relative weights, from the router.
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that count as searched: a holder has expanded a vertex there, entered or
@@ -234,7 +234,7 @@ impl Baton {
     }
 
     /// Restarts the walk but keeps the hits, so that holders read further down their shortlists. A
-    /// search restarts only once, unless its filter [needs more](crate::filtering): a second call returns false.
+    /// search restarts only once, unless its filter [needs more](crate::baton::filtering): a second call returns false.
     pub fn begin_again(&mut self, layout: &RoutingLayout) -> bool {
         // With fewer vertices than the shortlist takes, every vertex has been read, and a second try's
         // short answer is complete. Otherwise it is partial.

@@ -1,0 +1,135 @@
+//! What search threads send each other: batons, holders' reports to coordinators, and probes of
+//! clocks.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::format::{Format, FormatVersion};
+use trellis_types::{ClockReading, ServerId};
+
+use crate::baton::Baton;
+use crate::baton::result_set::ResultSet;
+use crate::consistency::lease_checks::CheckId;
+use crate::request::SearchError;
+use crate::schedule::shares::NUMBER_MASK;
+
+/// One search thread of one server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ThreadId {
+    pub server: ServerId,
+    pub thread: u16,
+}
+
+/// Names a search at its coordinator.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct SearchTicket(pub(crate) u64);
+
+/// This leaves out the tag, which comes from a secret, since any key may read the slow log.
+impl std::fmt::Display for SearchTicket {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0 & NUMBER_MASK)
+    }
+}
+
+/// A message between two search threads. It may be lost, delayed or repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchMessage {
+    pub(crate) body: MessageBody,
+    pub(crate) sender: ServerId,
+    /// How many searches were waiting for the sending thread or its disk.
+    pub(crate) backlog: u32,
+    /// The final receiver, if the message is being relayed because the sender has no link to it.
+    pub(crate) forward_to: Option<ThreadId>,
+    /// Its size on the wire. A receiver sets this, to bound its queue.
+    #[serde(skip)]
+    pub bytes: usize,
+}
+
+impl Format for SearchMessage {
+    const NAME: &'static str = "search message";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each result an allocation")]
+pub(crate) enum MessageBody {
+    Baton(Box<Baton>),
+    News {
+        ticket: SearchTicket,
+        news: News,
+    },
+    /// Asks for a reading of the receiver's clock.
+    Probe {
+        from: ThreadId,
+        round: u64,
+    },
+    Reading {
+        round: u64,
+        reading: ClockReading,
+    },
+}
+
+/// What a holder tells a baton's coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The baton has gone on to this server. Only a tracking coordinator is told. A holder that
+    /// names itself says that it is at work on a long visit, and tells any coordinator.
+    HandedOff(ServerId),
+    /// This server has given the baton up, because it could not read a record, could not make sure
+    /// of a lease, is a generation behind, or does not have the collection.
+    Abandoned(ServerId),
+    Finished(Result<ResultSet, SearchError>),
+    /// A costly or late search is going on to another holder with these hits. They are the reply if it
+    /// does not come back in time.
+    FoundSoFar(ResultSet),
+    /// A check has passed, whose baton had gone on.
+    Confirmed(CheckId),
+}
+
+impl SearchMessage {
+    /// The ticket and the coordinator of the client's search, if any, whose baton this message
+    /// brings for a visit.
+    pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
+        let baton = self.baton_to_walk().filter(|baton| baton.is_for_client())?;
+        Some((baton.query.ticket, baton.query.coordinator))
+    }
+
+    /// The ticket of the search, if any, whose visit to the sender is over.
+    pub fn ends_visit(&self) -> Option<SearchTicket> {
+        match &self.body {
+            MessageBody::Baton(baton) => Some(baton.query.ticket),
+            MessageBody::News {
+                news: News::HandedOff(_) | News::FoundSoFar(_) | News::Confirmed(_),
+                ..
+            } => None,
+            MessageBody::News { ticket, .. } => Some(*ticket),
+            MessageBody::Probe { .. } | MessageBody::Reading { .. } => None,
+        }
+    }
+
+    fn baton_to_walk(&self) -> Option<&Baton> {
+        match &self.body {
+            MessageBody::Baton(baton) if self.forward_to.is_none() => Some(baton),
+            _ => None,
+        }
+    }
+
+    /// Charges a wait to the search's deadline.
+    pub fn spend(&mut self, waited: Duration) {
+        if let MessageBody::Baton(baton) = &mut self.body {
+            baton.progress.time_left = baton.progress.time_left.saturating_sub(waited);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<SearchMessage>();
+    }
+}

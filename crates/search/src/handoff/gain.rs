@@ -1,0 +1,197 @@
+//! The *gain* of each partition: how much a search wants to go there, where 1 is worth a hand-off.
+//!
+//! A server stores nothing about a remote vertex but its address. Its score is guessed from that of
+//! the vertex whose edge led to it, and from how much farther its cell is than the results' cells. Such a
+//! candidate has the more votes the better that guess is, and the more edges have led to it.
+
+use std::mem::take;
+
+use trellis_routing::{RoutingLayout, add};
+use trellis_types::CellId;
+use trellis_vector::prefetch;
+
+use crate::baton::Baton;
+use crate::graph::visited::Visited;
+use crate::ladder::effort::{FEWEST_JUDGED, Rules};
+use crate::walk::state::{Candidate, WalkState};
+
+pub(crate) const WORTH_A_HAND_OFF: f32 = 1.0;
+/// The gain of a partition that a search cannot be complete without. It outweighs all others together.
+pub(crate) const CERTAIN: f32 = 1e5;
+/// The gain of a cell that must be scanned, or of a long vector that beats the last result.
+const NEEDED: f32 = 2.0;
+/// A candidate's guess has this share of how much worse its centroid scores than the home's. Where the
+/// results lie in far cells, centroids say little, so this share of their own excess is forgiven.
+const CENTROID_WEIGHT: f32 = 0.5;
+const FORGIVEN: f32 = 0.5;
+/// A vote falls by a factor of e for each such share of the walk's scale. That of a long vector falls
+/// faster, since its code has been scored.
+const VOTE_DECAY: f32 = 0.2;
+const LONG_DECAY: f32 = 0.05;
+/// A candidate is dropped if its guess is this share of the scale worse than the last result: the first if
+/// one edge has led to it, and the second if more have.
+const KEPT_SCALES: [f32; 2] = [0.55, 0.8];
+/// Further edges to a candidate add no votes.
+const MOST_SIGHTINGS: u8 = 8;
+/// A cell in which a walk should have begun votes as this many candidates do.
+const ENTRY_VOTES: f32 = 40.0;
+/// Votes count for more after so many steps.
+const USUAL_STEPS: f32 = 64.0;
+/// How many centroids' scores a [`Ballot`] remembers.
+const CELLS_REMEMBERED: usize = 1024;
+
+/// Where a search stands after a walk.
+pub(crate) struct Standing {
+    /// The score of the last judged vertex, and the walk's scale. They are infinite if there is none.
+    pub last: f32,
+    pub scale: f32,
+    /// The most that the true score of the last result can be.
+    pub ceiling: f32,
+    /// A thin walk meets few candidates, each of which is far likelier to be a result. This is at least 1.
+    pub thinness: f32,
+    /// How many cells the fallback must cover.
+    pub fallback_length: usize,
+    pub rules: Rules,
+}
+
+/// Buffers for counting votes, which a thread reuses.
+#[derive(Default)]
+pub(crate) struct Ballot {
+    /// A direct-mapped cache of centroids' scores, which are NaN while they are being fetched.
+    centroids: Vec<(CellId, f32)>,
+    /// By the partition's position in the layout. All are zero between two counts.
+    votes: Vec<f32>,
+    /// The positions that have votes.
+    voted: Vec<usize>,
+}
+
+/// Sets the baton's gains, best first, and adds those of a walk's `remote` edges that matter to its
+/// candidates.
+pub(crate) fn estimate(
+    baton: &mut Baton,
+    layout: &RoutingLayout,
+    point: &[f32],
+    Standing { last, scale, ceiling, thinness, fallback_length, rules }: Standing,
+    (remote, visited): (&[Candidate], &Visited),
+    Ballot { centroids, votes, voted }: &mut Ballot,
+) {
+    let scoring = baton.scoring(layout);
+    // A second try needs more than k vertices, because the first found some that gave no hit.
+    let fewest = if baton.progress.is_second_try { baton.ranks_to_list() } else { baton.query.k };
+    let walk = &mut baton.progress.walk;
+    let WalkState { best, candidates, expanded, cells, searched, gains, .. } = walk;
+    let cuts = KEPT_SCALES.map(|kept| last + kept * scale);
+    let cut = |candidate: &Candidate| cuts[usize::from(candidate.sightings > 1)];
+    let sighted = |candidate: Candidate| Candidate {
+        sightings: visited.sightings(candidate.address).max(1),
+        ..candidate
+    };
+    keep_from(candidates, 0, |known| (sighted(known), known.score <= cut(&sighted(known))));
+
+    centroids.clear();
+    centroids.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
+    cells.near.iter().for_each(|near| centroids[line(near.cell)] = (near.cell, near.score));
+    let is_known = |cell: CellId| (cell.0 as usize) < layout.router.cell_count();
+    let centroid = |cached: &mut (CellId, f32), cell| {
+        if cached.0 != cell || cached.1.is_nan() {
+            *cached = (cell, scoring.score(point, layout.router.centroid(cell)));
+        }
+        cached.1
+    };
+    let found = best.iter().take(FEWEST_JUDGED).map(|found| found.address.cell);
+    let found = found.filter(|&cell| is_known(cell) && !remote.is_empty());
+    let excess = found.map(|cell| centroid(&mut centroids[line(cell)], cell) - cells.home_score);
+    let usual = cells.home_score + FORGIVEN * excess.sum::<f32>() / FEWEST_JUDGED as f32;
+    // In few dimensions, centroids differ by far more than the scores of neighbours do.
+    let weight = CENTROID_WEIGHT * (scale / cells.spread).min(1.0);
+    let penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
+
+    // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
+    let (carried, beyond_near) = (candidates.len(), cells.home_score + cells.spread);
+    candidates.extend(remote.iter().copied().map(sighted));
+    keep_from(candidates, carried, |new| {
+        let (cell, score) = centroids[line(new.address.cell)];
+        let least = [beyond_near, score][usize::from(cell == new.address.cell)];
+        (new, (new.score + penalty(least).min(f32::MAX) <= cut(&new)) & is_known(new.address.cell))
+    });
+    for cell in candidates[carried..].iter().map(|new| new.address.cell) {
+        if centroids[line(cell)].0 != cell {
+            centroids[line(cell)] = (cell, f32::NAN);
+            prefetch(layout.router.centroid(cell));
+        }
+    }
+    keep_from(candidates, carried, |mut new| {
+        new.score += penalty(centroid(&mut centroids[line(new.address.cell)], new.address.cell));
+        (new, new.score <= cut(&new))
+    });
+
+    // A thin walk cannot afford a large collection's reluctance, since it misses more by itself.
+    let for_thinness = (thinness * thinness.min(rules.reluctance)).powi(2);
+    // A long walk has shown that its results are hard to find.
+    let per_vote =
+        for_thinness * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
+    let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
+    votes.resize(layout.partitions.len(), 0.0);
+    for &Candidate { address, score, sightings } in &*candidates {
+        let Some(&position) = layout.cells.get(address.cell.0 as usize) else { continue };
+        if let Some(votes) = votes.get_mut(position as usize) {
+            voted.extend((*votes == 0.0).then_some(position as usize));
+            *votes += vote(score, VOTE_DECAY) * f32::from(sightings.min(MOST_SIGHTINGS).pow(2));
+        }
+    }
+    // A candidate in a searched partition has no vote. It stays in the baton, so that a later holder
+    // that happens to have the partition can follow it.
+    let counted =
+        voted.drain(..).map(|at| (layout.partitions[at].id, per_vote * take(&mut votes[at])));
+    gains.clear();
+    gains.extend(counted.filter(|at| at.1 > 0.0 && !searched.contains(&at.0)));
+
+    let entries = cells.near.iter().filter(|near| near.is_entry && !near.is_held);
+    let entries = entries.map(|near| {
+        (near.cell, per_vote * ENTRY_VOTES * vote(last + penalty(near.score), VOTE_DECAY))
+    });
+    let hinted = cells.hints.iter().filter(|hint| hint.1 < ceiling).map(|hint| hint.0);
+    let to_scan = hinted.map(|cell| (cell, NEEDED)).chain(cells.due(fallback_length));
+    let long =
+        walk.long.iter().map(|long| (long.address.cell, NEEDED * vote(long.score, LONG_DECAY)));
+    let home = walk.homes.first().map(|&home| (home, CERTAIN));
+    for (cell, gain) in entries.chain(to_scan).chain(long).chain(home) {
+        layout.partition_of(cell).inspect(|&partition| add(gains, partition, gain));
+    }
+    // With too few vertices, every unsearched partition is needed.
+    let all = layout.partitions_in_use().iter().take_while(|_| best.len() < fewest);
+    let unsearched = all.map(|placement| placement.id).filter(|id| !searched.contains(id));
+    let misplaced = walk.misplaced.iter().filter(|&(_, &is_done)| !is_done).map(|(&id, _)| id);
+    for partition in unsearched.chain(misplaced).chain(walk.unlisted.iter().copied()) {
+        add(gains, partition, CERTAIN);
+    }
+    gains.sort_by(|a, b| b.1.total_cmp(&a.1));
+}
+
+#[inline]
+fn line(cell: CellId) -> usize {
+    cell.0 as usize % CELLS_REMEMBERED
+}
+
+/// About e to a negative power, in a fraction of the time that `exp` takes.
+#[inline]
+fn fading(power: f32) -> f32 {
+    (0..5).fold(1.0 / (1.0 - power / 32.0), |root, _| root * root)
+}
+
+/// Revises the candidates from position `first` on, and keeps those for which `revise` says so. Which are
+/// kept is too random for the branch in `retain`.
+#[inline]
+fn keep_from(
+    candidates: &mut Vec<Candidate>,
+    first: usize,
+    mut revise: impl FnMut(Candidate) -> (Candidate, bool),
+) {
+    let (all, mut kept) = (&mut candidates[..], first);
+    for at in first..all.len() {
+        let (candidate, is_kept) = revise(all[at]);
+        all[kept] = candidate;
+        kept += usize::from(is_kept);
+    }
+    candidates.truncate(kept);
+}

@@ -1,0 +1,3 @@
+//! How hard a search tries.
+
+pub(crate) mod effort;

@@ -1,0 +1,3 @@
+//! Measures the recall of live searches.
+
+pub(crate) mod monitor;

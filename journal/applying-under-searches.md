@@ -41,7 +41,7 @@ As a plain lock, the gate made convoys wherever threads outnumber cores: one wal
 control thread waiting, and every other search of the server waited behind that. Four servers with 2M vectors,
 left a third of their cores by other work, failed 5.5% of 12,000 searches a second with no writes and 71% with them.
 
-`server/src/gate.rs` bounds the wait instead.
+`server/src/search_threads/gate.rs` bounds the wait instead.
 - It closes at the first change of a turn, and not at the first entry. Intents, acks and offers touch no index.
 - If a walk has not ended in 0.5 ms, the gate opens for the others, and closes again once that one has gone.
 - After 0.5 ms of changes, the walks that wait get as long for themselves.

@@ -20,7 +20,7 @@ time. And it began only when searches crowded a server.
 Leaders propose once in 16 ms (`replica/src/beat.rs`), and paced control threads turn on a grid of 2 ms. An insert takes two beats, and a delete three.
 
 The beat would starve a client that waits for each reply. So a steady stream is paced on trial, and is let go if its rate falls by 30%, for twice
-as long each time (`server/src/pacer.rs`). The simulator starts and stops each server's beat at random.
+as long each time (`server/src/control/pacer.rs`). The simulator starts and stops each server's beat at random.
 
 ## Measurements
 

@@ -4,7 +4,7 @@
 
 **Cause.** Counts summed the partitions' vectors. An id that is being overwritten has two, and one that moves between two partitions' answers may show none.
 
-**Fix.** A count is a scan in four steps (`server/src/api/match_scan.rs`). The directories watch their writes while the replicas select their matches. The vertices of
+**Fix.** A count is a scan in four steps (`server/src/reads/match_scan.rs`). The directories watch their writes while the replicas select their matches. The vertices of
 the ids that moved are then read for their ids, and those ids are counted as a set. A collection's description sums the directories' entries, which needs format 8.
 
 **Rejected.** Falling back on reading every point whenever something is provisional makes counts time out under any steady writing. A backup's watch and cut keeps

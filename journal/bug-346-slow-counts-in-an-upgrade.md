@@ -6,7 +6,7 @@
 An old server does not even refuse the new call, so each of four tries first waited a second.
 
 **Fix.** The metadata says which servers are old, and they are not asked to scan. They can search, though, and a search follows the points that move or else is partial. So an exact search whose reply
-is full, with fewer than `k` hits, has every match. One with `k` hits splits the range of keys (`server/src/api/match_search.rs`). Each hit is then read and tested.
+is full, with fewer than `k` hits, has every match. One with `k` hits splits the range of keys (`server/src/reads/match_search.rs`). Each hit is then read and tested.
 
 Every such search reads all matches' records, so reading every point is faster if matches are common. It is also the only way if searches stay partial, which was [211](bug-211-made-up-query.md).
 The two therefore take turns at one cursor, and reading keeps its turn for as long as it finds matches faster. With plain equal turns, the last count below took 25 s, of which 4 were the wait.

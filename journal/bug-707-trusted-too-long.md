@@ -3,7 +3,7 @@
 **Found by** a review of the documented limits.
 
 **A drained server.** Trust came from the authority alone, and the metadata did not know who had which certificate. In format 8 each server records its own, and
-`Remove` keeps it. Every server then refuses that public key, as a caller and as a callee, and ends its open connections (`server/src/revocation.rs`). That waits five
+`Remove` keeps it. Every server then refuses that public key, as a caller and as a callee, and ends its open connections (`server/src/net/revocation.rs`). That waits five
 seconds, since the drained server has yet to hear that it may exit.
 
 Equal keys alone would not show that a certificate is shared: half way through a renewal, only the drained server may have the new one, and the others would then be

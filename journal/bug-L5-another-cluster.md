@@ -10,7 +10,7 @@ it a heartbeat, and took the first welcome.
 ## The fix for clients
 A call may carry the header `Trellis-Cluster`, and a server of another cluster refuses it as `unavailable`, which every client
 already takes to mean "not taken; ask another". The check is in the one place that all HTTP and gRPC calls pass
-(`server/src/api/access.rs`). Both clients learn the id from the URLs that they were given, never from an address that they were
+(`server/src/gateway/access.rs`). Both clients learn the id from the URLs that they were given, never from an address that they were
 told of, and send it on every connection, an import's included. If those URLs lead to two clusters they refuse to connect.
 
 An old client sends no id, and is served as before. An old server gives none and ignores the header, so a client of a cluster that is

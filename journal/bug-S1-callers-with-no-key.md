@@ -6,7 +6,7 @@ request budgets, and 40 of 40 keyed upserts were refused. Idle sockets from many
 **Cause.** The [limits](hostile-requests.md) knew one kind of connection. A request was charged to the clients' budgets before it was
 authorised, and only once its task ran, by when HTTP/2 had read a thousand more on each connection.
 
-**Fix.** On a server with TLS a connection is a *stranger* until it shows a key or a server's certificate (`server/src/connections/strangers.rs`).
+**Fix.** On a server with TLS a connection is a *stranger* until it shows a key or a server's certificate (`server/src/gateway/connections/strangers.rs`).
 - Strangers have places of their own, and never take a client's. They are charged to no budget.
 - A stranger's bytes reach the HTTP library a frame at a time, and none do while it has four calls or an unread reply. So what it holds is
   bounded by what was read. The kernel takes only 16 KiB of its replies, and no body of its is read.
@@ -29,10 +29,10 @@ displaces it if it stays there while some hundreds of newer connections arrive. 
 **Hellos from an address that has shown a key,** as behind a NAT or a load balancer, were answered at once, so a flood of them filled the kernel's queue for
 everybody. No client sends the same random bytes twice, so a copy of a recent hello is closed before it is parsed. Hellos that all differ cannot be told from a
 client's. Queueing them in the server was tried, with a credit of 1,024 for each address. But that queue is bounded, and turned away 25 of 48 clients at the
-flood's address, whom the kernel's had only delayed. What is built is in `server/src/connections/handshakes.rs`:
+flood's address, whom the kernel's had only delayed. What is built is in `server/src/gateway/connections/handshakes.rs`:
 
 - Such an address is a *crowd* for 10 s once it opens 64 connections in a quarter of a second. A filter then steers its connections to a second listener on
-  the same port (`server/src/steering.rs`), which is emptied only as fast as its handshakes are answered. So the flood has a kernel's queue of its own, of the
+  the same port (`server/src/net/steering.rs`), which is emptied only as fast as its handshakes are answered. So the flood has a kernel's queue of its own, of the
   same length as before. It takes no more places or descriptors, and nobody is turned away.
 - A read-only key can be shown from thousands of addresses, none of which need be a crowd. So all hellos wait in *lines*, by the keys that their addresses have
   shown. The lines take turns, and the longest gives way. When the table of addresses is full, it forgets those of its longest line.
@@ -89,7 +89,7 @@ of one byte has only one of them in its first 43 bytes, and was closed if that m
 by 2.3 s even from addresses that had shown no key. A hello that is not in one record now waits for a turn first, and the delay was 0.23 s. The
 test is `a_hello_in_many_records_is_not_parsed_before_its_turn`.
 
-**Tests.** `hostile::strangers` in the tests of processes, the tests of strangers and of floods in `server/src/connections/tests.rs`, and that of `steering.rs`.
+**Tests.** `hostile::strangers` in the tests of processes, the tests of strangers and of floods in `server/src/gateway/connections/tests.rs`, and that of `steering.rs`.
 
 ## Cost
 A client's bytes now pass through a scanner that finds where headers end. Its time was not measured. A client with a wrong key and over 64

@@ -8,7 +8,7 @@ a nearly full server still went from 204 MiB to 260 over HTTP, and to 266 over g
 the rest. And the 32 MiB of vectors were held twice, or as about 100 MiB of JSON.
 
 **Fix.**
-- A get holds its vectors once. A reply of over 262,144 floats is printed or encoded 16,384 at a time, as the client reads it (`server/src/api/pieces.rs`).
+- A get holds its vectors once. A reply of over 262,144 floats is printed or encoded 16,384 at a time, as the client reads it (`server/src/gateway/pieces.rs`).
 - A request that is about to allocate over 6 MiB first *claims* it (`Call::claim`): for its body, for parsing that, and for its work. A claim succeeds
   if the process, without its cache and with the other claims, would stay half its slack short of `--memory`. Otherwise free pages are released, and the
   request waits, and is then refused with `overloaded`. The error says what it needs and what there is.

@@ -13,7 +13,7 @@ several keys, each thread is shared out between them (`search/src/shares.rs`, `s
 - Long walks and long rerankings take turns by key. The reads of a key that has few go first.
 - Each key has its own shedder, which sees only its own waits, and sheds only its own searches and writes.
 - Each bound on a thread's searches and batons has a further quarter, for the keys that hold under a sixteenth of it.
-- The tasks that read, parse and answer a key's requests run one after another, and give way after each millisecond (`server/src/connections/turnstile.rs`).
+- The tasks that read, parse and answer a key's requests run one after another, and give way after each millisecond (`server/src/gateway/connections/turnstile.rs`).
   And while several keys' walks wait, they get as long as the sockets have just had, up to 4 ms. Without these two, reading and refusing a flood could keep the
   other key waiting for over a second. Counting reads of sockets was tried first, but one read can end hundreds of costly requests.
 

@@ -59,7 +59,7 @@ be confirmed is abandoned, and the search goes on elsewhere, is partial, or fail
 
 Two earlier signs still end a woken server's leases, and are all that protects it before format 6:
 - *A peer's clock.* If a heartbeat shows that far more time has passed for the peer than here, the server drops all its grants (`Peers::shows_clock_stopped`).
-- *The date.* If it gains 40 ms on the clock, searches use no lease that was asked for before (`server/src/searcher/date_watch.rs`). A date that was merely
+- *The date.* If it gains 40 ms on the clock, searches use no lease that was asked for before (`server/src/search_threads/date_watch.rs`). A date that was merely
   set looks the same, so grantors are asked to answer at once, and searches wait for that, for up to 20 ms.
 
 Neither raised a false alarm under drift, restarts, or stops of up to 1.75 s. While all dates jumped ahead 11 times, all of 13,303 searches were full.

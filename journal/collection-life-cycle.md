@@ -108,5 +108,5 @@ The audit's runs G and H ([docs/audit.md](../docs/audit.md)) had found breaches 
 - A search's 404 or 400 now costs a visit to the control thread, and perhaps a round trip. If the deadline passes first the reply is a 504.
 
 ## Not done
-- The server's half of the rule, in `server/src/api/collections.rs`, is tested with real processes only. The simulator has no API, and imitates it.
+- The server's half of the rule, in `server/src/admin/collections.rs`, is tested with real processes only. The simulator has no API, and imitates it.
 - `force` is not in the simulator, whose servers all come back.

@@ -43,7 +43,7 @@ its core with the gate closed. Three servers of three threads and the load gener
 | **0.3 ms** | **nice 3** | **7.9, 5.8** | **11, 12** |
 | 1 ms | nice 3 | 10.6, not recorded | 16, 20 |
 
-Neither needs a privilege (`server/src/priority.rs`). The price is that searches yield to other programs of the same scheduling group too.
+Neither needs a privilege (`server/src/host/priority.rs`). The price is that searches yield to other programs of the same scheduling group too.
 
 **More search threads than cores** fill the time that others spend at the gate. On the same machine, at 23,000 a second, which was overload:
 

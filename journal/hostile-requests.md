@@ -42,7 +42,7 @@ The planted bug `dropped-between-slices` was caught at seed 50.
 A first version also put a resumed walk behind others with the same deadline, where it lost its state, so none ever finished.
 
 ## Memory
-Every body and every reply passes through `server/src/api/bodies.rs`, and is charged there before it is allocated.
+Every body and every reply passes through `server/src/gateway/bodies.rs`, and is charged there before it is allocated.
 
 - **Reads and writes have a pool each.** With one pool, a reader could hold it all and have every upsert refused.
 - **Each connection has 64 KiB of its own.** Enough connections can fill any pool, however it is divided. The allowance is what
@@ -71,7 +71,7 @@ The peak resident size of a server with `--memory 600MiB`, from `cargo test --te
 ## Sockets
 Time limits alone cannot help, since 1,100 sockets are opened in far less than any fair limit. A limit on their number that refuses
 newcomers is just what the attacker wants. So a newcomer is always taken, and another connection is closed for it
-(`server/src/connections/mod.rs` has the order). The API gets half of the descriptors and accepted peers a quarter.
+(`server/src/gateway/connections/mod.rs` has the order). The API gets half of the descriptors and accepted peers a quarter.
 On a server with TLS, callers that have shown no key have [places of their own](bug-S1-callers-with-no-key.md).
 
 With 1,024 descriptors, one client kept 5,000 unfinished requests open and renewed them as fast as it could. Another, at the same

@@ -16,8 +16,8 @@ use trellis_security::{Identity, Keys};
 use trellis_store::Log;
 use trellis_types::ServerId;
 
-use crate::memory;
-use crate::transport::Transport;
+use crate::host::memory;
+use crate::net::transport::Transport;
 
 const MAX_THREADS: usize = 256;
 const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
@@ -145,7 +145,7 @@ impl Config {
     /// By default the threads get their share of one disk, which other servers on the machine may use too.
     pub(crate) fn read_depth(&self) -> usize {
         const READS_PER_MACHINE: usize = 192;
-        let share = (READS_PER_MACHINE / crate::cores::of_machine()).clamp(3, 64);
+        let share = (READS_PER_MACHINE / crate::host::cores::of_machine()).clamp(3, 64);
         self.read_depth.map_or(share, |depth| depth.get().into())
     }
 

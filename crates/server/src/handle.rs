@@ -19,13 +19,13 @@ use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, ServerId};
 
-use crate::api::Call;
-use crate::inbox::{Caller, ControlInbox, InboxEvent};
-use crate::memory::Memory;
+use crate::control::inbox::{Caller, ControlInbox, InboxEvent};
+use crate::gateway::Call;
+use crate::host::memory::Memory;
+use crate::net::transport::Transport;
 use crate::permits::Permits;
-use crate::searcher::{RecallMonitors, Searchers};
-use crate::slow_log::SlowLogger;
-use crate::transport::Transport;
+use crate::reports::slow_log::SlowLogger;
+use crate::search_threads::{RecallMonitors, Searchers};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a committed metadata change is given to reach every live server. After that it is

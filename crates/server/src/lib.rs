@@ -1,51 +1,35 @@
 //! One Trellis server: the threads and sockets around the state machines that hold its logic.
 //!
+//! A request comes in through `net` and `gateway`, and is carried out by `query`, `reads`, `writes`,
+//! `admin` or `reports`.
+//!
 //! | Threads | File | Work |
 //! |---|---|---|
-//! | the caller's | `listener`, `transport`, `connections` | accepts connections, does their TLS handshakes, and closes slow ones |
-//! | `memory` | `memory` | keeps the memory budget, and maintains the block cache |
+//! | the caller's | `net`, `gateway/connections` | accepts connections, does their TLS handshakes, and closes slow ones |
+//! | `memory` | `host/memory` | keeps the memory budget, and maintains the block cache |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
-//! | `log`, `lookup`, `transfer`, `background`, `plan` | `jobs` | the node's blocking jobs |
-//! | `search-N` | `searcher` | drivers have the API, batons and reads, and share the walks with workers |
+//! | `log`, `lookup`, `transfer`, `background`, `plan` | `control/jobs` | the node's blocking jobs |
+//! | `search-N` | `search_threads` | drivers have the API, batons and reads, and share the walks with workers |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 //! | `backup` | `backup` | this server's part in a backup, while one lasts |
 
-mod api;
+mod admin;
 mod backup;
-mod clock;
 mod config;
-mod connections;
 mod control;
-#[allow(unsafe_code)]
-mod cores;
-mod cpu_times;
-mod expiry;
-mod gate;
+mod gateway;
 mod handle;
+mod host;
 mod import;
-mod inbox;
-mod jobs;
-mod listener;
-mod memory;
-mod pacer;
-mod panics;
+mod net;
 mod peers;
 mod permits;
-#[allow(unsafe_code)]
-mod priority;
-mod refusals;
-mod reservation;
-mod revocation;
-mod searcher;
-#[allow(unsafe_code)]
-mod signals;
-mod slow_log;
-#[allow(unsafe_code)]
-mod steering;
-mod strain;
-mod tick_slots;
-mod transport;
-mod vitals;
+mod query;
+mod reads;
+mod reports;
+mod search_threads;
+mod service;
+mod writes;
 
 use std::sync::Arc;
 
@@ -57,17 +41,21 @@ use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
 use trellis_store::{Disk, RealDisk};
 
-use crate::api::{AllowedHosts, Api};
 pub use crate::config::Config;
-use crate::connections::{Budget, Connections};
 use crate::control::Control;
-use crate::gate::WalkGate;
+use crate::control::inbox::ControlInbox;
+use crate::control::vitals;
+use crate::gateway::connections;
+use crate::gateway::connections::{Budget, Connections};
+use crate::gateway::{AllowedHosts, Api};
 use crate::handle::Handle;
-use crate::inbox::ControlInbox;
-use crate::listener::Listener;
-use crate::memory::MemoryLoan;
-use crate::searcher::Searchers;
-pub use crate::signals::log_fatal_signals;
+use crate::host::memory::MemoryLoan;
+pub use crate::host::signals::log_fatal_signals;
+use crate::host::{clock, cores, memory, panics, signals};
+use crate::net::listener::Listener;
+use crate::net::{expiry, listener, revocation};
+use crate::search_threads::Searchers;
+use crate::search_threads::gate::WalkGate;
 
 /// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its
 /// leaderships. It installs process-wide handlers and leaves threads running, so the process should

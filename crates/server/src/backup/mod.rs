@@ -21,8 +21,8 @@ use trellis_api::{Error, ErrorCode};
 use trellis_backup::Place;
 
 use crate::Handle;
-use crate::api::GrpcResult;
-use crate::priority::Priority;
+use crate::gateway::GrpcResult;
+use crate::host::priority::Priority;
 
 /// How many backups a server coordinates at once, and how many it works for.
 const MAX_BACKUPS: usize = 4;
@@ -69,7 +69,7 @@ impl Backups {
         let (handle, (events, mut queued)) = (self.handle.clone(), mpsc::channel(16));
         let run = move || {
             Priority::Background.assume();
-            crate::cores::roam();
+            crate::host::cores::roam();
             let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let outcome = outcome.map_err(anyhow::Error::from).and_then(|runtime| {
                 place.prepare()?;

@@ -18,8 +18,9 @@ use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PartitionId};
 
 use super::{Events, while_wanted};
-use crate::memory::Claim;
-use crate::{Handle, clock};
+use crate::Handle;
+use crate::host::clock;
+use crate::host::memory::Claim;
 
 /// A watch keeps every record that is removed, so it cannot wait long for its cut.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);

@@ -11,6 +11,7 @@ mod gathering;
 mod importer;
 mod members;
 mod orchestrator;
+mod reservation;
 mod room;
 mod senders;
 mod worker;
@@ -34,7 +35,7 @@ use self::gathering::Gatherings;
 use self::worker::Worker;
 pub use self::worker::pool;
 use crate::Handle;
-use crate::api::GrpcResult;
+use crate::gateway::GrpcResult;
 
 /// The gRPC service. Make one for a server, and clone it.
 pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {

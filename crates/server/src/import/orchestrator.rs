@@ -17,10 +17,10 @@ use trellis_types::ServerId;
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
 use super::importer::RowSample;
+use super::reservation::Reservation;
 use super::senders::Senders;
 use super::{build_failed, members, room, worker};
 use crate::Handle;
-use crate::reservation::Reservation;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the collection is kept from searches while its records are read into the caches.

@@ -21,7 +21,7 @@ use trellis_types::{CollectionId, PointSchema, ServerId};
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
 use super::{build_failed, room};
-use crate::api::Call;
+use crate::gateway::Call;
 use crate::{Handle, MemoryLoan};
 
 /// Import threads run at low priority, so that they hardly slow the searches of other collections.
@@ -74,14 +74,14 @@ pub fn memory_bytes(handle: &Handle) -> usize {
 /// Threads of low priority: about one for each core, but no more than `most`.
 pub fn pool(most: usize) -> Result<ThreadPool> {
     // Two more than the cores, because some are always waiting for the disk or a peer.
-    let threads = *crate::cores::OF_PROCESS + 2;
+    let threads = *crate::host::cores::OF_PROCESS + 2;
     let pool = ThreadPoolBuilder::new()
         .num_threads(threads.min(most))
         .thread_name(|_| "import".into())
         .start_handler(|_| {
             // On Linux this affects only the calling thread. A failure does no harm.
             let _ = rustix::process::nice(NICENESS);
-            crate::cores::roam();
+            crate::host::cores::roam();
         });
     pool.build().map_err(no_thread)
 }
@@ -127,7 +127,7 @@ impl Worker {
         let runtime = driver.handle().clone();
         let (stop, stopped) = oneshot::channel();
         let drive = move || {
-            crate::cores::roam();
+            crate::host::cores::roam();
             drop(driver.block_on(stopped))
         };
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;

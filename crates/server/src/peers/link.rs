@@ -12,8 +12,8 @@ use socket2::{SockRef, TcpKeepalive};
 use super::Socket;
 use super::frame::{self, Decoder};
 use super::queue::SendQueue;
-use crate::refusals;
-use crate::transport::Transport;
+use crate::net::refusals;
+use crate::net::transport::Transport;
 
 /// `TCP_NOTSENT_LOWAT`: how much the kernel may hold that it has yet to send. By default it holds
 /// megabytes, which no heartbeat could overtake.

@@ -26,9 +26,9 @@ use trellis_node::{Channel, Input};
 pub use self::frame::PEER_PREFIX;
 use self::link::{Nonce, PeerLink};
 pub use self::socket::Socket;
-use crate::inbox::{ControlInbox, InboxEvent, WAKE_TOKEN};
-use crate::refusals;
-use crate::transport::Transport;
+use crate::control::inbox::{ControlInbox, InboxEvent, WAKE_TOKEN};
+use crate::net::refusals;
+use crate::net::transport::Transport;
 
 const READ_BYTES: usize = 256 << 10;
 /// The limit on dialled connections, and separately on accepted ones. It allows two for each server

@@ -8,7 +8,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
-use crate::transport::{Stream, Transport};
+use crate::net::transport::{Stream, Transport};
 
 pub struct Socket {
     pub tcp: TcpStream,

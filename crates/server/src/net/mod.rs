@@ -1,0 +1,9 @@
+//! The server's port, and what protects it: listening, TLS and certificates.
+
+pub mod expiry;
+pub mod listener;
+pub mod refusals;
+pub mod revocation;
+#[allow(unsafe_code)]
+mod steering;
+pub mod transport;

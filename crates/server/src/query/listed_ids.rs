@@ -1,0 +1,125 @@
+//! A search among the ids that its filter lists. No column has the ids, but the directory does. So it is
+//! far cheaper to get these points than to look for them in the graph.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::time::timeout_at;
+use trellis_api::{Error, ErrorCode, Result};
+use trellis_replica::{StoredVector, Wanted};
+use trellis_search::{Answer, EngineHit, EngineRequest};
+use trellis_types::PointKey;
+use trellis_types::payload::MAX_REPLY_BYTES;
+use trellis_vector::{Space, narrowed};
+
+use super::hits::Finder;
+use crate::reads::POINTS_PER_READ;
+use crate::reads::paced_filter::PacedFilter;
+use crate::reads::paid_reads::Read;
+
+/// The reads may take this share of the search's time. The rest is for their replies.
+const READING_SHARE: f64 = 0.9;
+/// While a partition is out of reach, one that may be waiting for it is given no longer than this.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The nearest points so far, with their precise distances and their payloads.
+#[derive(Default)]
+struct Nearest {
+    points: Vec<((f64, PointKey), Bytes)>,
+    /// Those beyond this one have been dropped, since the nearer ones have more payloads than a reply.
+    cut_at: Option<(f64, PointKey)>,
+}
+
+impl Nearest {
+    /// Keeps the best `k` at most, and returns the size of their payloads.
+    fn trim(&mut self, k: usize) -> usize {
+        let Self { points, cut_at } = self;
+        points.retain(|(place, _)| cut_at.is_none_or(|cut| *place <= cut));
+        points.sort_by(|(a, _), (b, _)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        points.truncate(k);
+        let mut bytes = 0;
+        let is_over = |(_, payload): &(_, Bytes)| {
+            bytes += payload.len();
+            bytes > MAX_REPLY_BYTES
+        };
+        if let Some(last) = points.iter().position(is_over) {
+            *cut_at = Some(points[last].0);
+            points.truncate(last + 1);
+        }
+        bytes
+    }
+}
+
+impl Finder<'_> {
+    /// Also returns whether hits were left out for the size of their payloads.
+    pub(super) async fn find_among(
+        &mut self,
+        ids: &[PointKey],
+        request: &EngineRequest,
+        space: &Space,
+    ) -> Result<(Answer, bool)> {
+        let (handle, ends_at) = (&self.reads.service.handle, self.ends_at);
+        let metadata = handle.metadata()?;
+        let lost = metadata.partitions_of(request.collection).filter(|&id| metadata.losses(id) > 0);
+        let mut missing = BTreeSet::from_iter(lost);
+        let is_out_of_reach = |partition: &_| {
+            let view = handle.view();
+            let open = view.collections.get(&request.collection);
+            open.is_some_and(|open| open.layout.servers_of(*partition).is_empty())
+        };
+        // Even with no ids a partition must be asked, since only that shows that the collection exists.
+        let mut rest = if ids.is_empty() { &[PointKey::FIRST] } else { ids };
+        // Few payloads are so large that twice as many do not fit in one read.
+        let (mut at_once, began) = (2 * POINTS_PER_READ, Instant::now());
+        let time = ends_at.saturating_duration_since(began).mul_f64(READING_SHARE);
+        let patience =
+            match metadata.partitions_of(request.collection).any(|id| is_out_of_reach(&id)) {
+                true => OUTAGE_PATIENCE.min(time / rest.len().div_ceil(at_once) as u32),
+                false => time,
+            };
+        let (mut nearest, mut partial) = (Nearest::default(), !missing.is_empty());
+        let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
+        while !rest.is_empty() {
+            let (part, later) = rest.split_at(at_once.min(rest.len()));
+            let patience = patience.min(time.saturating_sub(began.elapsed()));
+            let read = self.reads.read(Wanted::PointsWithin(part.into(), patience), self.charge);
+            let Read { points, unanswered } = match timeout_at(ends_at.into(), read).await {
+                Ok(Err(error))
+                    if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ =>
+                {
+                    at_once = POINTS_PER_READ;
+                    continue;
+                }
+                Ok(read) => read?,
+                Err(_) => {
+                    partial = true;
+                    break;
+                }
+            };
+            rest = later;
+            partial |= !unanswered.is_empty();
+            missing.extend(unanswered.into_iter().filter(is_out_of_reach));
+            for StoredVector { id, vector, payload, .. } in points {
+                let Some(matches) = filter.matches(id, &payload).await else {
+                    (partial, rest) = (true, &[]);
+                    break;
+                };
+                if matches && !self.collector.excluded.contains(&id) {
+                    let stored =
+                        space.restore(&vector).map_err(|bad| Error::internal(bad.to_string()))?;
+                    let precise = space.precise_distance(&request.vector, &stored);
+                    nearest.points.push(((precise, id), self.collector.needed(payload)?));
+                }
+            }
+            self.charge.resize(self.collector.memory_bytes() + nearest.trim(request.k))?;
+        }
+        let split = |((precise, id), payload)| {
+            (EngineHit { id, distance: narrowed(precise), payload: None }, (id, 0, payload))
+        };
+        let (hits, payloads) = nearest.points.into_iter().map(split).unzip();
+        let missing_partitions = missing.into_iter().collect();
+        let answer = Answer { hits, payloads, partial, missing_partitions, ..Answer::default() };
+        Ok((answer, nearest.cut_at.is_some()))
+    }
+}

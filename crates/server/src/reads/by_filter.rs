@@ -1,0 +1,140 @@
+//! Scrolling through the points that match a filter, counting them, and editing or deleting them.
+
+use trellis_api::{
+    ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest, limits,
+};
+use trellis_replica::Edit;
+use trellis_types::format::FormatVersion;
+
+use super::matches::Matches;
+use super::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
+use crate::gateway::call::Call;
+use crate::reports::counts::Traffic;
+use crate::service::Service;
+use crate::writes::edits::Editor;
+
+/// Keeps a page under gRPC's usual limit of 4 MB.
+const MAX_PAGE_BYTES: usize = 3 << 20;
+
+impl Service {
+    pub async fn scroll(
+        &self,
+        call: &Call,
+        name: &str,
+        request: ScrollRequest,
+    ) -> Result<PointPage> {
+        let ScrollRequest { filter, from, limit, deadline_ms } = request;
+        self.scroll_matches(call, name, &filter, from, limit, deadline_ms).await
+    }
+
+    pub async fn scroll_matches(
+        &self,
+        call: &Call,
+        name: &str,
+        filter: &dyn GivenFilter,
+        from: Option<Id>,
+        limit: Option<u32>,
+        deadline_ms: Option<u32>,
+    ) -> Result<PointPage> {
+        let limit = limit.unwrap_or(limits::DEFAULT_PAGE_POINTS) as usize;
+        limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
+        let mut matches =
+            Matches::of((self, call), name, filter, from.as_ref(), deadline_ms).await?;
+        let (first, id_type) = (matches.cursor(), matches.id_type);
+        let (mut points, mut bytes, mut held) = (Vec::new(), 0, 0);
+        let next = 'page: loop {
+            if points.len() == limit || matches.cursor().is_none() {
+                break matches.cursor();
+            }
+            let found = match matches.next_points(limit - points.len()).await {
+                Err(error)
+                    if error.code == ErrorCode::DeadlineExceeded && matches.cursor() != first =>
+                {
+                    break matches.cursor();
+                }
+                found => found?,
+            };
+            for point in found {
+                bytes += size_of_val(&point.vector[..]) + point.payload.len();
+                if bytes > MAX_PAGE_BYTES {
+                    break 'page Some(point.id);
+                }
+                held += BYTES_PER_ID
+                    + BYTES_PER_FLOAT * point.vector.len()
+                    + PAYLOAD_COPIES * point.payload.len();
+                points.push(stored_point(point, id_type)?);
+            }
+            matches.hold(held)?;
+        };
+        matches.hold(held)?;
+        call.keep(matches.into_charge());
+        Ok(PointPage { points, next: next.map(|key| cursor_at(key, id_type)) })
+    }
+
+    pub async fn count(
+        &self,
+        call: &Call,
+        name: &str,
+        request: FilterRequest,
+    ) -> Result<PointCount> {
+        self.count_matches(call, name, &request.filter, request.deadline_ms).await
+    }
+
+    pub async fn count_matches(
+        &self,
+        call: &Call,
+        name: &str,
+        filter: &dyn GivenFilter,
+        deadline_ms: Option<u32>,
+    ) -> Result<PointCount> {
+        let mut matches = Matches::of((self, call), name, filter, None, deadline_ms).await?;
+        if let Some(count) = matches.count_quickly().await? {
+            return Ok(PointCount { count });
+        }
+        let mut count = 0;
+        while matches.cursor().is_some() {
+            count += matches.next_keys().await?.len() as u64;
+        }
+        Ok(PointCount { count })
+    }
+
+    pub async fn delete_by_filter(
+        &self,
+        call: &Call,
+        name: &str,
+        request: FilterRequest,
+    ) -> Result<PointCount> {
+        self.edit_by_filter(call, name, &request.filter, request.deadline_ms, Edit::Delete).await
+    }
+
+    /// Edits the matches, each only if it still matches when its edit commits, and counts those.
+    pub async fn edit_by_filter(
+        &self,
+        call: &Call,
+        name: &str,
+        filter: &dyn GivenFilter,
+        deadline_ms: Option<u32>,
+        edit: Edit,
+    ) -> Result<PointCount> {
+        // How many points would have been written is unknown, so such a failure counts as one.
+        let count_unwritten = |error: &_| self.count_failed(name, Traffic::Writes, 1, error);
+        let mut matches = Matches::of((self, call), name, filter, None, deadline_ms)
+            .await
+            .inspect_err(count_unwritten)?;
+        filter.check_for_write()?;
+        let filter = filter.parse(FormatVersion::NEWEST, matches.id_type)?.map(Into::into);
+        if edit == Edit::Delete {
+            matches.expect_deletion();
+        }
+        let collection = matches.collection;
+        let mut editor = Editor { service: self, call, name, collection, edit, filter, count: 0 };
+        while matches.cursor().is_some() {
+            let edited = async {
+                editor.edit(matches.next_keys().await.inspect_err(count_unwritten)?).await
+            }
+            .await;
+            edited.map_err(|error| editor.failure(error))?;
+        }
+        Ok(PointCount { count: editor.count })
+    }
+}

@@ -1,0 +1,203 @@
+//! Counts or lists a filter's matches in the columns of one replica of each partition.
+//!
+//! The partitions are looked at in no one moment, so a point that moves meanwhile may be seen twice or not
+//! at all. But its directory knows of it. So every server takes each of these steps before any takes the next:
+//!
+//! 1. *Begin* to watch the directories' writes.
+//! 2. *Select* the vertices that may match.
+//! 3. Report the *moves*: the ids whose vertices have changed, and those vertices.
+//! 4. *Finish*: count the other matches, and read the ids of these. A listing reads every match's id.
+//!
+//! The caller gets each moved id that no server has named, and puts the filter to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use tokio::time::timeout;
+use trellis_api::proto::scan_step::{Begin, Finish, Step};
+use trellis_api::proto::{Empty, ScanReply, ScanStep};
+use trellis_api::{Error, Result};
+use trellis_filter::Filter;
+use trellis_types::format::FormatVersion;
+use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
+use trellis_types::{CollectionId, PointKey, ServerId, format};
+
+use super::replica_scan::{self, failure, pack_keys, unpack_keys};
+use crate::gateway::call::Call;
+use crate::service::Service;
+
+/// A listing gives at most so many keys.
+const MOST_KEYS: usize = 20_000;
+/// The memory for a key in a reply and in a set.
+const BYTES_PER_KEY: usize = 64;
+const TRIES: usize = 4;
+/// How often a server that is reading is checked for being down.
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sought {
+    Count,
+    KeysFrom(PointKey),
+}
+
+#[derive(Default)]
+pub struct Scanned {
+    /// How many match beside `keys`.
+    pub unnamed: u64,
+    pub keys: BTreeSet<PointKey>,
+    /// The ids that may match too.
+    pub moved: Vec<PointKey>,
+    /// Where the keys begin that a listing had no room for.
+    pub rest: Option<PointKey>,
+}
+
+struct Part {
+    server: ServerId,
+    steps: UnboundedSender<ScanStep>,
+    replies: BoxStream<'static, Result<ScanReply>>,
+}
+
+impl Service {
+    /// `None` if the replicas cannot tell, as when their servers are of an older version.
+    pub async fn scan_matches(
+        &self,
+        call: &Call,
+        (id, filter): (CollectionId, &Filter),
+        wanted: Sought,
+    ) -> Result<Option<Scanned>> {
+        // An older server would not refuse, but keep silent. It counts as having failed every try.
+        let metadata = self.handle.metadata()?;
+        let is_old = |id: &ServerId| {
+            let listed = metadata.servers.get(id);
+            listed.is_some_and(|server| *server.build.formats.end() < FormatVersion::PRECONDITIONS)
+        };
+        let mut failed =
+            Vec::from_iter(metadata.servers.keys().copied().filter(is_old)).repeat(TRIES);
+        for _ in 0..TRIES {
+            let parts = self.share_out(call, (id, filter), wanted, &failed)?;
+            let can_scan = |parts: &Vec<Part>| !parts.iter().any(|part| is_old(&part.server));
+            let Some(parts) = parts.filter(can_scan) else { break };
+            match self.run_scan(parts, wanted).await {
+                Ok(scanned) => {
+                    let keys = scanned.keys.len() + scanned.moved.len();
+                    call.new_charge().resize(keys * BYTES_PER_KEY)?;
+                    return Ok(Some(scanned));
+                }
+                Err(server) => failed.push(server),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives each partition to a likely voter that has failed the least, and sends the first step. The
+    /// placement says only who should vote, so a replica that has no vote refuses.
+    fn share_out(
+        &self,
+        call: &Call,
+        (id, filter): (CollectionId, &Filter),
+        wanted: Sought,
+        failed: &[ServerId],
+    ) -> Result<Option<Vec<Part>>> {
+        let (view, metadata, me) = (self.handle.view(), self.handle.metadata()?, self.handle.id()?);
+        let Some(layout) = view.collections.get(&id).map(|open| &open.layout) else {
+            return Ok(None);
+        };
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        for partition in layout.partitions_in_use() {
+            let non_voters = metadata.non_voters(partition.id);
+            let mut likely = partition.servers.clone();
+            likely.retain(|server| !non_voters.contains(server));
+            // Searches go to read replicas alone while all voters are cold.
+            if likely.is_empty() && !partition.servers.is_empty() {
+                likely = metadata.placement(partition.id).to_vec();
+            }
+            let failures = |server| failed.iter().filter(|&other| other == server).count();
+            let Some(&server) =
+                likely.iter().min_by_key(|&server| (failures(server), *server != me))
+            else {
+                return Err(Error::unavailable(format!(
+                    "partition {} is out of reach; try again when its servers are back",
+                    partition.id
+                )));
+            };
+            shares.entry(server).or_default().push(partition.id.0);
+        }
+        let api_view = self.handle.api_view()?;
+        let (transport, generation) =
+            (&self.handle.transport, layout.version.searched_generation());
+        let part = |(server, partitions)| {
+            let (steps, sent) = unbounded();
+            let (filter, is_count) = (format::encode(filter).into(), wanted == Sought::Count);
+            let begin = Begin { collection: id.0, generation, partitions, filter, is_count };
+            steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
+            if server == me {
+                let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
+                return Some(Part { server, steps, replies });
+            }
+            let url = transport.url(api_view.endpoint_of(server)?);
+            let mut client = self.peers.client(transport, &url)?;
+            let opened = async move {
+                Ok::<_, tonic::Status>(client.scan_replicas(sent).await?.into_inner())
+            };
+            let replies = opened.try_flatten_stream().map_err(failure).boxed();
+            Some(Part { server, steps, replies })
+        };
+        Ok(shares.into_iter().map(part).collect())
+    }
+
+    /// The error is the server that failed.
+    async fn run_scan(&self, mut parts: Vec<Part>, wanted: Sought) -> Result<Scanned, ServerId> {
+        self.take_step(&mut parts, None, LEASE).await?;
+        self.take_step(&mut parts, Some(Step::Select(Empty {})), 2 * REQUEST_TIMEOUT).await?;
+        let moves = Some(Step::Moves(Empty {}));
+        let moves = self.take_step(&mut parts, moves, 2 * REQUEST_TIMEOUT).await?;
+        let first = if let Sought::KeysFrom(first) = wanted { first } else { PointKey::FIRST };
+        let addresses = moves.iter().flat_map(|reply| &reply.addresses).copied().collect();
+        let finish =
+            Finish { addresses, first_key: pack_keys([first]), most_keys: MOST_KEYS as u32 };
+        let mut scanned = Scanned::default();
+        for reply in self.take_step(&mut parts, Some(Step::Finish(finish)), Duration::MAX).await? {
+            scanned.unnamed += reply.count;
+            scanned.keys.extend(unpack_keys(&reply.keys));
+            // A server that gave the most may have more after its last.
+            if let Some(&cut) = scanned.keys.iter().nth(MOST_KEYS - 1)
+                && wanted != Sought::Count
+            {
+                scanned.keys.split_off(scanned.rest.insert(cut));
+            }
+            scanned.keys.retain(|&key| scanned.rest.is_none_or(|rest| key < rest));
+        }
+        let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
+        let is_due =
+            |key: &&PointKey| **key >= first && scanned.rest.is_none_or(|rest| **key < rest);
+        scanned.moved = moved.difference(&scanned.keys).filter(is_due).copied().collect();
+        Ok(scanned)
+    }
+
+    async fn take_step(
+        &self,
+        parts: &mut [Part],
+        step: Option<Step>,
+        patience: Duration,
+    ) -> Result<Vec<ScanReply>, ServerId> {
+        let step = &step;
+        let replies = parts.iter_mut().map(|Part { server, steps, replies }| async move {
+            if step.is_some() {
+                steps.unbounded_send(ScanStep { step: step.clone() }).map_err(|_| *server)?;
+            }
+            let mut waited = Duration::ZERO;
+            while waited < patience && self.handle.view().loads.contains_key(server) {
+                match timeout(CHECK_PERIOD, replies.next()).await {
+                    Ok(reply) => return reply.and_then(Result::ok).ok_or(*server),
+                    Err(_) => waited += CHECK_PERIOD,
+                }
+            }
+            Err(*server)
+        });
+        try_join_all(replies).await
+    }
+}

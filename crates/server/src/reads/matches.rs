@@ -1,0 +1,269 @@
+//! Finds the points that match a filter, in the order of their keys.
+//!
+//! Columns know which vertices match, and directories know the order of keys, but nothing knows both. So:
+//!
+//! - While matches are common, the directories list every key, and each point is read and tested.
+//! - Otherwise a [scan](super::match_scan) reads the id of every match, and gives the least.
+//! - If older servers cannot scan, [searches](super::match_search) let the listing skip to the matches.
+
+use std::collections::VecDeque;
+use std::future::ready;
+use std::time::Instant;
+
+use tokio::time::timeout_at;
+use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time};
+use trellis_cluster::CollectionMetadata;
+use trellis_filter::Filter;
+use trellis_node::{Operation, WritePathReply};
+use trellis_replica::{IdPage, StoredVector, Wanted};
+use trellis_types::format::FormatVersion;
+use trellis_types::{CollectionId, IdType, PointKey};
+
+use super::match_scan::{Scanned, Sought};
+use super::match_search::MatchSearch;
+use super::paced_filter::PacedFilter;
+use super::paid_reads::PaidReads;
+use super::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
+use crate::gateway::call::Call;
+use crate::gateway::connections::Charge;
+use crate::query::search::late_lookup;
+use crate::service::Service;
+
+/// A listing may read this many points, and as many more for each match, before it gives way to a scan.
+const FIRST_READS: usize = 3 * POINTS_PER_READ;
+const READS_PER_MATCH: usize = 100;
+/// The most keys that a caller is given at a time.
+const KEYS_AT_ONCE: usize = 1000;
+
+pub struct Matches<'a> {
+    service: &'a Service,
+    call: &'a Call,
+    pub collection: CollectionId,
+    pub id_type: IdType,
+    dim: usize,
+    filter: Option<Filter>,
+    ends_at: Instant,
+    method: Method,
+    /// The next keys that may match, and where those after them begin.
+    queue: VecDeque<PointKey>,
+    rest: Option<PointKey>,
+    search: Option<MatchSearch>,
+    /// Whether the queue came from that.
+    is_searched: bool,
+    /// For the points of the last read, and for the bytes that the caller holds.
+    charge: Charge,
+    held_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Method {
+    /// A listing, for as long as it finds enough matches.
+    Trial {
+        reads_left: usize,
+    },
+    Scan,
+    Listing,
+}
+
+impl<'a> Matches<'a> {
+    pub async fn of(
+        (service, call): (&'a Service, &'a Call),
+        name: &str,
+        given: &dyn GivenFilter,
+        from: Option<&Id>,
+        deadline_ms: Option<u32>,
+    ) -> Result<Self> {
+        let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
+        let check = |stored: &CollectionMetadata| {
+            let id_type = stored.point_schema.id_type;
+            let first = first_key(from, id_type)?;
+            Ok((stored.schema.dim, id_type, given.parse(FormatVersion::NEWEST, id_type)?, first))
+        };
+        let found = service.resolve(name, 1, |stored| ready(check(stored)));
+        let (collection, (dim, id_type, filter, first)) =
+            timeout_at(ends_at.into(), found).await.map_err(|_| late_lookup())??;
+        let metadata = service.handle.metadata()?;
+        if metadata.partitions_of(collection).any(|id| metadata.losses(id) > 0) {
+            return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));
+        }
+        if metadata.format() < FormatVersion::PRECONDITIONS
+            && filter.as_ref().is_some_and(Filter::has_large_integers)
+        {
+            return Err(Error::invalid(
+                "older servers round numbers from 2^63 to 2^64, so finalize the upgrade first",
+            ));
+        }
+        let filter = given.parse(metadata.format(), id_type)?;
+        let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
+            None => (Method::Listing, Vec::new(), Some(first)),
+            Some(None) => (Method::Trial { reads_left: FIRST_READS }, Vec::new(), Some(first)),
+            // Even with no ids a partition must be asked, since only that shows that the collection exists.
+            Some(Some(ids)) => {
+                let later = ids.into_iter().filter(|&id| id > first);
+                (Method::Listing, [first].into_iter().chain(later).collect(), None)
+            }
+        };
+        let queue = queue.into();
+        Ok(Self {
+            service,
+            call,
+            collection,
+            id_type,
+            dim,
+            filter,
+            ends_at,
+            method,
+            queue,
+            rest,
+            search: None,
+            is_searched: false,
+            charge: call.new_charge(),
+            held_bytes: 0,
+        })
+    }
+
+    /// The caller needs every match, and no point's contents.
+    pub fn expect_deletion(&mut self) {
+        if self.method != Method::Listing {
+            self.method = Method::Scan;
+        }
+    }
+
+    /// How many match, if a scan can tell.
+    pub async fn count_quickly(&mut self) -> Result<Option<u64>> {
+        if self.filter.is_some() && self.method == Method::Listing {
+            return Ok(None);
+        }
+        let scanned = self.scan(Sought::Count).await?;
+        Ok(scanned.map(|scanned| scanned.unnamed + scanned.keys.len() as u64))
+    }
+
+    /// The least key that is still to come.
+    pub fn cursor(&self) -> Option<PointKey> {
+        self.queue.front().copied().or(self.rest)
+    }
+
+    /// The next few matches. There may be none, even if [`Self::cursor`] shows that more are to come.
+    pub async fn next_points(&mut self, most: usize) -> Result<Vec<StoredVector>> {
+        self.refill().await?;
+        let count = if self.has_only_matches() { most } else { usize::MAX }.min(POINTS_PER_READ);
+        let mut found = self.read_matches(self.queue.iter().take(count).copied().collect()).await?;
+        let unwanted = found.drain(most.min(found.len())..).next();
+        let done = unwanted.map_or(count, |next| self.queue.partition_point(|&key| key < next.id));
+        let done = self.queue.drain(..done.min(self.queue.len())).len();
+        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched) {
+            search.credit(found.len());
+        }
+        if let Method::Trial { reads_left } = &mut self.method {
+            *reads_left = (*reads_left + READS_PER_MATCH * found.len()).saturating_sub(done);
+            *reads_left = (*reads_left).min(READS_PER_MATCH * POINTS_PER_READ);
+            if *reads_left == 0 {
+                (self.method, self.rest) = (Method::Scan, self.cursor());
+                self.queue.clear();
+            }
+        }
+        Ok(found)
+    }
+
+    /// The same for a caller that needs only keys, which saves reading the points.
+    pub async fn next_keys(&mut self) -> Result<Vec<PointKey>> {
+        self.refill().await?;
+        if self.has_only_matches() {
+            return Ok(self.queue.drain(..self.queue.len().min(KEYS_AT_ONCE)).collect());
+        }
+        let keys = self.next_points(usize::MAX).await?.iter().map(|point| point.id).collect();
+        self.hold(self.held_bytes).map(|()| keys)
+    }
+
+    fn has_only_matches(&self) -> bool {
+        self.method == Method::Scan || self.filter.is_none()
+    }
+
+    async fn refill(&mut self) -> Result<()> {
+        let Some(first) = self.cursor() else { return Ok(()) };
+        if self.method == Method::Scan
+            && self.queue.is_empty()
+            && let Some(Scanned { keys, rest, .. }) = self.scan(Sought::KeysFrom(first)).await?
+        {
+            (self.queue, self.rest) = (keys.into_iter().collect(), rest);
+            return Ok(());
+        }
+        self.is_searched &= !self.queue.is_empty();
+        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched)
+            && let Some((keys, rest)) = search.keys_from(self.call, first, self.ends_at).await
+        {
+            (self.queue, self.rest, self.is_searched) = (keys.into(), rest, true);
+        } else if self.queue.is_empty() {
+            let page = self.list(first).await?;
+            (self.queue, self.rest) = (page.ids.into_iter().collect(), page.next);
+        }
+        Ok(())
+    }
+
+    /// Scans the replicas, and adds the moved points that match. If they cannot tell, only listing is left.
+    async fn scan(&mut self, wanted: Sought) -> Result<Option<Scanned>> {
+        let every_point = Filter::default();
+        let filter = self.filter.as_ref().unwrap_or(&every_point);
+        let scan = self.service.scan_matches(self.call, (self.collection, filter), wanted);
+        let Some(mut scanned) =
+            timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??
+        else {
+            self.method = Method::Listing;
+            if self.service.handle.metadata()?.format() < FormatVersion::PRECONDITIONS {
+                let search = |filter| MatchSearch::new(self.collection, filter, self.dim);
+                self.search = filter.widened_for_format_7().map(search);
+            }
+            return Ok(None);
+        };
+        for part in scanned.moved.chunks(POINTS_PER_READ) {
+            let found = self.read_matches(part.to_vec()).await?;
+            scanned.keys.extend(found.iter().map(|point| point.id));
+        }
+        self.hold(self.held_bytes).map(|()| Some(scanned))
+    }
+
+    async fn list(&self, first: PointKey) -> Result<IdPage> {
+        match self.operate(Operation::List(first)).await? {
+            WritePathReply::Listed(page) if !page.is_partial => Ok(page),
+            _ => Err(Error::invalid(format!("the collection {LOST_A_PARTITION}"))),
+        }
+    }
+
+    /// Charges for all that the caller has kept of the points so far. The next read adds to that.
+    pub fn hold(&mut self, bytes: usize) -> Result<()> {
+        self.held_bytes = bytes;
+        self.charge.resize(bytes)
+    }
+
+    pub fn into_charge(self) -> Charge {
+        self.charge
+    }
+
+    async fn read_matches(&mut self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
+        let Self { service, call, collection, ends_at, .. } = *self;
+        let bytes_per_point = bytes_to_read(self.dim);
+        let reads = PaidReads { service, call, collection, bytes_per_point, pay_by: ends_at };
+        self.charge.resize(self.held_bytes)?;
+        let read = reads.read(Wanted::Points(keys), &mut self.charge);
+        let found = timeout_at(ends_at.into(), read).await.map_err(|_| late())??.points;
+        let (mut filter, mut kept) =
+            (PacedFilter::new(self.filter.as_ref(), self.ends_at), Vec::new());
+        for point in found {
+            if filter.matches(point.id, &point.payload).await.ok_or_else(late)? {
+                kept.push(point);
+            }
+        }
+        Ok(kept)
+    }
+
+    async fn operate(&self, operation: Operation) -> Result<WritePathReply> {
+        let reply = self.service.handle.operate(self.collection, operation);
+        timeout_at(self.ends_at.into(), reply).await.map_err(|_| late())?
+    }
+}
+
+fn late() -> Error {
+    Error::timed_out(
+        "not all matches were found in time; raise the deadline, or declare the filter's fields",
+    )
+}

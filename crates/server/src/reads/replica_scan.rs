@@ -1,0 +1,232 @@
+//! One server's part in a [scan of matches](super::match_scan): the steps that it takes on its replicas.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use tokio::time::sleep;
+use trellis_api::proto::scan_step::{Begin, Finish, Step};
+use trellis_api::proto::{ScanReply, ScanStep};
+use trellis_api::{Error, Result};
+use trellis_filter::Filter;
+use trellis_store::{Naming, SharedIndex, SlabMatches, WriteWatch};
+use trellis_types::timing::REQUEST_TIMEOUT;
+use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
+
+use crate::backup::catch_up;
+use crate::gateway::call::Call;
+use crate::handle::Handle;
+
+/// A scan keeps a thread, which other calls need too, for about this long at a time.
+const SLICE: Duration = Duration::from_millis(20);
+const POLL: Duration = Duration::from_millis(2);
+
+struct ReplicaScan {
+    filter: Arc<Filter>,
+    generation: u32,
+    is_count: bool,
+    replicas: Vec<Arc<SharedIndex>>,
+    watches: Vec<Arc<WriteWatch>>,
+    slabs: VecDeque<SlabMatches>,
+}
+
+/// Replies to each step, until one fails.
+pub fn serve(
+    handle: Arc<Handle>,
+    call: Call,
+    steps: impl Stream<Item = ScanStep> + Send + 'static,
+) -> BoxStream<'static, Result<ScanReply>> {
+    let next = |(handle, call, mut steps, mut scan): (
+        Arc<Handle>,
+        Call,
+        BoxStream<'static, _>,
+        _,
+    )| async move {
+        let Some(ScanStep { step }) = steps.next().await else { return Ok(None) };
+        let reply = match (step, &mut scan) {
+            (Some(Step::Begin(begin)), None) => {
+                scan = Some(ReplicaScan::begin(&handle, begin)?);
+                ScanReply::default()
+            }
+            (Some(Step::Select(_)), Some(scan)) => scan.select(&call).await?,
+            (Some(Step::Moves(_)), Some(scan)) => scan.moves().await?,
+            (Some(Step::Finish(finish)), Some(scan)) => scan.finish(&handle, &call, finish).await?,
+            _ => return Err(Error::invalid("a scan's steps are out of order")),
+        };
+        Ok(Some((reply, (handle, call, steps, scan))))
+    };
+    stream::try_unfold((handle, call, steps.boxed(), None), next).boxed()
+}
+
+impl ReplicaScan {
+    fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
+        let Begin { collection, generation, partitions, filter, is_count } = begin;
+        let (id, view) = (CollectionId(collection), handle.view());
+        let absent = || Error::unavailable("this server lacks a replica");
+        let open = view.collections.get(&id).ok_or_else(absent)?;
+        let filter =
+            Arc::new(format::decode(&filter).map_err(|bad| Error::invalid(bad.to_string()))?);
+        let replicas = partitions.iter().map(|&id| open.local.get(&PartitionId(id)).cloned());
+        let replicas: Vec<_> = replicas.collect::<Option<_>>().ok_or_else(absent)?;
+        if replicas.iter().any(|replica| replica.applied() == u64::MAX) {
+            return Err(Error::unavailable("a sealed collection may have two vectors of an id"));
+        }
+        let watches = replicas.iter().map(|replica| replica.directory_writes.watch()).collect();
+        Ok(Self { filter, generation, is_count, replicas, watches, slabs: VecDeque::new() })
+    }
+
+    async fn select(&mut self, call: &Call) -> Result<ScanReply> {
+        catch_up(&self.replicas).await.map_err(failure)?;
+        let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
+        call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
+        for replica in &self.replicas {
+            let mut ids =
+                VecDeque::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
+            while !ids.is_empty() {
+                let (replica, filter) = (replica.clone(), self.filter.clone());
+                let slice = move || {
+                    let (is_over, mut slabs) = (begin_slice(), Vec::new());
+                    while let Some(id) = ids.pop_front_if(|_| !is_over()) {
+                        slabs.extend(SlabMatches::of(&replica, id, &filter));
+                    }
+                    (ids, slabs)
+                };
+                let slabs;
+                (ids, slabs) = call.offload(slice).await?;
+                self.slabs.extend(slabs);
+            }
+        }
+        Ok(ScanReply::default())
+    }
+
+    /// The ids that these directories have moved, and for a count all of their vertices.
+    async fn moves(&self) -> Result<ScanReply> {
+        catch_up(&self.replicas).await.map_err(failure)?;
+        let (mut ids, mut reply) = (BTreeSet::new(), ScanReply::default());
+        await_intents(&self.replicas).await?;
+        for (replica, watch) in self.replicas.iter().zip(&self.watches) {
+            let unfinished = replica.directory_writes.await_unfinished(watch);
+            ids.extend(unfinished.into_iter().filter(|_| !self.is_count));
+            let index = replica.read();
+            if index.generation > self.generation {
+                return Err(Error::unavailable("the collection has new partitions"));
+            }
+        }
+        for watch in &self.watches {
+            // Only then is the new vertex's address known.
+            wait_until(|| !self.is_count || !watch.is_waiting()).await?;
+            let moves = watch.moves();
+            for write in moves.ok_or_else(|| Error::unavailable("too many points have moved"))? {
+                ids.insert(write.id);
+                let vertices = write.old.into_iter().chain(write.new).filter(|_| self.is_count);
+                reply.addresses.extend(vertices.map(pack_address));
+            }
+        }
+        Ok(ScanReply { keys: pack_keys(ids), ..reply })
+    }
+
+    async fn finish(&mut self, handle: &Handle, call: &Call, finish: Finish) -> Result<ScanReply> {
+        self.watches.clear();
+        let Finish { addresses, first_key, most_keys } = finish;
+        let naming = Arc::new(match self.is_count {
+            true => Naming::At(addresses.into_iter().map(unpack_address).collect()),
+            false => Naming::All,
+        });
+        let first = unpack_keys(&first_key).next().unwrap_or(PointKey::FIRST);
+        let (mut count, mut keys) = (0, BTreeSet::new());
+        while !self.slabs.is_empty() {
+            let (mut slabs, naming) = (std::mem::take(&mut self.slabs), naming.clone());
+            let (filter, cache) = (self.filter.clone(), handle.memory.cache.clone());
+            let slice = move || {
+                let (is_over, mut tallies) = (begin_slice(), Vec::new());
+                while let Some(slab) = slabs.front_mut().filter(|_| !is_over()) {
+                    tallies.push(slab.tally(&filter, &naming, &cache, &is_over));
+                    slabs.pop_front_if(|slab| slab.is_tallied());
+                }
+                (slabs, tallies)
+            };
+            let tallies;
+            (self.slabs, tallies) = call.offload(slice).await?;
+            for tally in tallies {
+                let tally = tally.map_err(failure)?;
+                count += tally.unnamed;
+                keys.extend(tally.named.into_iter().filter(|&key| key >= first));
+                while !self.is_count && keys.len() > most_keys as usize {
+                    keys.pop_last();
+                }
+            }
+        }
+        Ok(ScanReply { count, keys: pack_keys(keys), addresses: Vec::new() })
+    }
+}
+
+/// Waits until the directories know of every write whose first step has been sent. That needs its intent
+/// on every voter's disk, but not applied there.
+async fn await_intents(replicas: &[Arc<SharedIndex>]) -> Result<()> {
+    let logs = replicas.iter().map(|replica| &replica.directory_writes);
+    for (writes, log) in Vec::from_iter(logs.map(|writes| (writes, writes.log()))) {
+        if !log.votes {
+            return Err(Error::unavailable("this replica has no vote"));
+        }
+        wait_until(|| writes.log().applied >= log.last.min(writes.log().last)).await?;
+    }
+    Ok(())
+}
+
+/// Returns a test of whether a [`SLICE`] has passed.
+fn begin_slice() -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() >= SLICE
+}
+
+async fn wait_until(is_so: impl Fn() -> bool) -> Result<()> {
+    let ends_at = Instant::now() + REQUEST_TIMEOUT;
+    while !is_so() {
+        if Instant::now() > ends_at {
+            return Err(Error::unavailable("a write is stalled"));
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
+pub fn failure(cause: impl ToString) -> Error {
+    Error::unavailable(cause.to_string())
+}
+
+fn pack_address(Address { cell, slot }: Address) -> u64 {
+    u64::from(cell.0) << 32 | u64::from(slot)
+}
+
+fn unpack_address(bits: u64) -> Address {
+    Address { cell: CellId((bits >> 32) as u32), slot: bits as u32 }
+}
+
+pub fn pack_keys(keys: impl IntoIterator<Item = PointKey>) -> Bytes {
+    keys.into_iter().flat_map(|key| key.bits().to_le_bytes()).collect()
+}
+
+pub fn unpack_keys(bytes: &[u8]) -> impl Iterator<Item = PointKey> {
+    bytes.as_chunks().0.iter().map(|&bits| PointKey::from_bits(u128::from_le_bytes(bits)))
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_graph::Graph;
+    use trellis_store::{LogSpan, VectorIndex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replica_without_a_vote_cannot_tell_which_ids_are_moving() {
+        let schema = trellis_api::CollectionSettings::new(2).schema();
+        let replicas = [Arc::new(SharedIndex::new(VectorIndex::new(schema, Graph::new(2, 4))))];
+        for votes in [false, true] {
+            replicas[0].directory_writes.set_log(LogSpan { applied: 7, last: 7, votes });
+            assert_eq!(await_intents(&replicas).await.is_ok(), votes);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Measures where the time of each client's search goes while it is with one search thread.
+//!
+//! That time is a *span*, as in distributed tracing. The coordinator's span is the whole search,
+//! and a later holder's is one visit. Nothing about spans travels in the baton: each server logs
+//! its own slow ones, and a reader joins them by ticket. See journal/slow-log.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use trellis_api::{SearchParts, Span};
+use trellis_search::{Answer, SearchError, SearchTicket, ThreadId};
+use trellis_types::Moment;
+
+use crate::reports::slow_log::SlowLogger;
+
+const SLOW_SEARCH: Duration = Duration::from_millis(10);
+/// Lower than [`SLOW_SEARCH`], because a few visits of this length add up to a slow search.
+const SLOW_VISIT: Duration = Duration::from_millis(2);
+/// The engine drops a baton silently once its search is over, so a visit's span may never end. One
+/// that has been in the same part for this long is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// The fields of [`SearchParts`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Queue,
+    Gate,
+    Walk,
+    Disk,
+    HandOff,
+}
+
+/// A time for each [`Part`].
+#[derive(Clone, Copy, Default)]
+pub struct PartTimes([Duration; 5]);
+
+impl PartTimes {
+    pub fn plus(self, other: Self) -> Self {
+        Self(std::array::from_fn(|part| self.0[part] + other.0[part]))
+    }
+
+    pub fn in_ms(self) -> SearchParts {
+        let [queue_ms, gate_ms, walk_ms, disk_ms, handoff_ms] =
+            self.0.map(|time| time.as_secs_f64() * 1e3);
+        SearchParts { queue_ms, gate_ms, walk_ms, disk_ms, handoff_ms }
+    }
+}
+
+/// A point in a search thread's time.
+#[derive(Clone, Copy, Default)]
+pub struct Mark {
+    pub at: Moment,
+    /// How long the thread had waited at the gate by then, in all. A wait at the gate delays every
+    /// search on the thread, and this lets each be charged for it without being touched.
+    pub gated: Duration,
+}
+
+struct OpenSpan {
+    is_coordinator: bool,
+    part: Part,
+    since: Mark,
+    times: PartTimes,
+}
+
+impl OpenSpan {
+    fn switch(&mut self, part: Part, now: Mark) {
+        let mut spent = now.at - self.since.at;
+        // A baton that is on another server does not wait for this server's gate.
+        if self.part != Part::HandOff {
+            let gated = spent.min(now.gated.saturating_sub(self.since.gated));
+            self.times.0[Part::Gate as usize] += gated;
+            spent -= gated;
+        }
+        self.times.0[self.part as usize] += spent;
+        // A search's second baton may have been queued before its first took its last step.
+        (self.part, self.since) = (part, Mark { at: now.at.max(self.since.at), ..now });
+    }
+}
+
+/// One thread's open spans. A call with a ticket that has no span does nothing, which is how
+/// shadow searches are left out.
+pub struct Spans {
+    me: ThreadId,
+    log: Arc<SlowLogger>,
+    open: FxHashMap<SearchTicket, OpenSpan>,
+    /// The sum of all spans that have ended.
+    pub totals: PartTimes,
+    forget_at: Moment,
+}
+
+impl Spans {
+    pub fn new(me: ThreadId, log: Arc<SlowLogger>) -> Self {
+        let (open, totals, forget_at) = Default::default();
+        Self { me, log, open, totals, forget_at }
+    }
+
+    /// Begins the span of a search that this thread coordinates, as it is queued.
+    pub fn begin_search(&mut self, ticket: SearchTicket, arrived: Mark) {
+        self.begin(ticket, true, arrived);
+    }
+
+    /// The same for a baton's visit. On the baton's coordinator, that is part of the search's span.
+    pub fn begin_visit(&mut self, ticket: SearchTicket, of: ThreadId, arrived: Mark) {
+        if of != self.me || self.open.contains_key(&ticket) {
+            self.begin(ticket, false, arrived).switch(Part::Queue, arrived);
+        }
+    }
+
+    fn begin(&mut self, ticket: SearchTicket, is_coordinator: bool, since: Mark) -> &mut OpenSpan {
+        if since.at >= self.forget_at {
+            self.forget_at = since.at + FORGET_AFTER;
+            self.open.retain(|_, old| old.is_coordinator || since.at - old.since.at < FORGET_AFTER);
+        }
+        let span = OpenSpan { is_coordinator, part: Part::Queue, since, times: Default::default() };
+        self.open.entry(ticket).or_insert(span)
+    }
+
+    /// `now` is called only if the part changes, so a round of reads costs one reading of the
+    /// clock.
+    pub fn switch(&mut self, ticket: SearchTicket, part: Part, now: impl FnOnce() -> Mark) {
+        if let Some(span) = self.open.get_mut(&ticket).filter(|span| span.part != part) {
+            span.switch(part, now());
+        }
+    }
+
+    /// Records that a search's baton, or its results, have left for another thread.
+    pub fn depart(&mut self, ticket: SearchTicket, now: Mark) {
+        if self.open.get(&ticket).is_some_and(|span| span.is_coordinator) {
+            self.switch(ticket, Part::HandOff, || now);
+        } else if let Some((took, times)) = self.end(ticket, now)
+            && took >= SLOW_VISIT
+        {
+            self.log.log_visit(took, |end_us| self.entry(ticket, times, "", end_us));
+        }
+    }
+
+    pub fn answer(
+        &mut self,
+        ticket: SearchTicket,
+        result: &Result<Answer, SearchError>,
+        now: Mark,
+    ) {
+        let Some((took, times)) = self.end(ticket, now) else { return };
+        let failure = match result {
+            Ok(answer) => answer.partial.then_some("partial"),
+            Err(SearchError::Overloaded) => Some("overloaded"),
+            Err(SearchError::DeadlineExceeded) => Some("deadline_exceeded"),
+            Err(SearchError::UnknownCollection) => Some("unknown_collection"),
+        };
+        if took >= SLOW_SEARCH || failure.is_some() {
+            let entry = |end_us| self.entry(ticket, times, failure.unwrap_or("full"), end_us);
+            self.log.log_search(took, failure.is_some(), entry);
+        }
+    }
+
+    fn end(&mut self, ticket: SearchTicket, now: Mark) -> Option<(Duration, PartTimes)> {
+        let mut span = self.open.remove(&ticket)?;
+        span.switch(span.part, now);
+        self.totals = self.totals.plus(span.times);
+        Some((span.times.0.iter().sum(), span.times))
+    }
+
+    fn entry(&self, ticket: SearchTicket, times: PartTimes, outcome: &str, end_us: u64) -> Span {
+        Span {
+            ticket: ticket.to_string(),
+            server: self.me.server.0,
+            thread: self.me.thread.into(),
+            end_us,
+            outcome: outcome.to_owned(),
+            parts: Some(times.in_ms()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_api::SlowLog;
+    use trellis_types::ServerId;
+
+    use super::*;
+
+    const ME: ThreadId = ThreadId { server: ServerId(1), thread: 0 };
+    const OTHER: ThreadId = ThreadId { server: ServerId(2), thread: 0 };
+
+    fn mark(at_ms: u64, gated_ms: u64) -> Mark {
+        let [at, gated] = [at_ms, gated_ms].map(Duration::from_millis);
+        Mark { at: Moment::ZERO + at, gated }
+    }
+
+    fn full() -> Result<Answer, SearchError> {
+        let (hits, partial, missing_partitions, trace) = Default::default();
+        Ok(Answer { hits, partial, missing_partitions, trace, ..Answer::default() })
+    }
+
+    fn logged(events: impl FnOnce(&mut Spans, SearchTicket)) -> SlowLog {
+        let mut spans = Spans::new(ME, Arc::default());
+        events(&mut spans, SearchTicket::default());
+        assert!(spans.open.is_empty());
+        // A reading leaves out the microsecond in which it is made.
+        std::thread::sleep(Duration::from_micros(2));
+        spans.log.read(0)
+    }
+
+    fn parts(spans: &[Span]) -> Vec<[f64; 5]> {
+        spans.iter().map(|span| span.parts.unwrap().named().map(|(_, ms)| ms.round())).collect()
+    }
+
+    #[test]
+    fn a_search_is_charged_for_its_threads_waits_at_the_gate_except_while_its_baton_is_away() {
+        let log = logged(|spans, ticket| {
+            spans.begin_search(ticket, mark(100, 50));
+            spans.switch(ticket, Part::Walk, || mark(107, 54));
+            spans.switch(ticket, Part::Disk, || mark(108, 54));
+            spans.depart(ticket, mark(118, 56));
+            spans.begin_visit(ticket, ME, mark(138, 66));
+            spans.switch(ticket, Part::Walk, || mark(140, 66));
+            spans.answer(ticket, &full(), mark(141, 66));
+        });
+        assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
+        assert!(log.visits.is_empty());
+    }
+
+    #[test]
+    fn a_quick_search_is_logged_only_if_it_fails() {
+        let log = logged(|spans, ticket| {
+            for result in [full(), Err(SearchError::Overloaded)] {
+                spans.begin_search(ticket, mark(0, 0));
+                spans.switch(ticket, Part::Walk, || mark(1, 0));
+                spans.answer(ticket, &result, mark(9, 0));
+            }
+        });
+        assert_eq!(Vec::from_iter(log.searches.iter().map(|span| &span.outcome)), ["overloaded"]);
+    }
+
+    #[test]
+    fn a_later_holder_logs_its_slow_visits_and_a_baton_of_an_answered_search_opens_no_span() {
+        let log = logged(|spans, ticket| {
+            for end_ms in [1, 5] {
+                spans.begin_visit(ticket, OTHER, mark(0, 0));
+                spans.switch(ticket, Part::Walk, || mark(1, 1));
+                spans.depart(ticket, mark(end_ms, 1));
+            }
+            spans.begin_visit(ticket, ME, mark(6, 1));
+            spans.switch(ticket, Part::Walk, || mark(7, 1));
+        });
+        assert_eq!(parts(&log.visits), [[0.0, 1.0, 4.0, 0.0, 0.0]]);
+    }
+}

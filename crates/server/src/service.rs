@@ -1,0 +1,71 @@
+//! What answers every call, whichever protocol brought it. The calls are in `query`, `reads`, `writes`,
+//! `admin` and `reports`.
+
+use std::sync::Arc;
+
+use trellis_api::{CheckReport, Error, ErrorCode, Result};
+use trellis_node::{Operation, WritePathReply};
+use trellis_replica::CheckSummary;
+use trellis_types::CollectionId;
+use trellis_types::timing::LOOKUP_TIMEOUT;
+
+use crate::Handle;
+use crate::admin::aliases::AliasLookups;
+use crate::admin::maps::Maps;
+use crate::admin::rounds::Rounds;
+use crate::reads::paid_reads::UsualPayloads;
+use crate::reports::counts::Metrics;
+use crate::reports::usage::UsageClients;
+
+pub struct Service {
+    pub handle: Arc<Handle>,
+    pub metrics: Metrics,
+    pub peers: UsageClients,
+    pub maps: Maps,
+    pub alias_lookups: AliasLookups,
+    pub usual_payloads: UsualPayloads,
+    checks: Rounds<CollectionId, CheckSummary>,
+}
+
+impl Service {
+    pub fn new(handle: Arc<Handle>) -> Self {
+        Self {
+            handle,
+            metrics: Metrics::default(),
+            peers: UsageClients::default(),
+            maps: Maps::default(),
+            alias_lookups: AliasLookups::default(),
+            usual_payloads: UsualPayloads::default(),
+            checks: Rounds::default(),
+        }
+    }
+
+    pub async fn check(&self, name: &str) -> Result<CheckReport> {
+        let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
+        let handle = self.handle.clone();
+        let check = move || async move {
+            let checked = handle.operate(id, Operation::Check).await?;
+            let WritePathReply::Report(report) = checked else { unreachable!() };
+            Ok(report)
+        };
+        let report = self.checks.join(id, check).await.map_err(about(name))?;
+        Ok(CheckReport {
+            live: report.live,
+            edges: report.edges,
+            cross_edges: report.cross_edges,
+            dangling: report.dangling,
+            unreachable: report.unreachable,
+            diverged_replicas: report.diverged_replicas,
+            unlisted: report.unlisted,
+            awaiting_adoption: report.awaiting_adoption,
+        })
+    }
+}
+
+/// Names the collection in an error that says that it does not exist.
+pub fn about(name: &str) -> impl Fn(Error) -> Error {
+    move |error| match error.code {
+        ErrorCode::NotFound => Error::no_such_collection(name),
+        _ => error,
+    }
+}

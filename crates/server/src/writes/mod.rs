@@ -1,0 +1,251 @@
+//! Upserts, deletes and changes of payload.
+//!
+//! Each call validates its whole input before it changes anything, so an error never means that a
+//! request was partly applied.
+
+pub mod edits;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use trellis_api::{
+    Error, ErrorCode, Id, Outcome, PayloadChange, Point, Result, WriteReply, WriteResult, limits,
+    payload,
+};
+use trellis_cluster::CollectionMetadata;
+use trellis_node::{Operation, WritePathReply};
+use trellis_replica::{Refusal, Write, WriteOutcome, Written};
+use trellis_types::json_text::{self, Members};
+use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
+use trellis_vector::Space;
+
+use crate::gateway::call::{Call, UNCLAIMED_BYTES};
+use crate::reads::{BYTES_PER_ID, at_item};
+use crate::reports::counts::Traffic;
+use crate::service::{Service, about};
+
+/// What a large upsert takes beyond its vectors, as they pass through the log and are linked.
+const WRITE_PATH_BYTES: usize = 12 << 20;
+/// More text than this is validated on another thread, because it would hold up this thread's searches
+/// for over a millisecond.
+const MAX_INLINE_TEXT_BYTES: usize = 64 << 10;
+const OVERLOADED: &str = "the server is overloaded; send fewer requests, or add servers";
+
+/// Validates a batch for a collection, and gives each item's key and the bytes to write with it.
+type Validator<T> = fn(&[T], Schema, &PointSchema) -> Result<Vec<(PointKey, Bytes)>>;
+
+/// A valid batch. Each write comes with its id, as the caller gave it.
+struct Batch {
+    collection: CollectionId,
+    id_type: IdType,
+    writes: Vec<(Write, Id)>,
+    /// How much of the write's time went on finding the collection.
+    spent: Duration,
+}
+
+impl Service {
+    pub async fn upsert(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
+        let vector_bytes = points.iter().map(|point| size_of_val(&point.vector[..])).sum();
+        let text_bytes =
+            points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
+        let write = |point: Point, id, payload| {
+            (Write::Upsert { id, vector: point.vector, payload }, Id::of(point.id, point.string_id))
+        };
+        let batch = self
+            .admit(call, name, points, [vector_bytes, text_bytes], validate_points, write)
+            .await?;
+        self.write(call, name, batch).await
+    }
+
+    pub async fn set_payload(
+        &self,
+        call: &Call,
+        name: &str,
+        changes: Vec<PayloadChange>,
+    ) -> Result<WriteReply> {
+        let text_bytes =
+            changes.iter().map(|change| change.string_id().len() + change.set.len()).sum();
+        let write = |sent: PayloadChange, id, change| {
+            (Write::SetPayload { id, change }, Id::of(sent.id, sent.string_id))
+        };
+        let batch =
+            self.admit(call, name, changes, [0, text_bytes], validate_changes, write).await?;
+        self.write(call, name, batch).await
+    }
+
+    pub async fn delete(&self, call: &Call, name: &str, ids: Vec<Id>) -> Result<WriteReply> {
+        limits::batch("ids", ids.len())?;
+        call.reserve(ids.len() * BYTES_PER_ID).await?;
+        let began = Instant::now();
+        let (collection, (id_type, _, keys)) = self
+            .resolve_ids(name, &ids, |_| Ok(()))
+            .await
+            .inspect_err(self.count_unwritten(name, ids.len()))?;
+        let writes = keys.into_iter().map(|id| Write::Delete { id }).zip(ids).collect();
+        self.write(call, name, Batch { collection, id_type, writes, spent: began.elapsed() }).await
+    }
+
+    /// Writes points whose ids the caller does not know, so the results have none.
+    pub async fn write_keys(
+        &self,
+        call: &Call,
+        name: &str,
+        collection: CollectionId,
+        writes: Vec<Write>,
+    ) -> Result<WriteReply> {
+        let writes = writes.into_iter().map(|write| (write, Id::from(""))).collect();
+        self.write(
+            call,
+            name,
+            Batch { collection, id_type: IdType::String, writes, spent: Duration::ZERO },
+        )
+        .await
+    }
+
+    fn count_unwritten(&self, name: &str, items: usize) -> impl Fn(&Error) {
+        move |error| self.count_failed(name, Traffic::Writes, items, error)
+    }
+
+    /// Validates a batch, and waits for the memory that writing it takes.
+    async fn admit<T: Send + Sync + 'static>(
+        &self,
+        call: &Call,
+        name: &str,
+        items: Vec<T>,
+        [vector_bytes, text_bytes]: [usize; 2],
+        validator: Validator<T>,
+        write: fn(T, PointKey, Bytes) -> (Write, Id),
+    ) -> Result<Batch> {
+        limits::batch("points", items.len())?;
+        // Each vector and payload is copied into its stored form.
+        let copy_bytes = items.len() * BYTES_PER_ID + vector_bytes + text_bytes;
+        call.reserve(copy_bytes + vector_bytes + text_bytes).await?;
+        let items = Arc::new(items);
+        let check = |stored: &CollectionMetadata| {
+            let (items, schema, points) =
+                (items.clone(), stored.schema, stored.point_schema.clone());
+            let validate = move || Ok((points.id_type, validator(&items, schema, &points)?));
+            async move {
+                if text_bytes <= MAX_INLINE_TEXT_BYTES {
+                    return validate();
+                }
+                call.claim(text_bytes).await?;
+                call.offload(validate).await?
+            }
+        };
+        let began = Instant::now();
+        let (collection, (id_type, valid)) = self
+            .resolve(name, items.len(), check)
+            .await
+            .inspect_err(self.count_unwritten(name, items.len()))?;
+        let spent = began.elapsed();
+        call.claim(copy_bytes + if copy_bytes > UNCLAIMED_BYTES { WRITE_PATH_BYTES } else { 0 })
+            .await?;
+        let items = Arc::into_inner(items).expect("their validation has ended").into_iter();
+        let writes = items.zip(valid).map(|(item, (key, bytes))| write(item, key, bytes)).collect();
+        Ok(Batch { collection, id_type, writes, spent })
+    }
+
+    async fn write(&self, call: &Call, name: &str, batch: Batch) -> Result<WriteReply> {
+        let refused = |(write, id): (Write, Id)| {
+            let (id, string_id) = match batch.id_type {
+                IdType::Integer => (write.id().to_integer(), None),
+                IdType::String => id.into_fields(),
+            };
+            let (outcome, partition, reason, code) = (Outcome::Refused, None, None, None);
+            (write, WriteResult { id, string_id, outcome, partition, reason, code })
+        };
+        let (writes, mut results): (_, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
+        if self.handle.searchers().admit_write(call.searcher().key()) {
+            let began = Instant::now();
+            let written = self
+                .handle
+                .operate_after(batch.spent, batch.collection, Operation::Write(writes))
+                .await;
+            self.metrics.time_write(began.elapsed());
+            let WritePathReply::Written(written) = written
+                .map_err(about(name))
+                .inspect_err(self.count_unwritten(name, results.len()))?
+            else {
+                unreachable!()
+            };
+            results.iter_mut().zip(written).for_each(|(result, written)| record(result, written));
+        } else {
+            // Refuse each item instead of failing the call. A client would retry a failed call on
+            // another server, and the write would not be shed.
+            results.iter_mut().for_each(|result| result.reason = Some(OVERLOADED.into()));
+        }
+        self.count_writes(batch.collection, &results);
+        Ok(WriteReply { results })
+    }
+}
+
+fn validate_points(
+    points: &[Point],
+    schema: Schema,
+    of: &PointSchema,
+) -> Result<Vec<(PointKey, Bytes)>> {
+    let space = Space::new(schema);
+    let validate = |point: &Point| {
+        let stored = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
+        space.store(&point.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
+        Ok(stored)
+    };
+    let placed = |(index, point): (usize, &Point)| {
+        validate(point).map_err(|error| at_item("points", index, &point.id(), error))
+    };
+    points.iter().enumerate().map(placed).collect()
+}
+
+/// Of an id's writes in one batch only the last is made, so each of its changes is given them all.
+fn validate_changes(
+    changes: &[PayloadChange],
+    _: Schema,
+    of: &PointSchema,
+) -> Result<Vec<(PointKey, Bytes)>> {
+    let placed = |index: usize| move |error| at_item("points", index, &changes[index].id(), error);
+    let mut by_key = BTreeMap::<PointKey, Vec<usize>>::new();
+    for (index, change) in changes.iter().enumerate() {
+        let key = change.id().key(of.id_type).map_err(placed(index))?;
+        payload::validate(&change.set, &of.fields).map_err(placed(index))?;
+        by_key.entry(key).or_default().push(index);
+    }
+    let mut valid = vec![Default::default(); changes.len()];
+    for (key, indexes) in by_key {
+        let mut members = Members::new();
+        for &index in &indexes {
+            members.extend(
+                json_text::members(&changes[index].set)
+                    .ok_or_else(|| Error::internal("a valid change is no object"))?,
+            );
+        }
+        let json = json_text::object(&members);
+        payload::check_length(&json).map_err(placed(indexes[0]))?;
+        let json = Bytes::from(json);
+        indexes.into_iter().for_each(|index| valid[index] = (key, json.clone()));
+    }
+    Ok(valid)
+}
+
+fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written) {
+    result.partition = Some(partition.0);
+    (result.outcome, result.reason) = match outcome {
+        WriteOutcome::Saved => (Outcome::Saved, None),
+        WriteOutcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
+        WriteOutcome::Unknown => {
+            (Outcome::Unknown, Some("it was not confirmed in time, and may yet take effect".into()))
+        }
+    };
+    result.code = match outcome {
+        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::PreconditionFailed) => {
+            Some(ErrorCode::NotFound.name().into())
+        }
+        WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
+        WriteOutcome::Refused(Refusal::WrongFieldType) => {
+            Some(ErrorCode::InvalidArgument.name().into())
+        }
+        _ => None,
+    };
+}

@@ -48,9 +48,9 @@ pub use log::{Log, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, Naming, OwnedRecord, PayloadWish,
-    Record, RecordHandle, Records, RecordsInRam, Remains, SegmentEntry, SegmentWriter, SlabMatches,
-    Sought, Tally, Watch, WholeRecord,
+    BatchScan, Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, Naming, Neighbour,
+    OwnedRecord, PayloadWish, Record, RecordHandle, Records, RecordsInRam, Remains, ScanQuery,
+    SegmentEntry, SegmentWriter, SlabMatches, Sought, Tally, Watch, WholeRecord, keep_nearest,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

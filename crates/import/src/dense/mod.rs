@@ -10,10 +10,10 @@ mod targets;
 
 use std::array::from_fn;
 
+pub use trellis_vector::block::BLOCK;
+use trellis_vector::block::Scan;
 use trellis_vector::prefetch;
 
-pub use self::kernel::BLOCK;
-use self::kernel::Scan;
 pub use self::lists::{Lists, NUMBER_BITS};
 use self::queries::Queries;
 pub use self::targets::Targets;
@@ -107,7 +107,8 @@ impl<'a> Party<'a> {
         let mut chosen = [[0; PARTY_SIZE]; BLOCK];
         for run in 0..guides.blocks() {
             let ((quads, factors), mut counts) = (guides.block(run), [0; BLOCK]);
-            let scan = Scan { quads, factors, queries: &self.queries, visitors, limits };
+            let Queries { levels, weights, .. } = &self.queries;
+            let scan = Scan { quads, factors, levels, weights, visitors, limits };
             scan.run(|query, hits, _: &_| {
                 for lane in ones(hits) {
                     chosen[lane][counts[lane]] = query;
@@ -130,7 +131,8 @@ impl<'a> Party<'a> {
     fn scan(&mut self, targets: &Targets, block: usize, visitors: &[u16], lists: &mut Lists) {
         targets.prefetch(block + 1);
         let (quads, factors) = targets.block(block);
-        let scan = Scan { quads, factors, queries: &self.queries, visitors, limits: &self.limits };
+        let Queries { levels, weights, .. } = &self.queries;
+        let scan = Scan { quads, factors, levels, weights, visitors, limits: &self.limits };
         scan.run(|query, hits, scores: &[f32; BLOCK]| {
             lists.prefetch(self.rows[query as usize] as usize);
             for lane in ones(hits) {

@@ -1,8 +1,8 @@
 //! A cell's codes in the form that the kernels take as targets: in blocks, component by component.
 
+use trellis_vector::block::{BLOCK, Factors, Quads};
 use trellis_vector::{prefetch, widest};
 
-use super::kernel::{BLOCK, Factors, Quads};
 use super::queries::QUERY_OFFSET;
 use crate::codes::{self, code_bytes};
 

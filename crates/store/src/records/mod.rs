@@ -5,6 +5,7 @@
 //! record's **place** is its segment and row, packed into a `u32`. This module does not track which
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
+mod batch_scan;
 mod bounds;
 mod cursor;
 mod cut;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use trellis_types::{Address, PointKey, Schema, payload};
 
+pub use self::batch_scan::{BatchScan, Neighbour, ScanQuery, keep_nearest};
 use self::bounds::Bound;
 pub(crate) use self::cursor::RecordCursor;
 pub use self::cut::{Cut, CutReader, CutRecord, Watch};
@@ -170,6 +172,11 @@ impl Records {
     pub(crate) fn holds(&self, place: u32) -> bool {
         let (number, row) = split(place);
         self.segment(number).is_some_and(|segment| row < segment.entry.rows)
+    }
+
+    /// Rises by one with each vector that is stored.
+    pub fn vectors_stored(&self) -> u64 {
+        self.tail.end_row() - self.replacements
     }
 
     /// The size of the records that only a checkpoint can move out of RAM.

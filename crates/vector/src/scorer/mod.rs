@@ -5,12 +5,14 @@
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
 mod at_once;
+mod batch;
 mod rounded;
 mod set;
 mod sigma;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+pub use self::batch::{BatchQuery, BatchScorer};
 pub use self::rounded::{ROUNDED_TERMS_BYTES, RoundedQuery, round_point};
 pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;

@@ -25,6 +25,21 @@ const LEAST: f64 = 1e-44;
 const TINY_PRODUCT: f32 = 1e-34;
 const LEAST_PER_AXIS: f32 = 1e-43;
 
+/// The longest residual and the largest error among some codes.
+#[derive(Clone, Copy)]
+pub(super) struct WorstCode(pub Scalars);
+
+impl WorstCode {
+    pub const NONE: Self = Self(Scalars { step: 0.0, squared_length: 0.0, error: 0.0 });
+
+    #[inline(always)]
+    pub fn include(&mut self, Scalars { squared_length, error, .. }: Scalars) {
+        let is_clipped = error * error > CLIPPED * squared_length;
+        self.0.error = self.0.error.max(if is_clipped { CLIPPED_FACTOR * error } else { error });
+        self.0.squared_length = self.0.squared_length.max(squared_length);
+    }
+}
+
 impl Scorer {
     /// One standard deviation of the error in `estimate`, which must be this scorer's estimate for
     /// `code`.
@@ -43,6 +58,11 @@ impl Scorer {
             Scoring::Dot => LEAST_PER_AXIS * self.dim as f32,
         };
         self.sigma(code, estimate) + from_points
+    }
+
+    /// The most that the sigma of any of these codes can be, at this score.
+    pub(super) fn sigma_of_worst(&self, worst: WorstCode, score: f32) -> f32 {
+        self.sigma_from(self.scoring, self.terms, worst.0, score)
     }
 
     /// The sigma of a code of any anchor.

@@ -5,6 +5,8 @@
 
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
 mod freeing;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
+mod lock;
 mod memory;
 mod pages;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]

@@ -18,6 +18,7 @@ use rustix::fs::{Mode, OFlags};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::freeing::free_gradually;
+use super::lock::{DirectoryLock, LOCK_FILE, is_full};
 use super::{Disk, File, MIN_FREE_BYTES_FOR_DELETES, PAGE_BYTES, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
@@ -36,18 +37,9 @@ thread_local! {
 
 pub struct RealDisk {
     path: PathBuf,
-    /// The open directory, which holds the lock against other servers. The kernel releases that
-    /// lock however the process ends.
     directory: fs::File,
+    _lock: DirectoryLock,
     temporaries: AtomicU64,
-}
-
-impl Drop for RealDisk {
-    fn drop(&mut self) {
-        // Closing is not enough. A process that another thread is just starting has a copy of the
-        // descriptor, which would hold the lock a little longer.
-        let _ = self.directory.unlock();
-    }
 }
 
 impl RealDisk {
@@ -59,11 +51,11 @@ impl RealDisk {
             fs::File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
         }
         let directory = fs::File::open(path).map_err(failed)?;
-        directory.try_lock().map_err(|error| match error {
+        let _lock = DirectoryLock::take(path).map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked(path.display().to_string()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let disk = Self { path: path.to_owned(), directory, temporaries: AtomicU64::new(0) };
+        let disk = Self { path: path.to_owned(), directory, _lock, temporaries: AtomicU64::new(0) };
         let names = disk.list()?;
         if !disk.is_shared(&names) {
             make_private(&disk.directory);
@@ -145,7 +137,7 @@ fn make_private(file: &fs::File) {
 /// Converts the system's errors about `file`, for `map_err`.
 fn failure_of(file: impl Display) -> impl Fn(io::Error) -> Error {
     move |error| match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::Full,
+        _ if is_full(&error) => Error::Full,
         ErrorKind::NotFound => Error::Missing(file.to_string()),
         _ => Error::io(&file.to_string(), error),
     }
@@ -174,6 +166,7 @@ impl Disk for RealDisk {
         for entry in fs::read_dir(&self.path).map_err(failed)? {
             names.extend(entry.map_err(failed)?.file_name().into_string());
         }
+        names.retain(|name| name != LOCK_FILE);
         names.sort();
         Ok(names)
     }
@@ -337,13 +330,6 @@ mod tests {
         // truncated.
         outsider.try_lock_shared().unwrap();
         file.read_at(&mut pages, 0).unwrap();
-    }
-
-    #[test]
-    fn a_directory_is_free_once_its_disk_is_dropped_though_a_child_has_the_descriptor() {
-        let directory = tempfile::tempdir().unwrap();
-        let _inherited = RealDisk::open(directory.path()).unwrap().directory.try_clone().unwrap();
-        RealDisk::open(directory.path()).unwrap();
     }
 
     #[test]

@@ -1,0 +1,80 @@
+//! Keeps a second server out of a data directory. The kernel releases the locks however the process ends.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+/// An empty file that is never removed. [`Disk::list`](super::Disk::list) leaves it out.
+pub const LOCK_FILE: &str = "trellis.lock";
+
+/// Locks on a directory and on a file in it. Network file systems pass on only the file's lock to other hosts.
+/// The directory's holds even if the file is deleted, and is the only one that builds of format 8 take.
+pub struct DirectoryLock(Vec<fs::File>);
+
+impl DirectoryLock {
+    pub fn take(path: &Path) -> Result<Self, TryLockError> {
+        let mut lock = Self(Vec::new());
+        lock.add(fs::File::open(path))?;
+        let mut options = fs::File::options();
+        // NFS grants an exclusive lock only on a file that is open for writing.
+        match options.write(true).create(true).mode(0o600).open(path.join(LOCK_FILE)) {
+            // A server must start on a full disk, to delete points. Nobody holds a file that does not exist.
+            Err(error) if is_full(&error) => tracing::warn!(
+                "{} has no room for `{LOCK_FILE}`, so it is locked only against servers on this host",
+                path.display()
+            ),
+            file => lock.add(file)?,
+        }
+        Ok(lock)
+    }
+
+    fn add(&mut self, opened: io::Result<fs::File>) -> Result<(), TryLockError> {
+        let file = opened.map_err(TryLockError::Error)?;
+        file.try_lock()?;
+        self.0.push(file);
+        Ok(())
+    }
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing is not enough. A process that another thread is just starting has a copy of the
+        // descriptors, which would hold the locks a little longer.
+        self.0.iter().for_each(|file| _ = file.unlock());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Disk, Error, RealDisk};
+
+    #[test]
+    fn either_lock_alone_keeps_a_server_out_and_a_server_holds_both() {
+        let directory = tempfile::tempdir().unwrap();
+        for locked in [directory.path().join(LOCK_FILE), directory.path().into()] {
+            let disk = RealDisk::open(directory.path()).unwrap();
+            assert_eq!(disk.list().unwrap(), [""; 0]);
+            let other = fs::File::open(locked).unwrap();
+            assert!(matches!(other.try_lock(), Err(TryLockError::WouldBlock)));
+            drop(disk);
+            other.try_lock().unwrap();
+            assert!(matches!(RealDisk::open(directory.path()), Err(Error::Locked(_))));
+            other.unlock().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_directory_is_free_once_its_lock_is_dropped_though_a_child_has_the_descriptors() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = DirectoryLock::take(directory.path()).unwrap();
+        let _inherited = Vec::from_iter(lock.0.iter().map(|file| file.try_clone().unwrap()));
+        drop(lock);
+        RealDisk::open(directory.path()).unwrap();
+    }
+}

@@ -15,6 +15,8 @@ pub struct Config {
     pub server: ServerMetadata,
     /// The identity of the volume and the path of the data directory. It outlasts what they hold.
     pub volume: u64,
+    /// What builds of format 8 took for that, if it differs.
+    pub volume_in_format_8: Option<u64>,
     /// What the metadata is to record. It is not in `server`, which older builds must be able to read.
     pub certificate: Option<Arc<[u8]>>,
     /// The servers of the cluster to join.
@@ -88,6 +90,7 @@ impl Config {
                 certificate: None,
             },
             volume: 0,
+            volume_in_format_8: None,
             certificate: None,
             join: Vec::new(),
             alone: false,

@@ -10,7 +10,7 @@ use trellis_cluster::{Metadata, REPLICAS};
 use trellis_consensus::{BadLog, Checkpoint, Groups, Recovery};
 use trellis_import::graph_bytes;
 use trellis_store::{Blobs, Disk, Error, Log, Manifest, read_small_file, write_small_file};
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use crate::kept::{self, KeptNote};
@@ -145,7 +145,8 @@ pub fn recover(
     let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
     migration::check_readable(config, enrolment.metadata.format())?;
     migration::check_trusted(config, marked, &enrolment.metadata)?;
-    let open = || open_log(config, disk, enrolment.server, seed, now);
+    let volume = || volume_as_known(config, &enrolment, &**disk);
+    let open = || open_log(config, disk, enrolment.server, volume()?, seed, now);
     let opened = open();
     let is_new = opened.as_ref().is_ok_and(|(_, groups)| !groups.has_restarted());
     let (log, groups) = match opened {
@@ -207,10 +208,22 @@ pub fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {
     disk.identity(IDENTITY_FILE)
 }
 
+/// Peers compare an empty server's volume with the one that it last told them of. If a build of format 8 told
+/// them, they must hear of it in the same terms, or its own volume would seem a new one.
+fn volume_as_known(config: &Config, enrolment: &Enrolment, disk: &dyn Disk) -> Result<u64, Error> {
+    let last = enrolment.metadata.servers.get(&enrolment.server);
+    let was_older = last.is_some_and(|last| last.build.newest_format() < FormatVersion::EVIDENCE);
+    Ok(match config.volume_in_format_8 {
+        Some(former) if was_older && !Log::exists(disk)? => former,
+        _ => config.volume,
+    })
+}
+
 fn open_log(
     config: &Config,
     disk: &Arc<dyn Disk>,
     server: ServerId,
+    volume: u64,
     seed: u64,
     now: Moment,
 ) -> Result<(Log, Groups), Error> {
@@ -233,7 +246,7 @@ fn open_log(
         server,
         seed,
         directory,
-        volume: config.volume,
+        volume,
         log_bytes,
         tail_bytes,
         dead_after: config.rebuild_after,
@@ -253,7 +266,7 @@ mod tests {
         let config = Config::new("server");
         let (mut log, _) = Log::open(disk.clone(), config.log_file_bytes).unwrap();
         log.append(&[[0xff; 32]]).unwrap();
-        let opened = open_log(&config, &disk, ServerId(1), 0, Moment::ZERO);
+        let opened = open_log(&config, &disk, ServerId(1), 0, 0, Moment::ZERO);
         assert!(matches!(opened, Err(Error::Unreadable(_))));
     }
 

@@ -117,9 +117,11 @@ fn start(
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
+    let volume = trellis_store::VolumeIdentity::of(data_dir)?;
     let node_config = trellis_node::Config {
         gate: gate.clone(),
-        volume: trellis_store::volume_identity(data_dir)?,
+        volume: volume.whole,
+        volume_in_format_8: Some(volume.root),
         certificate: transport.certificate(),
         ..config.resolve(listener.local_addr()?, build)?
     };

@@ -35,7 +35,7 @@ pub use directory_share::directory_share;
 pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{
     Disk, Faults, File, MIN_FREE_BYTES_FOR_DELETES, MemoryDisk, PAGE_BYTES, Pages, RealDisk,
-    TemporaryFile, volume_identity,
+    TemporaryFile, VolumeIdentity,
 };
 pub use error::{Error, Result};
 pub use forwarding_pointers::{

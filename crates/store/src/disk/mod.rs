@@ -20,7 +20,7 @@ use std::sync::Arc;
 pub use memory::{Faults, MemoryDisk};
 pub use pages::{PAGE_BYTES, Pages};
 pub use real::RealDisk;
-pub use volume::volume_identity;
+pub use volume::VolumeIdentity;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;

@@ -153,7 +153,7 @@ var promiseList = []promise{
 	{35, "A collection that is created empty grows", "disks", safety, "that it spreads, and that rebalancing ends"},
 	{36, "A drop finishes by itself", "names", []int{14}, "force"},
 	{37, "With require_witness a rollback loses nothing", "witness", safety, "a disk from before the setting"},
-	{38, "--revive brings a partition back", "revive-behind revive-in-rebuild revive-metadata revive-founders no-survivor", append([]int{2, 16, 24, 39}, safety...), "--without-witness; a real fork"},
+	{38, "A revival brings a partition back", "revive-behind revive-in-rebuild revive-metadata revive-founders no-survivor", append([]int{2, 16, 24, 39}, safety...), "`trellis end-wait`; a real fork"},
 	{39, "A server stays up and within --memory", "secured long-outage costly-burst overlaps", nil, "data that fills the memory; searches that queue many reads; large imports; abandoned requests; slow connections"},
 	{40, "No clocks are compared", "clocks", safety, ""},
 	{41, "Only the listed signals stop a server", "secured", nil, "that each is logged"},

@@ -45,7 +45,7 @@ func (r *recording) rescue() error {
 		node.Kill()
 	}
 	for _, node := range r.nodes {
-		if node.Flags = nil; err == nil {
+		if err == nil {
 			err = node.Start()
 		}
 	}
@@ -94,8 +94,9 @@ func (r *recording) reviveWithout(emptied []*cluster.Node) error {
 		} else if err := node.Terminate(); err != nil {
 			return err
 		}
-		node.Flags = []string{"--revive"}
 		if err := node.Start(); err != nil {
+			return err
+		} else if err := api.Revive(node.URL()); err != nil {
 			return err
 		}
 	}

@@ -152,6 +152,21 @@ func Drain(url string, server int) (removed bool, err error) {
 	return reply.Removed, err
 }
 
+// Revive tells the server at a URL to revive what has lost a majority's disks, and to do without some servers.
+// It waits until that server is a member.
+func Revive(url string, without ...int) error {
+	return Await(time.Minute, func() error {
+		var health struct{ Server *int }
+		if err := Call("GET", url+"/healthz", 5*time.Second, nil, &health); err != nil {
+			return err
+		} else if health.Server == nil {
+			return fmt.Errorf("%s has not joined", url)
+		}
+		order := map[string][]int{"without": append([]int{}, without...)}
+		return Call("POST", fmt.Sprintf("%s/v1/servers/%d/revive", url, *health.Server), 10*time.Second, order, nil)
+	})
+}
+
 // Ready returns nil if a server says that it is ready.
 func Ready(url string) error {
 	if err := Call("GET", url+"/readyz", 5*time.Second, nil, nil); err != nil {

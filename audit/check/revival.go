@@ -1,6 +1,6 @@
 package check
 
-// After two of a partition's disks are lost, `--revive` may lose what the third replica lacked. So
+// After two of a partition's disks are lost, a revival may lose what the third replica lacked. So
 // an id that was written in that span may afterwards be absent, or hold any vector that it had from
 // the span's start on. Every other id is held to every promise.
 

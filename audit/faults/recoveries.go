@@ -124,10 +124,11 @@ func (s *strike) revive(emptied ...*cluster.Node) {
 	s.repair()
 	time.Sleep(3 * time.Second)
 	for _, node := range s.others(emptied...) {
-		s.restartWith(node, "--revive")
+		s.restartWith(node)
+		s.try(api.Revive(node.URL()))
 		time.Sleep(2500 * time.Millisecond)
 	}
-	s.endRevival()
+	s.endRevival(s.others(emptied...))
 }
 
 func (s *strike) restartWith(node *cluster.Node, flags ...string) {
@@ -136,21 +137,21 @@ func (s *strike) restartWith(node *cluster.Node, flags ...string) {
 	s.try(node.Start())
 }
 
-// endRevival takes the flag away once the cluster is whole, and then writes much, since the harm of a
+// endRevival restarts the revived servers once the cluster is whole, and then writes much, since the harm of a
 // revival may show only when the partitions' counters have caught up with their old values.
-func (s *strike) endRevival() {
+func (s *strike) endRevival(revived nodes) {
 	if s.awaitWhole(); s.err != nil {
-		s.log.Mishap(history.RevivalPromise, fmt.Sprint("--revive did not make the cluster whole: ", s.err))
+		s.log.Mishap(history.RevivalPromise, fmt.Sprint("the revival did not make the cluster whole: ", s.err))
 		return
 	}
-	for _, node := range s.Nodes {
-		if node.Flags != nil && s.err == nil {
+	for _, node := range revived {
+		if s.err == nil {
 			s.restartWith(node)
 			s.awaitWhole()
 		}
 	}
 	if s.err == nil && !s.canCreate(s.Nodes[0]) {
-		s.log.Mishap(history.RevivalPromise, "no collection could be created after --revive")
+		s.log.Mishap(history.RevivalPromise, "no collection could be created after the revival")
 	}
 	s.during(func() {})
 	s.nextRecord()
@@ -220,9 +221,11 @@ func reviveFounders(s *strike) {
 	s.loseDisks(since, s.Nodes[:2]...)
 	for _, node := range s.Nodes {
 		node.JoinThrough(s.Nodes[:3]...)
-		node.Flags = []string{"--revive"}
 		s.try(node.Start())
 		time.Sleep(3 * time.Second)
 	}
-	s.endRevival()
+	for _, node := range s.Nodes {
+		s.try(api.Revive(node.URL()))
+	}
+	s.endRevival(s.Nodes)
 }

@@ -80,17 +80,18 @@ func returnBesideDead(s *strike) {
 	})
 }
 
-// forgottenFlags is rollback-alone, on servers that still have the flags which end a wait for witnesses.
+// forgottenFlags is rollback-alone, on servers that were once told to revive, and to do without all the others.
 func forgottenFlags(s *strike) {
 	s.victims(s.Nodes...)
 	for _, node := range s.Nodes {
-		flags := []string{"--revive"}
+		var without []int
 		for _, other := range s.others(node) {
 			id, err := other.ID(node.URL())
 			s.try(err)
-			flags = append(flags, fmt.Sprint("--without-witness=", id))
+			without = append(without, id)
 		}
-		s.restartWith(node, flags...)
+		s.restartWith(node)
+		s.try(api.Revive(node.URL(), without...))
 		s.awaitWhole()
 	}
 	time.Sleep(dropWithin)

@@ -63,7 +63,8 @@ def test_two_servers_of_three_take_an_import(lab):
     # Success means that both have the rows, so either can pass them on.
     lab.kill(0, 1)
     for server in [1, 2]:
-        lab.start(server, "--without-witness=0")
+        lab.start(server)
+    lab.waive("end-wait", [1, 2], without=[0])
     assert len(lab.ask("get", via=1, ids=list(range(100)))["points"]) == 100
 
 

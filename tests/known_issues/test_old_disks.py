@@ -44,7 +44,8 @@ def revive_without(lab, lost):
         lab.start(server)
     lab.kill(*others, number=signal.SIGTERM)
     for server in others:
-        lab.start(server, "--revive")
+        lab.start(server)
+    lab.waive("revive", others)
 
 
 def test_a_partition_whose_survivor_has_no_files_is_given_up(lab):
@@ -90,7 +91,8 @@ def test_a_revival_rescues_the_sound_records_of_a_survivor_with_bad_blocks(lab):
         blob.write_bytes(bytes(4096) + contents[4096:])
     lab.wipe(*set(partition["replicas"]) - {2})
     for server in range(5):
-        lab.start(server, "--revive")
+        lab.start(server)
+    lab.waive("revive", range(5))
     eventually(lambda: lab.post("get", {"ids": [0]})[1].get("partial"))
     assert lab.succeeds("export", "--allow-partial", "rest.parquet")
     assert not lab.succeeds("export", "all.parquet")
@@ -114,7 +116,8 @@ def revive_with_a_bad_block(lab, vectors):
             blob.write_bytes(bytes(4096) + contents[4096:])
     lab.wipe(0, 1)
     for server in range(3):
-        lab.start(server, "--revive")
+        lab.start(server)
+    lab.waive("revive", range(3))
     eventually(lambda: lab.post("count", {})[1].get("count") == 3000)
 
 
@@ -151,7 +154,8 @@ def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_log(lab):
         damaged[8] ^= 1
         file.write_bytes(damaged)
     for server in range(3):
-        lab.start(server, "--revive")
+        lab.start(server)
+    lab.waive("revive", range(3))
     promised(within(20, lambda: lab.post("count", {})[1].get("count") == 3000))
 
 

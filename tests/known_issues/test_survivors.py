@@ -37,7 +37,8 @@ def spoil_a_sector(blob):
 def revive_from_server_2(lab, partition):
     lab.wipe(*set(partition["replicas"]) - {2})
     for server in lab.ports:
-        lab.start(server, "--revive")
+        lab.start(server)
+    lab.waive("revive", lab.ports)
 
 
 def exported_ids(lab, *flags, name="c"):

@@ -36,7 +36,7 @@ pub use point::{
 pub use proto::{
     Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health,
     Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point, PointCount, PointPage,
-    SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace,
+    SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WaiverReport,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};

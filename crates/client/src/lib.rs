@@ -47,7 +47,7 @@ pub use trellis_api::{
     CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, FilterRequest, GetReply,
     Hit, Id, IdPage, IdType, Metric, Outcome, PartitionStatus, PayloadChange, Point, PointPage,
     ScrollRequest, SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall,
-    StoredPoint, Trace, WriteResult,
+    StoredPoint, Trace, WaiverReport, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
@@ -234,6 +234,20 @@ impl Client {
     /// progress.
     pub async fn drain(&self, server: u32) -> Result<DrainReport> {
         Ok(call!(self, drain(proto::DrainRequest { server: Some(server) }), Always, CALL_TIMEOUT)?)
+    }
+
+    /// Tells `server` to stop waiting for witnesses that are gone for good. The client must be
+    /// [pinned](Self::pinned) to it.
+    pub async fn end_wait(&self, server: u32, without: &[u32]) -> Result<WaiverReport> {
+        let request = proto::WaiverRequest { server: Some(server), without: without.into() };
+        call!(self, end_wait(request), IfNotTaken, CALL_TIMEOUT).map_err(Failure::of_change)
+    }
+
+    /// Lets `server` revive whatever has lost the disks of a majority. The client must be
+    /// [pinned](Self::pinned) to it.
+    pub async fn revive(&self, server: u32, without: &[u32]) -> Result<WaiverReport> {
+        let request = proto::WaiverRequest { server: Some(server), without: without.into() };
+        call!(self, revive(request), IfNotTaken, CALL_TIMEOUT).map_err(Failure::of_change)
     }
 
     /// Waits for backlogs to drain, then audits a collection's graph.

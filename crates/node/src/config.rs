@@ -7,7 +7,6 @@ use std::time::Duration;
 use trellis_cluster::{Build, ClusterId, Endpoint, ServerMetadata};
 use trellis_replica::EraseWithin;
 use trellis_store::{Gate, Log, NoGate};
-use trellis_types::ServerId;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -33,16 +32,11 @@ pub struct Config {
     /// How long every member must have been able to read a newer format before this server, if it
     /// leads the metadata, finalizes it. Until then servers can be rolled back.
     pub finalize_after: Duration,
-    /// Whether a group that has a replica here, and has lost the disks of a majority, may continue
-    /// from its surviving replicas.
-    pub revive: bool,
     /// Whether this disk is to take its server's place at a new address, even if it is a copy or is
     /// out of date.
     pub moved: bool,
     /// Whether a log from before format 4, whose last batch a client could have forged, may be read.
     pub trust_old_log: bool,
-    /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
-    pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild or move replicas, if it is idle.
     pub rebuild_bytes_per_s: u64,
     /// How soon a deleted point must have left this server's files.
@@ -98,10 +92,8 @@ impl Config {
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
             finalize_after: Duration::from_secs(600),
-            revive: false,
             moved: false,
             trust_old_log: false,
-            without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 512 << 20,
             erase_within: EraseWithin::default(),
             reserved_disk_bytes: 32 << 20,
@@ -113,8 +105,8 @@ impl Config {
         }
     }
 
-    /// Whether these settings could be a new cluster's. Some make sense only for one that exists.
+    /// Whether these settings could be a new cluster's. They cannot if they name one.
     pub(crate) fn may_found(&self) -> bool {
-        !self.revive && self.cluster.is_none()
+        self.cluster.is_none()
     }
 }

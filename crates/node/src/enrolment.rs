@@ -2,7 +2,7 @@
 //! This module saves the enrolment, and reads it and the log at start-up. All of its functions
 //! block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,6 @@ use crate::kept::{self, KeptNote};
 use crate::member::summaries::saved::SavedHints;
 use crate::migration::{self, Incompatible, UntrustedLog};
 use crate::unread_log::UnreadLog;
-use crate::waivers::{self, Waiver};
 use crate::{Config, wire};
 
 /// The enrolment is saved twice, because a server that cannot tell whose log it has must give up
@@ -67,7 +66,6 @@ pub struct Recovered {
     pub log: Log,
     pub groups: Groups,
     pub hints: SavedHints,
-    pub waivers: BTreeSet<Waiver>,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
     /// The server has had no log since it was enrolled, not even a damaged one.
@@ -175,10 +173,9 @@ pub fn recover(
     check_memory(config, &enrolment, &groups)?;
     migration::migrate(disk, marked, &enrolment.metadata)?;
     let hints = SavedHints::load(disk, enrolment.metadata.cluster);
-    let waivers = waivers::in_force(config, disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
     let kept = kept::load(disk)?;
-    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, is_new, kept, seed }))
+    Ok(Some(Recovered { enrolment, log, groups, hints, has_old_log, is_new, kept, seed }))
 }
 
 /// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server

@@ -10,7 +10,6 @@ use trellis_types::{CollectionId, Moment, PartitionId};
 use crate::Lane;
 use crate::enrolment::{OpenError, Recovered};
 use crate::member::{collections, growth, log_writer, replicas, scrub, transfer};
-use crate::waivers::Waiver;
 
 pub struct Job {
     lane: Lane,
@@ -37,10 +36,6 @@ pub(crate) enum JobResult {
     ErasureAgeRead(Option<std::time::Duration>),
     ErasureAgeSaved,
     HintsSaved {
-        is_saved: bool,
-    },
-    LapseSaved {
-        waiver: Waiver,
         is_saved: bool,
     },
     Kept {

@@ -19,7 +19,6 @@ mod old_envelope;
 mod request;
 mod status;
 mod unread_log;
-mod waivers;
 mod wire;
 
 pub use config::{Config, Growth};
@@ -29,7 +28,7 @@ pub use io::{ApiView, Channel, Input, Output, Vitals};
 pub use job::{Done, Job};
 pub use migration::{Incompatible, UntrustedLog};
 pub use node::{Failure, Node};
-pub use request::{Reply, Request, rejected};
+pub use request::{Reply, Request, Waiver, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_consensus::MAX_PROMPT_SERVERS;
 pub use trellis_replica::{

@@ -17,7 +17,7 @@ use crate::member::{Member, MemberEnding};
 use crate::migration::Incompatible;
 use crate::mover::{Mover, former_address};
 use crate::unread_log::UnreadLog;
-use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding, waivers};
+use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding};
 
 /// The pause before a disk that has failed is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
@@ -58,7 +58,7 @@ pub enum Failure {
     #[error("this server's cluster has other servers; start it without --alone")]
     NotAlone,
     #[error(
-        "this data directory has a replica of partition {partition}, which --revive has given up for \
+        "this data directory has a replica of partition {partition}, which a revival has given up for \
          lost, so it is kept. Move it away, and start this server with an empty one; to get its \
          vectors back, see \"When a lost disk turns up\" in docs/operations.md"
     )]
@@ -325,9 +325,7 @@ impl Node {
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = match enrolment {
-                Some(enrolment) => {
-                    waivers::lapse_on_new_disk(&config, &disk).and_then(|()| enrolment.begin(&disk))
-                }
+                Some(enrolment) => enrolment.begin(&disk),
                 None if has_given_way => Enrolment::remove(&*disk),
                 None => Ok(()),
             };

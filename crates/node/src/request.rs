@@ -1,5 +1,6 @@
 //! What clients, operators and imports ask of a node, and what it answers.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use trellis_cluster::memory::Room;
 use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
 use trellis_replica::{Chore, Error, Operation, WritePathReply};
 use trellis_store::Manifest;
-use trellis_types::{CollectionId, PartitionId};
+use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use crate::Status;
 
@@ -34,6 +35,17 @@ pub enum Request {
     /// Any change to the metadata that needs nothing added by the node. A drop is answered only
     /// once its collection is gone, and a switch of aliases once it has ended.
     Change(MetadataCommand),
+    /// Ends this server's wait, or lets it revive groups. It needs no majority, and is soon forgotten.
+    Waive(Waiver),
+}
+
+/// An operator's word about one emergency, which no server can check.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Waiver {
+    /// These servers are gone for good. None of them need vouch for this one's disk, or answer a revival.
+    pub without: BTreeSet<ServerId>,
+    /// A group that has lost the disks of a majority may go on from its surviving replicas.
+    pub revive: bool,
 }
 
 #[derive(Debug)]
@@ -50,6 +62,10 @@ pub enum Reply {
     Changed {
         collection: Option<CollectionId>,
         version: u64,
+    },
+    /// The waiver is in force. More of these witnesses must answer all the same.
+    Waived {
+        awaited: Vec<ServerId>,
     },
     Failed(Error),
 }

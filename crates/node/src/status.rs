@@ -11,6 +11,7 @@ pub struct Status {
     /// The metadata from which the rest was made.
     pub metadata: Arc<Metadata>,
     /// One for each of `metadata.servers`, in the same order.
+    pub metadata_has_leader: bool,
     pub servers: Vec<ServerStatus>,
     /// The partitions of the collections that clients can see.
     pub partitions: Vec<PartitionStatus>,

@@ -110,13 +110,6 @@ pub struct Config {
     /// Refuse upserts once less than this is free [default: about 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
-    /// Go on from the surviving replicas of any partition, or of the metadata, that has lost the
-    /// disks of a majority; writes that only those had are lost. A partition with no replica left
-    /// is given up, so that the rest of its collection can be exported. It lapses once every partition
-    /// has a leader, until the server has been started without it
-    #[serde(skip)]
-    #[arg(long)]
-    pub revive: bool,
     /// This data directory is a copy that replaces its server for good, at a new address
     #[serde(skip)]
     #[arg(long)]
@@ -125,11 +118,6 @@ pub struct Config {
     /// batch; this is needed once
     #[arg(long, env = "TRELLIS_TRUST_OLD_LOG")]
     pub trust_old_log: bool,
-    /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not
-    /// old; if it is old, saved writes may be lost
-    #[serde(skip)]
-    #[arg(long, value_name = "SERVER", value_delimiter = ',')]
-    pub without_witness: Vec<u32>,
 }
 
 /// An endpoint's host, as a certificate names it.
@@ -227,10 +215,8 @@ impl Config {
             finalize_after: self
                 .finalize_after_s
                 .map_or(defaults.finalize_after, Duration::from_secs),
-            revive: self.revive,
             moved: self.moved,
             trust_old_log: self.trust_old_log,
-            without_witnesses: self.without_witness.iter().copied().map(ServerId).collect(),
             rebuild_bytes_per_s: self
                 .rebuild_rate
                 .map_or(defaults.rebuild_bytes_per_s, |size| size.0),

@@ -215,6 +215,11 @@ impl Handle {
         self.commit(MetadataCommand::Drain(server)).await.map(drop)
     }
 
+    /// Gives this server an operator's waiver. Returns the witnesses that it still waits for.
+    pub async fn waive(&self, waiver: trellis_node::Waiver) -> Result<Vec<ServerId>> {
+        ask!(self, Request::Waive(waiver), Reply::Waived { awaited } => awaited)
+    }
+
     /// Changes the cluster's settings. Turning `require_witness` on succeeds only once every server
     /// has saved it, since a witness without the setting could not tell a server with an old disk
     /// to wait.

@@ -153,7 +153,7 @@ fn wipe(world: &mut World, lost: &[usize]) {
     }
 }
 
-/// Restarts every machine with `--revive`, and then the survivors without it.
+/// Restarts every machine and tells it to revive, and then restarts the survivors.
 fn revive_in_order(world: &mut World, order: &[usize], survivors: &[usize]) -> Result<(), Breach> {
     world.is_reviving = true;
     for &machine in order {
@@ -354,11 +354,6 @@ mod tests {
         assert!(ends.contains(&true) || (seeds..10 * seeds).any(is_read_only));
     }
 
-    /// As an operator must, where `--revive` is left over from an earlier loss.
-    fn renew_revive(world: &World) {
-        world.machines.iter().for_each(|machine| _ = machine.disk.remove("lapsed-revive"));
-    }
-
     /// Returns whether the first revival left the collection read-only.
     fn revive_twice(seed: u64) -> Result<bool, Breach> {
         let world = &mut start(seed, |drawn| drawn);
@@ -367,7 +362,6 @@ mod tests {
         if write_and_check(world)? == Revived::Writable {
             return Ok(false);
         }
-        renew_revive(world);
         lose_disks(world, None, true)?;
         assert_eq!(read_back(world, missable)?, found, "seed {seed}");
         search_for_all(world, &found)?;
@@ -433,12 +427,11 @@ mod tests {
         (0..world.scenario.servers).filter(is_in).collect()
     }
 
-    /// Restarts all machines but the one that is `down` with `--revive`, some with empty disks.
+    /// Restarts all machines but the one that is `down`, some with empty disks, and tells them to revive.
     fn restart_reviving(world: &mut World, wiped: &[usize], down: Option<usize>) {
         let machines = Vec::from_iter((0..world.scenario.servers).filter(|&at| Some(at) != down));
         machines.iter().for_each(|&machine| world.crash(machine));
         wiped.iter().for_each(|&machine| world.machines[machine].disk = MemoryDisk::new());
-        renew_revive(world);
         world.is_reviving = true;
         machines.iter().for_each(|&machine| world.start(machine).unwrap());
         world.run_for(PATIENCE / 2);

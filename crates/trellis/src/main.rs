@@ -17,6 +17,7 @@ mod serve;
 mod settings;
 mod slow_log;
 mod status;
+mod waivers;
 
 use std::process::ExitCode;
 
@@ -65,6 +66,10 @@ enum Command {
     Check(check::Args),
     /// Move everything off a server, and remove it from its cluster
     Drain(drain::Args),
+    /// Tell a server to stop waiting for witnesses that are gone for good
+    EndWait(waivers::EndWait),
+    /// Go on from what is left after the disks of a majority are lost; writes that only those had are lost
+    Revive(waivers::Revive),
     /// Generate data, drive load and check the answers
     Bench(Box<trellis_bench::Args>),
 }
@@ -86,6 +91,8 @@ fn main() -> ExitCode {
         Command::Settings(args) => block_on(settings::run(args)),
         Command::Check(args) => block_on(check::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
+        Command::EndWait(args) => block_on(waivers::end_wait(args)),
+        Command::Revive(args) => block_on(waivers::revive(args)),
         Command::Bench(args) => trellis_bench::run(*args),
     };
     match outcome {

@@ -18,15 +18,26 @@ const MAX_QUEUED_LINES: usize = 10_000;
 pub struct Args {
     #[command(flatten)]
     settings: Config,
-    /// A TOML file whose keys are the flags above, with `_` for `-`, except --revive, --moved and --without-witness
+    /// A TOML file whose keys are the flags above, with `_` for `-`, except --moved
     #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// Exit when standard input closes, so as never to outlive the program that started this one
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
+    /// Former flags, which are taken only to name the commands that replace them.
+    #[arg(long, hide = true)]
+    revive: bool,
+    #[arg(long, hide = true)]
+    without_witness: Vec<String>,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
+    ensure!(!args.revive, "start the server without --revive, and then run `trellis revive`");
+    ensure!(
+        args.without_witness.is_empty(),
+        "start the server without --without-witness; if it then waits, `trellis status` prints the \
+         `trellis end-wait` command that ends the wait"
+    );
     if let Some(path) = &args.config {
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
         let file = read().with_context(|| format!("cannot use {}", path.display()))?;
@@ -112,10 +123,10 @@ mod tests {
     fn flags_beat_the_file_which_fills_their_gaps() {
         let file =
             "zone = 'a'\nmemory = '2GiB'\njoin = ['a:1']\nallow_host = ['a']\ninsecure = true";
-        let config = settings("serve --zone b --allow-host b --log-json --revive", file);
+        let config = settings("serve --zone b --allow-host b --log-json --moved", file);
         assert_eq!((config.zone.as_deref(), config.memory), (Some("b"), Some(ByteSize::gib(2))));
         assert_eq!([config.join, config.allow_host], [["a:1"], ["b"]]);
-        assert!(config.insecure && config.log_json && config.revive && !config.share_files);
+        assert!(config.insecure && config.log_json && config.moved && !config.share_files);
     }
 
     #[test]

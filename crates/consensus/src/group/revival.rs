@@ -80,15 +80,15 @@ enum Declined {
     )]
     Silent(ServerId),
     #[error(
-        "server {0} may have a newer copy; start it, or if it is gone for good, restart this server \
-         with --without-witness {0}"
+        "server {0} may have a newer copy; start it, or if it is gone for good, run \
+         `trellis revive --without {0}`"
     )]
     Awaited(ServerId),
     #[error("{0}")]
     Held(String),
     #[error("a majority of its voters still have their disks")]
     HasQuorum,
-    #[error("server {0} has a later replica; restart that server with --revive")]
+    #[error("server {0} has a later replica; give that server `trellis revive` too")]
     Later(ServerId),
 }
 

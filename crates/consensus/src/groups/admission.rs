@@ -248,7 +248,8 @@ impl Groups {
         tracing::warn!(
             ?servers,
             "{what}; only if one is gone for good, and this server's volume has not been restored, \
-             restart this server with --without-witness ID; see \"Requiring a witness\" in docs/operations.md"
+             run `trellis end-wait {} --without ID`; see docs/recovery.md",
+            self.config.server
         );
     }
 }

@@ -66,6 +66,10 @@ impl Member {
                 cx.reply(id, Reply::Booked(start.max(cx.now) - cx.now))
             }
             Request::Change(command) => self.changes.change(cx, id, command),
+            Request::Waive(waiver) => match self.witnesses.waive(cx, waiver) {
+                Ok(()) => cx.reply(id, Reply::Waived { awaited: cx.groups.awaited_witnesses() }),
+                Err(error) => cx.fail(id, error),
+            },
         }
     }
 
@@ -330,9 +334,6 @@ impl Member {
             JobResult::ErasureAgeRead(age) => self.eraser.handle_read(&self.cx, age),
             JobResult::ErasureAgeSaved => self.eraser.handle_saved(),
             JobResult::HintsSaved { is_saved } => self.summaries.handle_saved(is_saved),
-            JobResult::LapseSaved { waiver, is_saved } => {
-                self.witnesses.handle_lapse_saved(waiver, is_saved)
-            }
             JobResult::Kept { number, is_gone } => self.keeper.handle_inspected(number, is_gone),
             JobResult::Quick(began, job_result) => {
                 cx.disk_watch.end_job(began);

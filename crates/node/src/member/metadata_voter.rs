@@ -137,7 +137,7 @@ impl MetadataVoter {
             if is_overdue {
                 self.behind_since = None;
                 tracing::error!(
-                    "the metadata cannot change, because its voters have disks that --revive has \
+                    "the metadata cannot change, because its voters have disks that a revival has \
                      given up; see \"When a lost disk turns up\" in docs/operations.md"
                 );
             }
@@ -175,7 +175,7 @@ impl MetadataVoter {
         self.registry.as_ref().map(Registry::metadata).is_some_and(|applied| {
             // Format 3 counted no revivals.
             !applied.follows_revival(cx.groups.revivals(METADATA_GROUP).max(cx.metadata.revivals()))
-                || cx.config.revive && applied.version < cx.metadata.version
+                || cx.groups.may_revive() && applied.version < cx.metadata.version
         })
     }
 

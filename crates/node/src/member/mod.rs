@@ -8,7 +8,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
-//! | coming and going | `admission`, `introductions`, `witnesses`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
+//! | coming and going | `admission`, `introductions`, `witnesses`, `waivers`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
@@ -60,6 +60,7 @@ pub mod transfer;
 mod unreadable;
 mod upgrade;
 mod upkeep;
+mod waivers;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -75,7 +76,6 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::context::MemberContext;
 use crate::enrolment::Recovered;
-use crate::waivers::Waiver;
 use crate::{Config, Output};
 
 /// How often the planner runs and the disk is inspected.
@@ -158,18 +158,14 @@ impl Member {
         was_only_server: bool,
         now: Moment,
     ) -> Self {
-        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, is_new, kept, seed } =
-            found;
+        let Recovered { enrolment, log, groups, hints, has_old_log, is_new, kept, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
-        if waivers.contains(&Waiver::LostWrites) {
-            cx.groups.allow_revival();
-        }
         let mut member = Self {
             addresses,
             strangers: Default::default(),
-            witnesses: witnesses::Witnesses::new(waivers),
+            witnesses: Default::default(),
             lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
             early_writes: Default::default(),
             departure: departure::Departure::new(is_new),
@@ -385,7 +381,6 @@ impl Member {
         self.rounds_at = cx.now + ROUNDS_EVERY;
         self.routers.retry_failures();
         self.gossip.retry_failed_save(cx);
-        self.witnesses.save_lapses(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
         self.resource_monitor.inspect_memory(

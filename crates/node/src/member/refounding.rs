@@ -1,5 +1,5 @@
-//! Founding a Raft group again after all of its replicas have been lost, when an operator has given
-//! `--revive`.
+//! Founding a Raft group again after all of its replicas have been lost, when an operator has asked
+//! for a revival.
 //!
 //! A replica that is only down or cut off must never be taken for lost. So *every* server of the
 //! cluster has to answer, several times over, that it has no replica of the group and cannot start
@@ -7,7 +7,7 @@
 //! replica, so no server with one gives that answer.
 //!
 //! - The metadata begins again from that version. Only its first voter may found it, so that two
-//!   servers with the flag cannot found two groups.
+//!   servers that were asked cannot found two groups.
 //! - A partition begins again marked as lost. It then seals its collection, whose other partitions
 //!   can be searched and exported (see `replica::leader::custodian`). It is empty, unless a server has
 //!   rescued records from a damaged replica. That server lets no other found it.

@@ -8,6 +8,7 @@ use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
+use super::refounding::groups_in_service;
 use super::{MemberContext, balance, drops, lone_disk, switches};
 use crate::wire::{ReplicaSummary, ServerSummary};
 use crate::{PartitionStatus, ServerStatus, Status};
@@ -46,6 +47,7 @@ pub fn status(
     let mut warnings = warnings(cx, &partitions);
     warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
     warnings.extend(unreplaced_voters(cx, &best_replicas));
+    warnings.extend(lost_majorities(cx, summaries));
     warnings.extend(balance::warnings(cx));
     warnings.extend(drops::warnings(cx));
     warnings.extend(switches::warnings(cx));
@@ -67,7 +69,8 @@ pub fn status(
         let is_admitted = heartbeat.condition.is_admitted;
         warnings.extend(awaited.map(|&witness| wait_for_witness(cx, server, is_admitted, witness)));
     }
-    Status { metadata: cx.metadata.clone(), servers, partitions, warnings }
+    let metadata_has_leader = cx.has_leader(METADATA_GROUP);
+    Status { metadata: cx.metadata.clone(), metadata_has_leader, servers, partitions, warnings }
 }
 
 /// Says what a server waits for, and how to end the wait, the safest way first.
@@ -103,9 +106,38 @@ fn wait_for_witness(
     };
     format!(
         "server {server} {wait} until server {witness}, or enough others, {until}; {remedy}; only \
-         if server {witness} is gone for good, and {proviso}, restart server {server} with \
-         --without-witness {witness}; see \"Requiring a witness\" in docs/operations.md"
+         if server {witness} is gone for good, and {proviso}, run \
+         `trellis end-wait {server} --without {witness}`; see docs/recovery.md"
     )
+}
+
+/// Names the groups that only a revival can give a leader, since half of their voters run without a replica.
+fn lost_majorities(
+    cx: &MemberContext,
+    summaries: &BTreeMap<ServerId, ServerSummary>,
+) -> Option<String> {
+    let lacks = |server: ServerId, id: PartitionId| {
+        let condition = cx.liveness.condition(server);
+        condition.is_some_and(|it| it.is_admitted && !it.unloaded.contains(&id))
+            && (summaries.get(&server))
+                .is_some_and(|its| its.replicas.iter().all(|replica| replica.partition != id))
+    };
+    let is_lost = |&id: &PartitionId| {
+        let voters = cx.metadata.voters(id);
+        let lacking = voters.iter().filter(|&&server| id != METADATA_GROUP && lacks(server, id));
+        !cx.has_leader(id) && (cx.groups.has_lost_quorum(id) || 2 * lacking.count() >= voters.len())
+    };
+    let name = |id| match id {
+        METADATA_GROUP => "the metadata".into(),
+        id => format!("partition {id}"),
+    };
+    let lost = Vec::from_iter(groups_in_service(cx).filter(is_lost).map(name)).join(", ");
+    (!lost.is_empty()).then(|| {
+        format!(
+            "too few replicas are left of {lost}; mount any volume that is missing; only if those \
+             disks are lost for good, run `trellis revive`; see docs/recovery.md"
+        )
+    })
 }
 
 /// Whether a server is down, and the metadata has already given its place in a partition to another.

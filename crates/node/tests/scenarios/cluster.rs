@@ -8,11 +8,11 @@ use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
     ApiView, Channel, Config, Input, Job, Lane, Node, Operation, Output, Reply, Request, RequestId,
-    Write, WriteOutcome, WritePathReply,
+    Waiver, Write, WriteOutcome, WritePathReply,
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
-use trellis_types::{CollectionId, Moment, PointKey, Schema};
+use trellis_types::{CollectionId, Moment, PointKey, Schema, ServerId};
 
 const DIM: usize = 64;
 /// After this long, a restart no longer waits for a server that has fallen silent.
@@ -96,6 +96,8 @@ pub struct Host {
     pub view: Arc<View>,
     /// For how long its clock has stood still.
     pub clock_lag: Duration,
+    /// What an operator tells it as soon as it is a member.
+    waiver: Option<Waiver>,
 }
 
 impl Host {
@@ -123,8 +125,32 @@ impl Cluster {
         let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
         self.hosts.insert(
             address.into(),
-            Host { node, disk, api_view: None, view: Arc::default(), clock_lag: Duration::ZERO },
+            Host {
+                node,
+                disk,
+                api_view: None,
+                view: Arc::default(),
+                clock_lag: Duration::ZERO,
+                waiver: None,
+            },
         );
+    }
+
+    /// Starts a server, which an operator calls as soon as it takes calls.
+    pub fn start_waiving(
+        &mut self,
+        address: &str,
+        config: Config,
+        disk: Arc<MemoryDisk>,
+        waiver: Waiver,
+    ) {
+        self.start(address, config, disk);
+        self.hosts.get_mut(address).unwrap().waiver = Some(waiver);
+    }
+
+    pub fn waive(&mut self, address: &str, waiver: Waiver) {
+        let reply = self.ask(address, Request::Waive(waiver));
+        assert!(matches!(reply, Reply::Waived { .. }), "{reply:?}");
     }
 
     pub fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
@@ -160,6 +186,11 @@ impl Cluster {
         }
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
             let host = self.hosts.get_mut(&address).unwrap();
+            if let Some(waiver) = host.waiver.take_if(|_| host.api_view.is_some()) {
+                self.counter += 1;
+                let request = Input::Request(RequestId(self.counter), Request::Waive(waiver));
+                host.node.handle(request, host.clock(now));
+            }
             for output in host.node.poll(host.clock(now)) {
                 match output {
                     Output::Send { to, .. } if self.cuts.contains(&(&address, &to)) => {}
@@ -286,6 +317,18 @@ pub fn config(endpoint: &str) -> Config {
 /// What a cluster's only server needs for a restart.
 pub fn alone(endpoint: &str) -> Config {
     Config { alone: true, join: Vec::new(), ..config(endpoint) }
+}
+
+pub fn without(servers: impl IntoIterator<Item = ServerId>) -> Waiver {
+    Waiver { without: servers.into_iter().collect(), revive: false }
+}
+
+pub fn reviving() -> Waiver {
+    reviving_without([])
+}
+
+pub fn reviving_without(servers: impl IntoIterator<Item = ServerId>) -> Waiver {
+    Waiver { revive: true, ..without(servers) }
 }
 
 pub fn settings() -> Settings {

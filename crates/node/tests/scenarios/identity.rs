@@ -37,23 +37,21 @@ impl Cluster {
 fn emptied_servers_found_no_second_cluster_however_long_their_peers_stay_away() {
     let list = &["a", "b", "c"][..];
     for (emptied, join) in [(1, &[][..]), (1, &["a"]), (2, list), (3, list)] {
-        for revive in [false, true] {
-            let addresses = ["a", "b", "c", "d"];
-            let mut cluster = Cluster::of(&addresses);
-            let id = cluster.cluster_of("a");
-            let disks = addresses.map(|address| cluster.kill(address));
-            let config = |address| Config { revive, ..joining(address, join) };
-            for address in &addresses[..emptied] {
-                cluster.start(address, config(address), Arc::default());
-            }
-            cluster.run_for(50);
-            assert!(cluster.hosts.values().all(|host| host.api_view.is_none()), "{join:?}");
-
-            for (address, disk) in addresses.into_iter().zip(disks).skip(emptied) {
-                cluster.start(address, config(address), disk);
-            }
-            cluster.until("all are back", |all| addresses.iter().all(|a| all.cluster_of(a) == id));
+        let addresses = ["a", "b", "c", "d"];
+        let mut cluster = Cluster::of(&addresses);
+        let id = cluster.cluster_of("a");
+        let disks = addresses.map(|address| cluster.kill(address));
+        let config = |address| joining(address, join);
+        for address in &addresses[..emptied] {
+            cluster.start(address, config(address), Arc::default());
         }
+        cluster.run_for(50);
+        assert!(cluster.hosts.values().all(|host| host.api_view.is_none()), "{join:?}");
+
+        for (address, disk) in addresses.into_iter().zip(disks).skip(emptied) {
+            cluster.start(address, config(address), disk);
+        }
+        cluster.until("all are back", |all| addresses.iter().all(|a| all.cluster_of(a) == id));
     }
 }
 
@@ -86,14 +84,6 @@ fn a_snapshot_or_a_copy_of_a_marked_disk_founds_nothing_and_is_taken_back() {
         assert_eq!(cluster.cluster_of("a"), id);
         assert_eq!(cluster.stored("a", collection), [1]);
     }
-}
-
-#[test]
-fn a_marked_disk_founds_nothing_under_revive() {
-    let mut cluster = Cluster::default();
-    cluster.start("a", Config { revive: true, ..config("a") }, marked_disk());
-    cluster.run_for(10);
-    assert_eq!(cluster.cluster_of("a"), None);
 }
 
 #[test]

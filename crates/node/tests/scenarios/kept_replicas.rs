@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, Input, Reply, Request, RequestId, WriteOutcome};
+use trellis_node::{Config, Input, Reply, Request, RequestId, Waiver, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, config, settings, upsert, without};
 
 const ALL: [&str; 3] = ["a", "b", "c"];
 
 fn start(cluster: &mut Cluster, at: &str, revive: bool, disk: Arc<MemoryDisk>) {
-    cluster.start(at, Config { join: ALL.map(Into::into).into(), revive, ..config(at) }, disk);
+    let config = Config { join: ALL.map(Into::into).into(), ..config(at) };
+    cluster.start_waiving(at, config, disk, Waiver { revive, ..Waiver::default() });
 }
 
 /// The files of a server's first snapshot, without their prefix.
@@ -90,7 +91,7 @@ fn a_server_whose_volume_is_not_mounted_vouches_for_no_old_disk() {
     let others = ["a", "c"].map(|at| (at, cluster.kill(at)));
     start_b(&mut cluster, bare, Arc::default());
     for (at, disk) in others {
-        cluster.start(at, Config { without_witnesses: [lost].into(), ..config(at) }, disk);
+        cluster.start_waiving(at, config(at), disk, without([lost]));
     }
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("b", collection), [1, 2]);

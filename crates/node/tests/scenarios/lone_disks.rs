@@ -8,7 +8,7 @@ use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, alone, config, settings, upsert};
+use crate::cluster::{Cluster, alone, config, settings, upsert, without};
 
 const ALL: [&str; 3] = ["a", "b", "c"];
 
@@ -306,11 +306,10 @@ fn servers_that_lost_their_witness_to_a_fork_say_so_and_go_on_once_told_to_do_wi
         grown.start_others();
         grown.cluster.run_for(30);
         let warnings = grown.cluster.warnings("b");
-        assert!(warnings.iter().any(|text| text.contains("--without-witness")), "{warnings:?}");
+        assert!(warnings.iter().any(|text| text.contains("trellis end-wait")), "{warnings:?}");
 
         for address in ["b", "c"] {
-            let (disk, without_witnesses) = (grown.cluster.kill(address), vec![ServerId(0)]);
-            grown.cluster.start(address, Config { without_witnesses, ..config(address) }, disk);
+            grown.cluster.waive(address, without([ServerId(0)]));
         }
         ["b", "c"].iter().for_each(|address| grown.cluster.until_ready(address));
         assert_eq!(grown.cluster.write("b", grown.collection, upsert(3)), WriteOutcome::Saved);

@@ -32,6 +32,7 @@ mod summaries;
 mod turnover;
 mod unreadable;
 mod upgrades;
+mod waivers;
 mod witnesses;
 
 use std::sync::Arc;
@@ -45,7 +46,7 @@ use trellis_node::{
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, PointKey, ServerId};
 
-use self::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
+use self::cluster::{Cluster, LONG_DEAD_S, config, reviving, settings, upsert, without};
 
 #[test]
 fn a_server_that_cannot_be_reached_at_the_address_it_gives_is_not_admitted() {
@@ -272,10 +273,8 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         let disk = cluster.kill("b");
         cluster.kill("a");
         // Only a could confirm that b's disk is current, and the test is that b alone has the data.
-        let without_a =
-            |address| Config { without_witnesses: vec![ServerId(0)], ..config(address) };
-        cluster.start("b", without_a("b"), disk);
-        cluster.start("c", without_a("c"), third);
+        cluster.start_waiving("b", config("b"), disk, without([ServerId(0)]));
+        cluster.start_waiving("c", config("c"), third, without([ServerId(0)]));
         cluster.run_for(10);
         let get = Request::Operate(
             collection,
@@ -453,14 +452,10 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             cluster.run_for(1);
 
             // An operator tells b and the laggard to do without the only one that knows b's disk is old.
-            let without_witnesses = vec![cluster.metadata("b").server_at(witness).unwrap()];
-            let rash = |address| Config {
-                without_witnesses: without_witnesses.clone(),
-                ..config(address)
-            };
+            let rash = without(cluster.metadata("b").server_at(witness));
             let (ahead, _) = (cluster.kill(witness), cluster.kill("b"));
-            cluster.start("b", rash("b"), Arc::new(old));
-            cluster.start(laggard, rash(laggard), behind);
+            cluster.start_waiving("b", config("b"), Arc::new(old), rash.clone());
+            cluster.start_waiving(laggard, config(laggard), behind, rash);
             cluster.run_for(3);
             assert_eq!(cluster.write("b", collection, upsert(2)), WriteOutcome::Saved);
 
@@ -475,7 +470,12 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             for address in ["a", "b", "c"] {
                 let disk = if address == survivor { disk.clone() } else { Arc::default() };
                 let join = vec![survivor.into()];
-                cluster.start(address, Config { join, revive: true, ..config(address) }, disk);
+                cluster.start_waiving(
+                    address,
+                    Config { join, ..config(address) },
+                    disk,
+                    reviving(),
+                );
             }
             ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
             cluster.run_for(5);

@@ -11,7 +11,7 @@ use trellis_node::{
 use trellis_store::{Disk, MemoryDisk};
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, config, reviving, reviving_without, settings, upsert};
 use crate::migration::THREE_SERVERS;
 
 pub fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId {
@@ -22,8 +22,8 @@ pub fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId 
 }
 
 fn start_reviving(cluster: &mut Cluster, address: &str, join: &str, disk: Arc<MemoryDisk>) {
-    let config = Config { join: vec![join.into()], revive: true, ..config(address) };
-    cluster.start(address, config, disk);
+    let config = Config { join: vec![join.into()], ..config(address) };
+    cluster.start_waiving(address, config, disk, reviving());
 }
 
 fn names(cluster: &Cluster, address: &str) -> Vec<String> {
@@ -89,8 +89,8 @@ fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() 
     let (mut cluster, missed) = lose_the_voters_that_know_of_a_collection();
     let late = cluster.kill("f");
     for at in ["d", "e"] {
-        let (disk, without_witnesses) = (cluster.kill(at), vec![ServerId(5)]);
-        cluster.start(at, Config { revive: true, without_witnesses, ..config(at) }, disk);
+        let disk = cluster.kill(at);
+        cluster.start_waiving(at, config(at), disk, reviving_without([ServerId(5)]));
     }
     ["a", "b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "d", Arc::default()));
     cluster.run_for(15);
@@ -135,10 +135,9 @@ fn lose_the_other_voters(cluster: &mut Cluster) {
 /// Revives the metadata from `a`, and from `b` if it has a disk. With `restarts`, those two restart
 /// once `a` has committed its log, and before it has settled which version to go on from.
 fn revive_the_deposed(cluster: &mut Cluster, b: Option<Arc<MemoryDisk>>, restarts: bool) {
-    let without_witnesses = vec![ServerId(5)];
     let start = |cluster: &mut Cluster, at: &str, disk| {
-        let (join, without_witnesses) = (vec!["f".into()], without_witnesses.clone());
-        cluster.start(at, Config { join, revive: true, without_witnesses, ..config(at) }, disk);
+        let config = Config { join: vec!["f".into()], ..config(at) };
+        cluster.start_waiving(at, config, disk, reviving_without([ServerId(5)]));
     };
     start(cluster, "b", b.unwrap_or_default());
     ["c", "d", "e"].iter().for_each(|at| start(cluster, at, Arc::default()));
@@ -292,8 +291,7 @@ fn a_server_whose_copy_contradicts_a_revived_log_is_not_ignored_whenever_it_retu
             disks[1] = laggard;
         }
         for (at, disk) in ["a", "b", "c", "d", "e"].into_iter().zip(disks) {
-            let without_witnesses = [ServerId(5)].into();
-            cluster.start(at, Config { revive: true, without_witnesses, ..config(at) }, disk);
+            cluster.start_waiving(at, config(at), disk, reviving_without([ServerId(5)]));
         }
         cluster.run_for(seconds);
         cluster.start("f", config("f"), late);
@@ -410,8 +408,8 @@ fn servers_that_are_only_down_or_cut_off_are_not_taken_for_lost() {
     assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
     let down = cluster.kill("b");
     cluster.cuts = vec![("a", "c"), ("c", "a")];
-    let without_witnesses = cluster.metadata("c").servers.keys().copied().collect();
-    cluster.start("a", Config { revive: true, without_witnesses, ..config("a") }, laggard);
+    let without_all = reviving_without(cluster.metadata("c").servers.keys().copied());
+    cluster.start_waiving("a", config("a"), laggard, without_all);
     cluster.run_for(30);
     assert_ne!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
     cluster.cuts.clear();

@@ -8,13 +8,13 @@ use trellis_node::{Config, WriteOutcome};
 use trellis_store::{Disk, MemoryDisk};
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
-use crate::cluster::{Cluster, config, upsert};
+use crate::cluster::{Cluster, config, reviving, upsert};
 
 const ALL: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
 fn revive(cluster: &mut Cluster, at: &str, join: &[&str], disk: Arc<MemoryDisk>) {
     let join = join.iter().map(|&name| name.into()).collect();
-    cluster.start(at, Config { join, revive: true, ..config(at) }, disk);
+    cluster.start_waiving(at, Config { join, ..config(at) }, disk, reviving());
 }
 
 fn partition(metadata: &Metadata) -> PartitionId {

@@ -8,7 +8,7 @@ use trellis_node::{Config, Operation, Reply, Request, Write, WriteOutcome, Write
 use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
 use trellis_types::{CollectionId, PointKey};
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, config, reviving, settings, upsert};
 
 const SERVERS: [&str; 3] = ["a", "b", "c"];
 const IDS: u64 = 15_000;
@@ -114,7 +114,7 @@ fn lost_in_revival(rank: usize, damage: fn(&MemoryDisk, &str, u64)) -> Option<us
     let damaged = survivor.files().remove(name).unwrap();
     for (at, disk) in SERVERS.into_iter().zip([survivor.clone(), Arc::default(), Arc::default()]) {
         let join = SERVERS.map(Into::into).into();
-        cluster.start(at, Config { join, revive: true, ..config(at) }, disk);
+        cluster.start_waiving(at, Config { join, ..config(at) }, disk, reviving());
     }
     cluster.run_for(60);
     SERVERS.iter().for_each(|server| cluster.until_ready(server));

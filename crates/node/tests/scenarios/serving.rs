@@ -7,7 +7,7 @@ use trellis_cluster::MetadataCommand;
 use trellis_node::{Config, Operation, Request, WriteOutcome};
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, config, settings, upsert, without};
 
 fn is_ready(cluster: &Cluster, address: &str) -> bool {
     cluster.hosts[address].api_view.as_ref().is_some_and(|view| view.ready)
@@ -106,8 +106,7 @@ fn most_servers_are_ready_beside_a_lost_partition_even_after_a_restart() {
     ["b", "c"].iter().for_each(|address| drop(cluster.kill(address)));
     stay_ready(&mut cluster, &["a", "d", "e"], 20);
     let disk = cluster.kill("a");
-    let without_witnesses = vec![ServerId(1), ServerId(2)];
-    cluster.start("a", Config { without_witnesses, ..config("a") }, disk);
+    cluster.start_waiving("a", config("a"), disk, without([ServerId(1), ServerId(2)]));
     cluster.until_ready("a");
 }
 

@@ -8,7 +8,7 @@ use trellis_node::{Config, Reply, Request, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, config, reviving, settings, upsert};
 
 const ALL: [&str; 5] = ["a", "b", "c", "d", "e"];
 
@@ -153,7 +153,7 @@ fn the_servers_that_a_fork_never_knew_keep_their_history_until_an_operator_choos
         let mut disks = ALL.map(|address| cluster.kill(address));
         disks[..3].fill_with(Arc::default);
         for (address, disk) in ALL.into_iter().zip(disks) {
-            cluster.start(address, Config { revive: true, ..listing_all(address) }, disk);
+            cluster.start_waiving(address, listing_all(address), disk, reviving());
         }
         cluster.run_for(20);
         assert_eq!(cluster.write("d", collection, upsert(4)), WriteOutcome::Saved, "{case}");

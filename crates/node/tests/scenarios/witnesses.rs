@@ -8,19 +8,19 @@ use trellis_node::{Config, Input, Reply, Request, RequestId, WriteOutcome};
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
-use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
+use crate::cluster::{Cluster, LONG_DEAD_S, config, reviving, settings, upsert, without};
 
-fn require_witness(cluster: &mut Cluster, require_witness: bool) {
+pub fn require_witness(cluster: &mut Cluster, require_witness: bool) {
     let command = MetadataCommand::Configure(ClusterSettings { require_witness });
     assert!(matches!(cluster.ask("a", Request::Change(command)), Reply::Changed { .. }));
     cluster.run_for(1);
 }
 
-fn is_ready(cluster: &Cluster, address: &str) -> bool {
+pub fn is_ready(cluster: &Cluster, address: &str) -> bool {
     cluster.hosts[address].api_view.as_ref().is_some_and(|api_view| api_view.ready)
 }
 
-fn restart(cluster: &mut Cluster, address: &str, config: Config) {
+pub fn restart(cluster: &mut Cluster, address: &str, config: Config) {
     let disk = cluster.kill(address);
     cluster.start(address, config, disk);
 }
@@ -67,9 +67,7 @@ fn a_restarted_server_names_a_dead_witness_and_waits_until_an_operator_does_with
     let ways_out: [WayOut; 3] = [
         |cluster| cluster.start("e", config("e"), Arc::default()),
         |cluster| require_witness(cluster, false),
-        |cluster| {
-            restart(cluster, "d", Config { without_witnesses: vec![ServerId(4)], ..config("d") })
-        },
+        |cluster| cluster.waive("d", without([ServerId(4)])),
     ];
     for way_out in ways_out {
         let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]);
@@ -109,6 +107,27 @@ fn a_stand_in_whose_build_names_no_volume_is_told_to_upgrade() {
     assert!(warnings.contains("start it with the newer build"), "{warnings}");
     restart(&mut cluster, "c", config("c"));
     cluster.until_ready("a");
+}
+
+/// Server c is emptied in the same step as it is upgraded. On a twin volume it is a stand-in once upgraded.
+#[test]
+fn a_volume_that_an_older_build_has_named_is_not_new_after_the_upgrade() {
+    let newer = |volume| Config { volume, volume_in_format_8: Some(0), ..config("c") };
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c"] {
+        let mut older = config(address);
+        older.server.build.formats = FormatVersion::FLOOR..=FormatVersion::PRECONDITIONS;
+        cluster.start(address, older, Arc::default());
+        cluster.until_ready(address);
+    }
+    for (volume, is_the_same) in [(1, true), (2, false)] {
+        cluster.run_for(3);
+        ["a", "b"].into_iter().for_each(|address| restart(&mut cluster, address, config(address)));
+        cluster.start("c", newer(volume), Arc::default());
+        cluster.run_for(10);
+        assert_eq!(is_ready(&cluster, "a"), is_the_same);
+        restart(&mut cluster, "c", newer(volume));
+    }
 }
 
 #[test]
@@ -188,11 +207,7 @@ fn by_default_a_restart_waits_for_a_server_that_has_just_died_and_not_for_one_lo
             let warnings = cluster.warnings("a");
             let names_both = |text: &String| text.contains("server 1 takes no part until server 2");
             assert!(!is_ready(&cluster, "b") && warnings.iter().any(names_both), "{warnings:?}");
-            restart(
-                &mut cluster,
-                "b",
-                Config { without_witnesses: vec![ServerId(2)], ..config("b") },
-            );
+            cluster.waive("b", without([ServerId(2)]));
         }
         cluster.run_for(2);
         assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
@@ -224,7 +239,7 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
     create(&mut cluster, "later");
 
     let Reply::Status(status) = cluster.ask("a", Request::Status) else { panic!("no status") };
-    let waits = |text: &String| text.contains("restart server 5 with --without-witness 4");
+    let waits = |text: &String| text.contains("`trellis end-wait 5 --without 4`");
     assert!(status.warnings.iter().any(waits), "{:?}", status.warnings);
     assert!(!status.warnings.concat().contains("--memory"), "{:?}", status.warnings);
     for &partition in status.metadata.partitions.keys() {
@@ -253,126 +268,6 @@ fn a_server_that_returns_does_not_wait_for_one_that_has_died_since_even_during_a
         let groups = cluster.hosts["f"].node.inspect().unwrap().0;
         assert!(groups.is_admitted(), "{drained:?}");
     }
-}
-
-/// The flag is first given while server a is up, or while it is down and has yet to return.
-#[test]
-fn a_forgotten_without_witness_lets_no_old_disk_through() {
-    for was_needed in [false, true] {
-        let mut cluster = Cluster::of(&["a", "b", "c"]);
-        let collection = cluster.create();
-        let flagged = || Config { without_witnesses: vec![ServerId(0)], ..config("b") };
-        let of_a = was_needed.then(|| cluster.kill("a"));
-        restart(&mut cluster, "b", flagged());
-        cluster.until_ready("b");
-        of_a.into_iter().for_each(|disk| cluster.start("a", config("a"), disk));
-        cluster.run_for(5);
-
-        cluster.cuts = vec![("a", "c"), ("b", "c")];
-        let old = Arc::new(cluster.hosts["b"].disk.image());
-        assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
-        let of_a = cluster.kill("a");
-        cluster.start("b", flagged(), old);
-        cluster.cuts.clear();
-        cluster.run_for(40);
-        assert!(!is_ready(&cluster, "b"));
-        cluster.start("a", config("a"), of_a);
-        cluster.until_ready("b");
-        assert_eq!(cluster.stored("b", collection), [1]);
-    }
-}
-
-#[test]
-fn a_forgotten_without_witness_does_not_hold_on_a_volume_from_before_its_lapse() {
-    let mut cluster = Cluster::of(&["a", "b", "c"]);
-    let collection = cluster.create();
-    let flagged = || Config { without_witnesses: vec![ServerId(0)], ..config("b") };
-    let [of_a, of_c] = ["a", "c"].map(|at| cluster.kill(at));
-    restart(&mut cluster, "b", flagged());
-    cluster.run_for(1);
-    let old = Arc::new(cluster.hosts["b"].disk.image());
-    cluster.start("a", Config { without_witnesses: vec![ServerId(2)], ..config("a") }, of_a);
-    restart(
-        &mut cluster,
-        "b",
-        Config { without_witnesses: vec![ServerId(0), ServerId(2)], ..config("b") },
-    );
-    cluster.until_ready("b");
-    assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
-
-    let of_a = cluster.kill("a");
-    cluster.start("b", flagged(), old);
-    cluster.start("c", config("c"), of_c);
-    cluster.run_for(10);
-    let warnings = cluster.warnings("b");
-    assert!(warnings.iter().any(|text| text.contains("server 1 takes no part")), "{warnings:?}");
-    cluster.start("a", config("a"), of_a);
-    cluster.until_ready("b");
-    assert_eq!(cluster.stored("b", collection), [1]);
-}
-
-#[test]
-fn without_witness_holds_while_its_server_is_gone_and_again_after_a_start_without_it() {
-    let mut cluster = Cluster::of(&["a", "b", "c"]);
-    cluster.create();
-    require_witness(&mut cluster, true);
-    for _ in 0..2 {
-        let of_c = cluster.kill("c");
-        restart(&mut cluster, "b", config("b"));
-        for _ in 0..2 {
-            let flagged = Config { without_witnesses: vec![ServerId(2)], ..config("b") };
-            restart(&mut cluster, "b", flagged);
-            cluster.until_ready("b");
-        }
-        cluster.start("c", config("c"), of_c);
-        cluster.run_for(3);
-    }
-}
-
-/// Server b's volume is replaced, and the others hear from b before it hears from them.
-#[test]
-fn without_witness_holds_for_a_server_that_is_up_but_has_yet_to_answer() {
-    let all = ["a", "b", "c"];
-    let mut cluster = Cluster::of(&all);
-    restart(&mut cluster, "b", Config { volume: 1, ..config("b") });
-    cluster.run_for(3);
-    let collection = cluster.create();
-    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
-    let lost = cluster.metadata("a").server_at("b").unwrap();
-    let others = ["a", "c"].map(|at| (at, cluster.kill(at)));
-    cluster.start("b", Config { volume: 2, ..config("b") }, Arc::default());
-    others.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
-    cluster.run_for(5);
-    assert!(!is_ready(&cluster, "a"));
-
-    cluster.cuts = vec![("a", "b"), ("c", "b")];
-    for at in ["a", "c"] {
-        restart(&mut cluster, at, Config { without_witnesses: vec![lost], ..config(at) });
-    }
-    cluster.run_for(1);
-    cluster.cuts.clear();
-    all.iter().for_each(|at| cluster.until_ready(at));
-    assert_eq!(cluster.stored("b", collection), [1]);
-}
-
-/// The notaries that saved a position may have been c, e and f.
-#[test]
-fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_disk() {
-    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
-    cluster.create();
-    let flagged = || Config { revive: true, ..config("b") };
-    restart(&mut cluster, "b", flagged());
-    cluster.run_for(LONG_DEAD_S);
-    let (of_b, _, of_f) = (cluster.kill("b"), cluster.kill("c"), cluster.kill("f"));
-    cluster.kill("e");
-    cluster.start("c", config("c"), Arc::default());
-    cluster.start("b", flagged(), of_b);
-    cluster.run_for(40);
-    let awaited =
-        |cluster: &Cluster| cluster.hosts["b"].node.inspect().unwrap().0.awaited_witnesses();
-    assert_eq!(awaited(&cluster), [ServerId(4), ServerId(5)]);
-    cluster.start("f", config("f"), of_f);
-    cluster.until("it waits no longer", |cluster| awaited(cluster).is_empty());
 }
 
 /// A change to the metadata takes effect as soon as it is committed. One of its two holders is cut off at
@@ -428,13 +323,12 @@ fn the_metadata_is_not_revived_while_a_server_that_may_have_a_newer_copy_is_down
     cluster.run_for(3);
 
     let newest = cluster.kill("f");
-    let reviving = |address| Config { revive: true, ..config(address) };
     for address in ["b", "c", "d", "e"] {
-        cluster.start(address, reviving(address), Arc::default());
+        cluster.start_waiving(address, config(address), Arc::default(), reviving());
     }
-    cluster.start("a", reviving("a"), stale);
+    cluster.start_waiving("a", config("a"), stale, reviving());
     cluster.run_for(20);
-    cluster.start("f", reviving("f"), newest);
+    cluster.start_waiving("f", config("f"), newest, reviving());
     cluster.run_for(20);
     for address in ["a", "f"] {
         assert!(cluster.metadata(address).collection_named("later").is_some());

@@ -33,6 +33,10 @@ pub fn finish(mut response: HttpResponse, call: &Call) -> HttpResponse {
     response
 }
 
+fn named(server: Option<u32>) -> Result<u32, Error> {
+    server.ok_or_else(|| Error::invalid("name a `server`"))
+}
+
 fn reply<T>(result: Result<impl Into<T>>) -> GrpcResult<T> {
     Ok(Response::new(result?.into()))
 }
@@ -211,8 +215,17 @@ impl Trellis for Grpc {
     }
 
     async fn drain(&self, request: Request<DrainRequest>) -> GrpcResult<DrainReport> {
-        let server = request.get_ref().server.ok_or_else(|| Error::invalid("name a `server`"))?;
-        reply(self.0.drain(server).await)
+        reply(self.0.drain(named(request.get_ref().server)?).await)
+    }
+
+    async fn end_wait(&self, request: Request<WaiverRequest>) -> GrpcResult<WaiverReport> {
+        let WaiverRequest { server, without } = request.into_inner();
+        reply(self.0.waive(named(server)?, &without, false).await)
+    }
+
+    async fn revive(&self, request: Request<WaiverRequest>) -> GrpcResult<WaiverReport> {
+        let WaiverRequest { server, without } = request.into_inner();
+        reply(self.0.waive(named(server)?, &without, true).await)
     }
 
     async fn get_usage(&self, _: Request<Empty>) -> GrpcResult<Usage> {

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use trellis_api::proto::{PartitionRoute, Routes, RoutesRequest, ServerRoute};
 use trellis_api::{
     ClusterSettings, ClusterStatus, DrainReport, Error, Health, PartitionStatus, Result,
-    ServerStatus,
+    ServerStatus, WaiverReport,
 };
 use trellis_cluster::Metadata;
 use trellis_node::Status;
@@ -75,7 +75,8 @@ impl Service {
     }
 
     pub async fn cluster_without_usage(&self) -> Result<ClusterStatus> {
-        let Status { metadata, servers, partitions, warnings } = self.handle.status().await?;
+        let Status { metadata, metadata_has_leader, servers, partitions, warnings } =
+            self.handle.status().await?;
         let servers = servers.into_iter().zip(metadata.servers.values()).map(|(server, listed)| {
             ServerStatus {
                 id: server.id.0,
@@ -113,7 +114,15 @@ impl Service {
         let settings = Some(shown_settings(&metadata));
         let format = metadata.format().0.into();
         let cluster = metadata.cluster.to_string();
-        Ok(ClusterStatus { servers, partitions, settings, format, warnings, cluster })
+        Ok(ClusterStatus {
+            servers,
+            partitions,
+            settings,
+            format,
+            warnings,
+            cluster,
+            metadata_has_leader,
+        })
     }
 
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
@@ -137,6 +146,21 @@ impl Service {
         let replicas = metadata.replicas_on(id) as u32;
         let removed = metadata.has_removed(id);
         Ok(DrainReport { server, replicas, removed })
+    }
+
+    pub async fn waive(&self, server: u32, without: &[u32], revive: bool) -> Result<WaiverReport> {
+        let ServerId(me) = self.handle.id()?;
+        if server != me {
+            return Err(Error::invalid(format!(
+                "this is server {me}; send the call to server {server} itself"
+            )));
+        }
+        if without.is_empty() && !revive {
+            return Err(Error::invalid("name the servers that are gone for good in `without`"));
+        }
+        let without = without.iter().copied().map(ServerId).collect();
+        let awaited = self.handle.waive(trellis_node::Waiver { without, revive }).await?;
+        Ok(WaiverReport { server, awaited: numbers(&awaited) })
     }
 
     pub async fn routes(&self, call: &Call, request: RoutesRequest) -> Result<Routes> {

@@ -124,7 +124,7 @@ fn defect(world: &mut World, victim: usize) -> Result<Option<String>, Breach> {
         p.leader.is_none_or(|leader| !live.contains(&leader)) || voters.count() < 2
     };
     let down = Vec::from_iter(status.partitions.iter().filter(is_down).map(|p| p.id));
-    let is_any_waiting = status.warnings.iter().any(|text| text.contains("--without-witness"));
+    let is_any_waiting = status.warnings.iter().any(|text| text.contains("trellis end-wait"));
     Ok((!down.is_empty() || is_any_waiting)
         .then(|| format!("{down:?} are down: {:?}", status.warnings)))
 }

@@ -105,7 +105,11 @@ impl World {
                     self.process(server).is_removed =
                         api_view.metadata.has_removed(api_view.server);
                 }
+                let is_new_member = api_view.is_some() && self.api_view(server).is_none();
                 self.process(server).api_view = api_view;
+                if is_new_member {
+                    self.waive(server);
+                }
             }
             Output::Reached(_) => {}
             Output::Stopped if self.process(server).is_removed => self.replace(server),

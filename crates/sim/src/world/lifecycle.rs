@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, Input, Node};
+use trellis_node::{Config, Input, Node, Request, Waiver};
 use trellis_store::{Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::ServerId;
 
@@ -56,8 +56,6 @@ impl World {
         config.server.zone = self.scenario.zones.map(|zones| (server % zones).to_string());
         config.volume = self.machines[server].volume;
         config.rebuild_after = self.scenario.rebuild_after;
-        config.revive = self.is_reviving;
-        config.without_witnesses = self.without_witnesses.clone();
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;
         // The runs that drop collections also erase, often enough to meet their faults.
@@ -69,6 +67,15 @@ impl World {
             config.log_bytes = 48 << 10;
         }
         config
+    }
+
+    /// Gives a server that has just become a member whatever waiver the operator is handing out.
+    pub(super) fn waive(&mut self, server: usize) {
+        let without = self.without_witnesses.iter().copied().collect();
+        let waiver = Waiver { without, revive: self.is_reviving };
+        if waiver != Waiver::default() {
+            self.tell(server, Request::Waive(waiver));
+        }
     }
 
     /// Asks a server to shut down gracefully, and does not wait for it.

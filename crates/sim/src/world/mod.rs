@@ -67,9 +67,9 @@ pub struct World {
     pub spread_kept: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
     pub layout: Option<Arc<WriteLayout>>,
-    /// Whether servers start with `--revive`.
+    /// Whether servers that start are told to revive.
     pub is_reviving: bool,
-    /// The servers that `--without-witness` names, for those that start from now on.
+    /// The servers that those which start from now on are told to do without.
     pub without_witnesses: Vec<ServerId>,
     upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.

@@ -108,7 +108,15 @@ fn what_is_left_after_the_loss_of_a_partition_never_passes_for_a_whole_backup() 
     for server in cluster.servers().iter().filter(|server| survivor["url"] != server.url) {
         fs::remove_dir_all(&server.data_dir).unwrap();
     }
-    cluster.set_flags(&["--revive"]);
+    (0..cluster.servers().len()).for_each(|server| cluster.launch(server).unwrap());
+    let url = survivor["url"].as_str().unwrap();
+    let asks = || succeed(&mut trellis(["status", "--url", url])).contains("`trellis revive`");
+    eventually("every server is a member", || {
+        (0..cluster.servers().len())
+            .all(|at| cluster.http(at).get("/healthz").ok()["server"].is_u64())
+    });
+    eventually("status asks for a revival", asks);
+    succeed(&mut trellis(["revive", "--url", url]));
     cluster.start().unwrap();
 
     let file = cluster.path("c.parquet");

@@ -278,8 +278,10 @@ fn searches_and_writes_go_on_without_the_metadatas_majority() {
 
     // Half of a cluster cannot vouch for its own disks, so it needs an operator's word.
     cluster.kill_all().unwrap();
-    let flags = ["0", "1", "2"].map(|id| ["--without-witness", id]).concat();
-    let _restarted = [3, 4, 5].map(|server| Manual::launch(&cluster, server, &flags));
+    let _restarted = [3, 4, 5].map(|server| Manual::launch(&cluster, server, &[]));
+    for server in ["3", "4", "5"] {
+        succeed(&mut trellis(["end-wait", server, "--without=0,1,2", "--url", cluster.url(3)]));
+    }
     assert_serves(&cluster, 7);
 }
 

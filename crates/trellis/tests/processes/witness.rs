@@ -5,8 +5,8 @@ use std::path::Path;
 
 use serde_json::json;
 
-use crate::harness::{Cluster, Http, eventually, succeed, trellis};
-use crate::recovery::{Manual, files};
+use crate::harness::{Cluster, Http, eventually, fail, succeed, trellis};
+use crate::recovery::files;
 
 /// Makes one directory like another, apart from the identity file, by which a server detects a
 /// copied directory. So the server cannot tell this from a roll-back of its whole volume.
@@ -84,7 +84,15 @@ fn with_a_witness_required_an_operator_can_do_without_one_that_is_gone_for_good(
     cluster.kill(1).unwrap();
     cluster.launch(1).unwrap();
     await_warning(&cluster, 0, "server 1 takes no part until server 2");
-    cluster.kill(1).unwrap();
-    let _restarted = Manual::start(&cluster, 1, &["--without-witness", "2"]);
+    await_warning(&cluster, 0, "`trellis end-wait 1 --without 2`");
+    http.send("POST", "/v1/servers/1/end-wait", r#"{"without": [2]}"#)
+        .fails(400, "this is server 0");
+    succeed(&mut trellis(["end-wait", "1", "--without", "2", "--url", cluster.url(0)]));
     eventually("a write is saved", || is_saved(&http, 7));
+}
+
+#[test]
+fn a_flag_that_a_command_has_replaced_names_that_command() {
+    fail(&mut trellis(["serve", "--revive"]), "`trellis revive`");
+    fail(&mut trellis(["serve", "--without-witness", "1,2"]), "`trellis end-wait`");
 }

@@ -12,7 +12,7 @@ use trellis_node::{
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{CollectionId, Metric};
 
-use crate::cluster::{Cluster, LONG_DEAD_S, config, settings};
+use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, without};
 
 /// A write that takes this long has waited for a server that is silent or very slow.
 const LONG_HOLD: Duration = Duration::from_millis(400);
@@ -74,7 +74,7 @@ fn do_without(cluster: &mut Cluster, notaries: &[&str]) {
     let ids = Vec::from_iter(notaries.iter().flat_map(|at| cluster.metadata("b").server_at(at)));
     for address in ["b", "c"] {
         let disk = cluster.kill(address);
-        cluster.start(address, Config { without_witnesses: ids.clone(), ..config(address) }, disk);
+        cluster.start_waiving(address, config(address), disk, without(ids.clone()));
     }
 }
 

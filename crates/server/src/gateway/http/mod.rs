@@ -4,6 +4,7 @@ mod aliases;
 mod by_filter;
 pub mod json;
 mod page;
+mod servers;
 
 use std::sync::Arc;
 
@@ -18,9 +19,9 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, CheckReport, ClusterSettings, ClusterStatus, Collection,
-    CollectionList, CollectionSettings, CollectionUpdate, DrainReport, Error, ErrorBody, ErrorCode,
-    GetReply, Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest,
-    SetPayloadRequest, SlowLog, UpsertRequest, WriteReply,
+    CollectionList, CollectionSettings, CollectionUpdate, Error, ErrorBody, ErrorCode, GetReply,
+    Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SetPayloadRequest,
+    SlowLog, UpsertRequest, WriteReply,
 };
 use trellis_qdrant::Route;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -75,7 +76,9 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(check))
         .routes(routes!(cluster))
         .routes(routes!(configure))
-        .routes(routes!(drain))
+        .routes(routes!(servers::drain))
+        .routes(routes!(servers::end_wait))
+        .routes(routes!(servers::revive))
         .routes(routes!(slow_log))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
@@ -295,21 +298,6 @@ async fn configure(
     JsonBody(settings): JsonBody<ClusterSettings>,
 ) -> HttpResult<ClusterSettings> {
     Ok(Json(service.configure(settings).await?))
-}
-
-/// Drain a server, and remove it from the cluster
-///
-/// Its replicas move to the other servers, of which there must be three. The call returns at once;
-/// repeat it until it says `removed`.
-#[utoipa::path(post, path = "/v1/servers/{server}/drain", tag = "cluster",
-    params(("server" = u32, Path, description = "The server's id")),
-    responses((status = OK, description = "How far it has got", body = DrainReport), Failures))]
-async fn drain(
-    State(service): ServiceState,
-    server: Result<Path<u32>, PathRejection>,
-) -> HttpResult<DrainReport> {
-    let Path(server) = server.map_err(|_| Error::invalid("name the server by its numeric id"))?;
-    Ok(Json(service.drain(server).await?))
 }
 
 /// This server's slow-search log

@@ -1,6 +1,6 @@
 package main
 
-// This drill follows "When no replica is left" in docs/operations.md. It comes after the read-back, so
+// This drill follows "When no replica is left" in docs/recovery.md. It comes after the read-back, so
 // what every id holds is known, and it judges each reply at once.
 
 import (

@@ -19,7 +19,7 @@ Two first results were the audit's own errors.
 
 - Every run reported large ids as numbers. An earlier edit of the audit stripped their quotes before the new check saw them. It is gone.
 - `standing` wedged a cluster of three: one server was cut off for a few seconds, a second was then cut off for good, and the first was not taken back in 120 s.
-  Nothing had restarted, and nothing was lost. Promise 8 excepts clusters of three, and [operations.md](../docs/operations.md#requiring-a-witness) has this very case.
+  Nothing had restarted, and nothing was lost. Promise 8 excepts clusters of three, and [operations.md](../docs/recovery.md#when-a-server-waits-for-a-witness) has this very case.
   So the fault now needs four servers, and the part `standing-4` holds the smallest cluster that the promise covers to the same demands.
 
 ## Attempts on the fixes, at 66afacf

@@ -21,7 +21,7 @@ The fork then won for a second reason. It took the true metadata by gossip, foll
 1. A server that may have missed a join is *stale*. While there is one, a server is removed only if two others remain that every server knows, and that know all (`cluster/src/stale.rs`). If one of those goes back,
    the other's metadata names the newcomers. Otherwise the drain waits until the stale server returns or is drained, and `status` says so. The metadata records which servers are known to all, so a restart holds up no harmless drain.
 2. An offer discards nothing. The resident replica introduces itself to the sender, and goes only when that expels it. A replica that gave the same serial to another server has another history. It expels nobody, and stops as forked.
-   For that a membership names its last 32 removed members. Both logs are kept, since both may have saved writes, until an operator [chooses](../docs/operations.md#two-histories).
+   For that a membership names its last 32 removed members. Both logs are kept, since both may have saved writes, until an operator [chooses](../docs/recovery.md#two-histories).
 
 **What failed.** At first the resident judged the membership in the offered checkpoint. That can be from before the fork, so D and E still lost their replicas.
 

@@ -3,7 +3,7 @@
 **How it showed.** A review doubted that equal outbox counts prove equal histories, and the simulator bore that out. A leader was cut off with
 a delete in its log. Its successor saved another delete, whose message to the vector's partition had the same number. Then the other two disks
 were lost. The revival committed the first delete, found that the counts agreed, and resumed. One id was then listed with no vector, so gets of it
-failed, and the other's vector was never removed. The same could follow the choice between [two histories](../docs/operations.md#two-histories).
+failed, and the other's vector was never removed. The same could follow the choice between [two histories](../docs/recovery.md#two-histories).
 
 **Cause.** The [comparison](bug-L2-revival-that-missed-writes.md) assumed that a survivor's log is a prefix of the one that was lost.
 

@@ -99,7 +99,7 @@ It at first waited for the highest version that it had ever heard of. In one see
 back. Nobody had the version any more, and the metadata needed the waiting server's vote to commit it again. Now each peer's latest message counts.
 
 **The price** is that a server which restarts while another is down stays down with it: see
-[operations.md](../docs/operations.md#requiring-a-witness). The way out had to work with no majority, so it is a flag of the
+[operations.md](../docs/recovery.md#when-a-server-waits-for-a-witness). The way out had to work with no majority, so it is a flag of the
 waiting server, `--without-witness`. Draining the dead server was expected to be one too, and a test showed that it is not. A drain ends only when every
 group is whole, which needs the waiting server. To stop waiting as soon as a drain *begins* would be unsafe, since healthy servers are drained too.
 

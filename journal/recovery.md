@@ -83,7 +83,7 @@ kills of one, two and all servers, pauses, wipes, old copies, and scribbles on l
 empty view, and said so; now it says that it is unavailable.
 
 ## Not done
-- A group that has lost two of its three disks for good stays down until an operator [revives it](../docs/operations.md#when-two-of-a-partitions-disks-are-lost).
+- A group that has lost two of its three disks for good stays down until an operator [revives it](../docs/recovery.md#when-two-of-a-partitions-disks-are-lost).
 - Two servers are no safer than one: either's loss stops both.
 - A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
   ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).

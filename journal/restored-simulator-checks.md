@@ -65,7 +65,7 @@ No check of lost writes or wrong answers changed.
 | A queued request has one turn after those ahead | Yes. Its 50 delays were fitted, and no promise gives them. | **Yes, of promise 8.** `calm_of` passes over a request that is answered after the calm, which may last only 1.5 s. At 9 ms a step, one that hangs behind one write used to fail at 0.9 s. It now has 1.8 s, and so outlasts such a calm unjudged. It should be judged whenever its turn ends within the calm. |
 | Readiness counts from the last delayed message | Yes. The 14 s for a shunned server were too many. | **Yes, narrowly.** After noise every server has up to 13 s, where one that was never shunned had 10 s, as in the audit. The reason given holds only for shunned ones. Service keeps its 10 s. |
 | The 11 s count from a dead server's last message | Yes. A server that is still heard is not silent. | No |
-| The 11 s allow for a slow clock | Only if they are by the servers' clocks, as deadlines are. [operations.md](../docs/operations.md#requiring-a-witness) does not say so. | **Yes, as that is worded.** No crash comes between 11 and 11.46 s now, and seed 30002877 waited after one at 11.07 s. |
+| The 11 s allow for a slow clock | Only if they are by the servers' clocks, as deadlines are. [operations.md](../docs/recovery.md#when-a-server-waits-for-a-witness) does not say so. | **Yes, as that is worded.** No crash comes between 11 and 11.46 s now, and seed 30002877 waited after one at 11.07 s. |
 | Only admitted voters count as serving | Yes. The guarantees count a waiting server as down. | No. Grace may begin later, but the 10 s are harder to meet. |
 | Edges are inspected only while the furthest replica has a lease | Yes. Three replicas that lag do not show that a slot is free. | Only a passing one. Such a partition's own edges are skipped too, though only its free slots are in doubt. The final `check` is unchanged. The last recorded run of `early-slot-reuse` was before this change. |
 | A run waits for its last replies | Yes. A deadline can be over 3.5 s. | No. A late or missing reply still fails. |

@@ -119,7 +119,7 @@ func (s *strike) loseDisks(behindSince history.Time, group ...*cluster.Node) {
 	}
 }
 
-// revive follows "When two of a partition's disks are lost" in docs/operations.md, for every partition.
+// revive follows "When two of a partition's disks are lost" in docs/recovery.md, for every partition.
 func (s *strike) revive(emptied ...*cluster.Node) {
 	s.repair()
 	time.Sleep(3 * time.Second)
@@ -213,7 +213,7 @@ func reviveInRebuild(s *strike) {
 	s.revive(first, second)
 }
 
-// reviveFounders follows "Two histories" in docs/operations.md, with that guide's list of servers to
+// reviveFounders follows "Two histories" in docs/recovery.md, with that guide's list of servers to
 // join. The side that is given up has the first of them, and is started first.
 func reviveFounders(s *strike) {
 	since := s.log.Now()

@@ -36,7 +36,7 @@ def render(values, version="1.35.0"):
     "values",
     [
         "secret=keys",
-        "secret=keys,certificates=pods,backups=/backups,backupsClaim=nfs,flags={--revive}",
+        "secret=keys,certificates=pods,backups=/backups,backupsClaim=nfs,flags={--moved}",
         "secret=keys,stopped=true",
         "insecure=true,zones=false,oneServerPerNode=false,servers=40,storageClass=ssd,"
         "backups=s3://lake/a,env[0].name=A,env[0].value=b,envFrom[0].secretRef.name=aws",
@@ -199,7 +199,9 @@ def test_its_values_allow_a_revival_and_a_backup_to_a_directory(pods):
     assert not {"startupProbe", "livenessProbe"} & set(pods.container)
     for number in [1, 2]:
         shutil.rmtree(pods.path(number, DATA))
-    pods.restart(range(3), "flags={--revive},backups=/mnt/trellis,backupsClaim=nfs")
+    pods.restart(range(3), "backups=/mnt/trellis,backupsClaim=nfs")
+    pods.await_passing("livenessProbe")
+    pods.command("revive")
     pods.await_passing("readinessProbe")
     with pods.client() as client:
         assert client.collection("c").count() == 1

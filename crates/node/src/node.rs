@@ -52,7 +52,7 @@ pub enum Failure {
     #[error(
         "this data directory is from when the cluster had one server, but {caller} has joined since. \
          It may hold saved writes that the others lack, so it is kept. Move it away, and start this \
-         server with an empty one; see \"Two histories\" in docs/operations.md"
+         server with an empty one; see \"Two histories\" in docs/recovery.md"
     )]
     Outgrown { caller: Endpoint },
     #[error("this server's cluster has other servers; start it without --alone")]
@@ -60,7 +60,7 @@ pub enum Failure {
     #[error(
         "this data directory has a replica of partition {partition}, which a revival has given up for \
          lost, so it is kept. Move it away, and start this server with an empty one; to get its \
-         vectors back, see \"When a lost disk turns up\" in docs/operations.md"
+         vectors back, see \"When a lost disk turns up\" in docs/recovery.md"
     )]
     GivenUp { partition: PartitionId },
 }

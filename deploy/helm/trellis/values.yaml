@@ -34,7 +34,7 @@ backups: ""
 backupsClaim: ""
 
 # For recoveries. While either is set, a change reaches only the pods that you delete.
-# Flags of `trellis serve`, such as --revive.
+# Flags of `trellis serve`, such as --moved.
 flags: []
 # Runs no server, so that `kubectl exec` can work on the data directory.
 stopped: false

@@ -63,7 +63,7 @@ impl Group {
             group = %self.id,
             other = %other.server,
             "saved writes are at stake: an old disk has given this group two histories; \
-             see \"Two histories\" in docs/operations.md"
+             see \"Two histories\" in docs/recovery.md"
         );
         self.is_forked = true;
         self.publish_lease(Moment::ZERO, effects);

@@ -263,7 +263,7 @@ fn a_disk_that_lacks_only_what_every_voter_had_catches_up_without_a_rebuild() {
     assert_eq!((cluster.groups(2).incarnation(), cluster.counts.elections), (incarnation, 1));
 }
 
-/// A false `--without-witness` is a limit that docs/guarantees.md states.
+/// A false `trellis end-wait` is a limit that docs/guarantees.md states.
 #[test]
 fn a_false_without_witness_can_let_an_old_disk_through() {
     let mut cluster = Cluster::with_group(4, &[0, 1, 2]);

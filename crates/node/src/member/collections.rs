@@ -93,7 +93,7 @@ impl Routers {
             let (me, file) = (cx.me, self.missing(&cx.metadata, id)?.file_name());
             Some(format!(
                 "server {me} can neither read nor fetch the router of collection {}, {file}; see \
-                 \"When the only survivor is damaged\" in docs/operations.md",
+                 \"When the only survivor is damaged\" in docs/recovery.md",
                 collection.name
             ))
         });

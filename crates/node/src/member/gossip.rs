@@ -140,7 +140,7 @@ impl Gossip {
         if self.complaint.as_ref().is_none_or(|&(_, at)| now >= at + COMPLAIN_EVERY) {
             let complaint = format!(
                 "{endpoint} has another history of this cluster's metadata, and is ignored; see \
-                 \"Two histories\" in docs/operations.md"
+                 \"Two histories\" in docs/recovery.md"
             );
             tracing::error!("{complaint}");
             self.complaint = Some((complaint, now));

@@ -188,7 +188,7 @@ fn warning(server: ServerId, number: u32, groups: &[PartitionId]) -> String {
     };
     format!(
         "saved writes may be at stake: server {server} has set aside what may be another history of \
-         {of}, as `{}*`; see \"Replicas that were set aside\" in docs/operations.md",
+         {of}, as `{}*`; see \"Replicas that were set aside\" in docs/recovery.md",
         kept::prefix(number)
     )
 }

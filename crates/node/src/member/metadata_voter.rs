@@ -138,7 +138,7 @@ impl MetadataVoter {
                 self.behind_since = None;
                 tracing::error!(
                     "the metadata cannot change, because its voters have disks that a revival has \
-                     given up; see \"When a lost disk turns up\" in docs/operations.md"
+                     given up; see \"When a lost disk turns up\" in docs/recovery.md"
                 );
             }
         } else if revivals > 0 {

@@ -62,7 +62,7 @@ pub fn status(
         warnings.extend(heartbeat.condition.forked.iter().map(|partition| {
             format!(
                 "saved writes are at stake: server {server} has another history of partition \
-                 {partition} than its peers; see \"Two histories\" in docs/operations.md"
+                 {partition} than its peers; see \"Two histories\" in docs/recovery.md"
             )
         }));
         let awaited = heartbeat.condition.awaited_witnesses.iter();

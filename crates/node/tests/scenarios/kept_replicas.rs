@@ -24,7 +24,7 @@ fn kept_files(cluster: &Cluster, at: &str) -> BTreeMap<String, Vec<u8>> {
     files.filter_map(|(name, bytes)| Some((name.strip_prefix("kept-1-")?.into(), bytes))).collect()
 }
 
-/// Follows "Replicas that were set aside" in docs/operations.md.
+/// Follows "Replicas that were set aside" in docs/recovery.md.
 fn read_kept(cluster: &mut Cluster, keeper: &str, collection: CollectionId) -> Vec<u64> {
     let warnings = cluster.warnings("c");
     assert!(warnings.iter().any(|warning| warning.contains("`kept-1-*`")), "{warnings:?}");

@@ -96,7 +96,7 @@ fn a_revival_that_could_not_know_of_the_majority_does_not_overrule_it() {
     let (mut cluster, collection) = revive_after_growth(&ALL[..3]);
     let warnings = cluster.warnings("a");
     assert!(warnings.iter().any(|text| text.contains("another history")), "{warnings:?}");
-    // This follows "Two histories" in docs/operations.md.
+    // This follows "Two histories" in docs/recovery.md.
     ALL[..3].iter().for_each(|at| revive(&mut cluster, at, &ALL, Arc::default()));
     ALL.iter().for_each(|at| cluster.until_ready(at));
     assert_eq!(cluster.stored("a", collection), [1]);

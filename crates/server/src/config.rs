@@ -14,7 +14,6 @@ use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
 use trellis_store::Log;
-use trellis_types::ServerId;
 
 use crate::host::memory;
 use crate::net::transport::Transport;

@@ -308,7 +308,6 @@ mod tests {
     use rayon::prelude::*;
     use trellis_node::{Growth, StoredVector};
     use trellis_search::Answer;
-    use trellis_store::Disk;
     use trellis_types::{LayoutVersion, Phase, Schema, ServerId};
 
     use super::*;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trellis_cluster::Settings;
 use trellis_node::{
-    Config, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
+    Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
 };
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{CollectionId, Metric};

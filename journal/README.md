@@ -273,6 +273,8 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone` (partly open).
 - [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk (partly open).
 - [bug-118-emptied-drained-witness.md](bug-118-emptied-drained-witness.md): a drained server that returns empty is excused as a witness, and one old disk forks the log (partly open).
+- [bug-121-twin-volumes.md](bug-121-twin-volumes.md): volumes that were formatted together, or cloned, had one identity.
+- [bug-122-lock-on-one-host.md](bug-122-lock-on-one-host.md): on NFS, two servers could write one log.
 - [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged (partly open).
 - [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
 - [bug-202-horizon-closes-early.md](bug-202-horizon-closes-early.md): A scan of matches stopped early.

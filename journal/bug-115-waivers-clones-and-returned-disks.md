@@ -30,3 +30,20 @@ position, and needs no fence.
 
 **A second reader checked** the four rows, and they hold. A clone can see that its volume or address is new, but so can a cluster that has moved. A directory that `cp` restores in the same boot does not
 renew a flag, since the flag's file names the directory's identity too.
+
+## The flags became calls
+
+**Problem.** A flag that stayed in the settings counted again if the volume went back to before its first use, since the file that said it had lapsed went back too. No file on that volume can help.
+
+**Chosen.** `trellis end-wait` and `trellis revive` call the running server (`node/src/member/waivers.rs`). The order is only in memory. It lapses three seconds after nothing needs it,
+and after ten minutes in any case, so a revival that is stuck does not cover the next loss. A snapshot with memory brings it back only from within that time. This removed the `lapsed-*` files, and two restarts of each server from a revival.
+
+| Rejected | Why |
+|---|---|
+| Any server passes the order on | It needs a new message, and a cluster with no majority cannot finish an upgrade. The command calls each server itself. |
+| The order holds until its witness returns, as the flag did | That may be months, in which any snapshot with memory has it. |
+| The command must quote a token of the present boot | It would stop a script that repeats the command blindly, but not one that reads `status`. Either is a false order, and no accident of a restart. |
+
+An empty server used to ignore `--revive`, lest it be left over. It now takes the order like any other, so a revival works in whichever order servers start.
+
+**Tests.** `node/tests/scenarios/waivers.rs`.

@@ -1,0 +1,23 @@
+# 121: two volumes had one identity
+
+**How it showed.** One volume went back to a snapshot, and another server started on a second ext4 volume that had been formatted in the same second as its own.
+It passed for a server that had lost its disk, so it was excused as a witness, and a saved point was reported absent. That is [104](bug-104-unmounted-volume.md) again.
+
+**Cause.** A volume was known by its root's inode and time of creation. On ext4 and btrfs the inode is fixed, and the time is in whole seconds. Clones of an image share both.
+
+**Fix.** The identity also hashes the file system's id, where that comes from its UUID, and the name that the kernel shows for the block device: its WWID or serial number, the UUID of
+a logical volume or an array, or a loop device's file (`store/src/disk/volume.rs`). Only the name tells clones apart. An identity that changes without need costs a wait, and only if that server is emptied too.
+
+| Source of the UUID | Verdict |
+|---|---|
+| `statvfs` | Chosen for ext4, btrfs and ZFS. XFS gives its device's number there, which a boot may change, but its root's time has fractions of a second. |
+| `FS_IOC_GETFSUUID` | Needs Linux 6.9 and `unsafe`, and a kernel upgrade would change every identity. |
+| `/dev/disk/by-uuid` | Containers lack it. |
+
+**The upgrade.** Peers keep 16 bits of the identity in each boot's id, and compare them only when a server returns without its disk. So a server with its data needs nothing: its first boot teaches them the new bits.
+One that is emptied and upgraded at once sees in the metadata that an older build last ran there, and gives the older identity for that boot.
+Carrying both in the boot's id would have left it 24 random bits, and a new field would be in every packet.
+
+**What is left.** Two identities agree by chance once in 65,536 times. Clones on devices with no name, such as virtio disks with no serial number, are still alike.
+
+**Tests.** `test_a_twin_volume_vouches_for_no_old_disk` on real volumes, and `a_volume_that_an_older_build_has_named_is_not_new_after_the_upgrade`.

@@ -248,6 +248,29 @@ def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
     assert_no_old_answer(lab)
 
 
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone):
+    lab.add_volume(0)
+    lab.add_volume(1)
+    own, twin = lab.volume(1).with_suffix(".img"), lab.directory / "twin.img"
+    lab.unmount(1)
+    run("cp", "--sparse=always", own, twin)
+    lab.mount(1)
+    lab.up(3)
+    lab.create()
+    roll_one_back_and_unmount_another(lab)
+    if not is_clone:
+        # It differs only in its UUID, as if both had been formatted in one second.
+        run("tune2fs", "-U", "random", twin)
+        own.rename(own.with_suffix(".own"))
+        twin = twin.rename(own)
+    run("mount", "-o", "loop", twin, lab.volume(1))
+    for server in range(3):
+        lab.start(server)
+    assert not within(15, lambda: lab.post("get", {"ids": [2]})[1].get("points") == [])
+    assert "has its own volume mounted" in str(lab.status()["warnings"])
+
+
 def roll_one_back_and_unmount_another(lab):
     lab.await_whole()
     time.sleep(3)

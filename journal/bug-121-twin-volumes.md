@@ -14,6 +14,9 @@ a logical volume or an array, or a loop device's file (`store/src/disk/volume.rs
 | `FS_IOC_GETFSUUID` | Needs Linux 6.9 and `unsafe`, and a kernel upgrade would change every identity. |
 | `/dev/disk/by-uuid` | Containers lack it. |
 
+**What failed.** With the device's name, a snapshot that was restored to a new device became a stand-in too, as every restore in a cloud would. No write was lost, but once the twin had been
+taken away, the two sound servers went on waiting for the restored one's original. So the directory has a note of its volume, and a copy of the whole file system goes by that for its first start. An empty clone has no note.
+
 **The upgrade.** Peers keep 16 bits of the identity in each boot's id, and compare them only when a server returns without its disk. So a server with its data needs nothing: its first boot teaches them the new bits.
 One that is emptied and upgraded at once sees in the metadata that an older build last ran there, and gives the older identity for that boot.
 Carrying both in the boot's id would have left it 24 random bits, and a new field would be in every packet.

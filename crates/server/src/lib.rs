@@ -117,7 +117,7 @@ fn start(
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
-    let volume = trellis_store::VolumeIdentity::of(data_dir)?;
+    let volume = trellis_store::VolumeIdentity::of(data_dir, &disk)?;
     let node_config = trellis_node::Config {
         gate: gate.clone(),
         volume: volume.whole,

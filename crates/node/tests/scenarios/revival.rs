@@ -509,19 +509,23 @@ fn a_partition_is_not_given_up_while_a_log_that_was_set_aside_may_hold_it() {
     assert_eq!(cluster.stored("f", collection), [1]);
 }
 
-/// The flag is on every server, as in a unit file, and the servers restart with it.
+/// Every server was once told to revive.
 #[test]
-fn a_forgotten_revive_gives_up_nothing_at_a_later_loss() {
+fn an_earlier_revival_gives_up_nothing_at_a_later_loss() {
     for (lost, restarts) in [(3, true), (3, false), (2, true), (2, false)] {
         let all = ["a", "b", "c", "d", "e", "f"];
         let (mut cluster, collection, holders) = one_partition_among_six();
         all.iter().for_each(|at| restart_reviving(&mut cluster, at));
         cluster.run_for(10);
         let real = Vec::from_iter(holders[..lost].iter().map(|at| cluster.kill(at)));
-        holders[..lost].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+        let joining = |at: &str| Config { join: vec!["f".into()], ..config(at) };
+        holders[..lost].iter().for_each(|at| cluster.start(at, joining(at), Arc::default()));
         if restarts {
             cluster.run_for(2);
-            all.iter().for_each(|at| restart_reviving(&mut cluster, at));
+            for at in all {
+                let disk = cluster.kill(at);
+                cluster.start(at, joining(at), disk);
+            }
         }
         cluster.run_for(30);
         assert!(!is_any_lost(&mut cluster, "f"));
@@ -535,7 +539,7 @@ fn a_forgotten_revive_gives_up_nothing_at_a_later_loss() {
 }
 
 #[test]
-fn revive_counts_again_after_a_start_without_it() {
+fn a_revival_can_be_asked_for_again() {
     let (mut cluster, collection, holders) = one_partition_among_six();
     restart_reviving(&mut cluster, &holders[0]);
     cluster.run_for(10);

@@ -2,11 +2,17 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use rustix::fs::{major, minor, statfs, statvfs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Disk, read_small_file, write_small_file};
+
+/// The file that has the identities of the file system and the volume, as of the last start.
+const NOTE: &str = "volume";
 
 /// The kinds of file system whose id comes from their UUID: ext4, btrfs and ZFS. Others use a device's number,
 /// which a boot may change.
@@ -17,7 +23,7 @@ const DEVICE_NAMES: [&str; 6] =
     ["wwid", "device/wwid", "serial", "dm/uuid", "md/uuid", "loop/backing_file"];
 
 /// What tells one volume from another. It stays when the data directory is emptied, or the volume is rolled
-/// back in place. It differs on a bare mount point or another volume.
+/// back. It differs on a bare mount point or another volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VolumeIdentity {
     /// A hash of the directory's path, and of the root of what is mounted there. Builds of format 8 used only
@@ -28,14 +34,31 @@ pub struct VolumeIdentity {
 }
 
 impl VolumeIdentity {
-    pub fn of(directory: &Path) -> io::Result<Self> {
+    /// `disk` is the directory's, and gets a note of the result.
+    ///
+    /// A snapshot is often restored to a new device. For one start it keeps the identity in its note, so that its
+    /// peers take it for the same volume gone back. Otherwise they would wait for the original.
+    pub fn of(directory: &Path, disk: &Arc<dyn Disk>) -> io::Result<Self> {
         let path = directory.canonicalize()?;
         let has_lasting_id = HAVE_LASTING_IDS.contains(&(statfs(&path)?.f_type as u32));
-        let file_system = if has_lasting_id { statvfs(&path)?.f_fsid } else { 0 };
+        let uuid = if has_lasting_id { statvfs(&path)?.f_fsid } else { 0 };
         let device = device_name(&block_device(path.metadata()?.dev()));
-        let root = root_identity(&path)?;
-        let whole = xxh3_64_with_seed(&[&file_system.to_le_bytes(), &device[..]].concat(), root);
-        Ok(Self { root, whole })
+        Ok(Self::noted(root_identity(&path)?, uuid, &device, disk))
+    }
+
+    fn noted(root: u64, uuid: u64, device: &[u8], disk: &Arc<dyn Disk>) -> Self {
+        let file_system = xxh3_64_with_seed(&uuid.to_le_bytes(), root);
+        let present = [file_system, xxh3_64_with_seed(device, file_system)].map(u64::to_le_bytes);
+        let note = read_small_file(disk, NOTE).ok().flatten().unwrap_or_default();
+        if note != present.as_flattened() {
+            // A server must start on a full disk.
+            _ = write_small_file(disk, NOTE, present.as_flattened());
+        }
+        let whole = match *note.as_chunks().0 {
+            [file_system, whole] if file_system == present[0] => whole,
+            _ => present[1],
+        };
+        Self { root, whole: u64::from_le_bytes(whole) }
     }
 }
 
@@ -90,6 +113,7 @@ fn root_identity(path: &Path) -> io::Result<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MemoryDisk;
 
     #[test]
     fn a_device_and_its_partitions_go_by_the_name_that_the_kernel_shows() {
@@ -104,10 +128,15 @@ mod tests {
     }
 
     #[test]
-    fn an_emptied_directory_is_on_the_same_volume() {
-        let directory = tempfile::tempdir().unwrap();
-        let before = VolumeIdentity::of(directory.path()).unwrap();
-        fs::remove_dir(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
-        assert_eq!(VolumeIdentity::of(directory.path()).unwrap(), before);
+    fn an_empty_twin_is_another_volume_and_a_restored_snapshot_is_at_first_the_same() {
+        let empty = || Arc::new(MemoryDisk::new()) as Arc<dyn Disk>;
+        let identity = |uuid, device, disk: &_| VolumeIdentity::noted(7, uuid, device, disk).whole;
+        let disk = empty();
+        let own = identity(1, b"a", &disk);
+        assert_eq!(identity(1, b"a", &empty()), own);
+        assert_ne!(identity(2, b"a", &empty()), own);
+        let clone = identity(1, b"b", &empty());
+        assert_ne!(clone, own);
+        assert_eq!([identity(1, b"b", &disk), identity(1, b"b", &disk)], [own, clone]);
     }
 }

@@ -175,7 +175,7 @@ def test_each_failed_search_or_write_counts_once_for_its_collection(lab):
 
 
 def test_ids_filters_and_groups_work_beside_older_servers(lab):
-    lab.up(5, program=old_build("54b9b63d"))
+    lab.up(5, program=old_build("5b5237a6"))
     lab.ok("PUT", "/collections/c", {"vectors": PLANE})
     stored = points(range(30), lambda id: {"a": [{"g": 0.5 if id % 10 else id}]})
     lab.ok("PUT", POINTS, {"points": [*stored, {"id": UUIDS[0].hex, "vector": [0, 0]}]})

@@ -216,14 +216,13 @@ def test_under_dot_a_search_far_from_a_lost_partition_is_full(lab):
 
 
 def upgrade_one_of_five(lab, rows, shops):
-    lab.up(5, program=old_build("54b9b63d"))
+    lab.up(5, program=old_build("5b5237a6"))
     lab.load(random_vectors(rows), "--field=shop=integer", shop=np.arange(rows) % shops)
     lab.program = TRELLIS
     lab.restart(0)
     lab.await_ready(0)
 
 
-@known_issue(346)
 def test_an_old_servers_count_of_many_matches_ends_in_time_during_an_upgrade(lab):
     upgrade_one_of_five(lab, 60_000, 30)
     status, reply = lab.post(
@@ -246,19 +245,6 @@ def test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade(lab):
         writing.result()
     promised(lab.ask("delete-by-filter", filter=shop)["count"] == len(ids))
     promised(lab.ask("count")["count"] == 30_000 - len(ids))
-
-
-def test_an_upgraded_server_lists_matches_by_its_own_rules_of_words(lab):
-    lab.up(5, program=old_build("54b9b63d"))
-    rows = np.arange(12_000)
-    texts = np.where(rows % 200 == 7, "die Große Halle", "other")
-    lab.load(random_vectors(len(rows)), text=texts, shop=rows % 100)
-    lab.program = TRELLIS
-    lab.restart(0)
-    lab.await_ready(0)
-    words = matching("text", text="GROSSE")
-    promised(lab.ask("count", filter={"must": [words, matching("shop", value=7)]})["count"] == 60)
-    promised(lab.ask("delete-by-filter", filter=words)["count"] == 60)
 
 
 def test_a_count_by_a_declared_field_ends_in_time_during_an_upgrade(lab):

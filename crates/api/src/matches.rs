@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use trellis_filter::{BadFilter, Dialect, Filter};
-use trellis_types::format::FormatVersion;
 use utoipa::ToSchema;
 
 use crate::{Error, Id, IdType, Result, limits, proto};
@@ -57,9 +56,8 @@ pub fn matching_time(deadline_ms: Option<u32>) -> Result<Duration> {
 
 /// A filter as one of the APIs takes it.
 pub trait GivenFilter: Sync {
-    /// Reads it for a collection with ids of this type, in a cluster that has reached `format`. One with no
-    /// condition counts as none.
-    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Filter>>;
+    /// Reads it for a collection with ids of this type. One with no condition counts as none.
+    fn parse(&self, id_type: IdType) -> Result<Option<Filter>>;
 
     /// Refuses it if it might delete or change more points than its sender meant.
     fn check_for_write(&self) -> Result<()>;
@@ -67,9 +65,9 @@ pub trait GivenFilter: Sync {
 
 /// The JSON that Trellis's own API takes.
 impl GivenFilter for Option<String> {
-    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Filter>> {
+    fn parse(&self, id_type: IdType) -> Result<Option<Filter>> {
         let Some(json) = self else { return Ok(None) };
-        let filter = Filter::parse_in((Dialect::Own, format), json, &|id| {
+        let filter = Filter::parse_in(Dialect::Own, json, &|id| {
             let id = Id::deserialize(id).map_err(|error| error.to_string())?;
             id.key(id_type).map_err(|error| error.message)
         });

@@ -5,7 +5,6 @@
 //! that the stale server knows and that know all. If one of them goes back, the other still tells of the rest.
 
 use trellis_types::ServerId;
-use trellis_types::format::FormatVersion;
 
 use crate::planner::ClusterHealth;
 use crate::{Metadata, MetadataCommand, REPLICAS};
@@ -36,8 +35,8 @@ pub fn awaited_by_drain(
 }
 
 impl Metadata {
-    /// Whether a server has joined since all were last found to know each other. Format 7 keeps no track.
+    /// Whether a server has joined since all were last found to know each other.
     pub fn may_have_stale_servers(&self) -> bool {
-        self.format() >= FormatVersion::PRECONDITIONS && self.introduced_below < self.next_server
+        self.introduced_below < self.next_server
     }
 }

@@ -56,9 +56,12 @@ impl Metadata {
     }
 
     /// The version that the log reaches by recording a server with this build. The first build that
-    /// cannot run below the floor raises it to that. An old log has none, so it replays as it did.
+    /// cannot run below a floor, 7 or later, raises it to that. An old log has none, so it replays as it did.
     pub(crate) fn format_with(&self, build: &Build) -> FormatVersion {
-        if *build.formats.start() >= FormatVersion::FLOOR { self.format() } else { self.format }
+        match *build.formats.start() {
+            floor @ FormatVersion(7..) => self.format.max(floor.min(FormatVersion::FLOOR)),
+            _ => self.format,
+        }
     }
 
     /// The newest format that every member can read, if that is newer than the cluster's. A member

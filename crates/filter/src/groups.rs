@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
-use trellis_types::format::FormatVersion;
 use trellis_types::{FieldType, PointKey};
 
 use crate::keys::{KeySet, key_as, key_of};
@@ -89,39 +88,21 @@ pub fn group_names<'v>(payload: &'v Value, path: &str) -> Vec<&'v Value> {
 }
 
 impl Filter {
-    /// Narrows it to the points of one of Qdrant's groups by `key`. Before format 8 it also matches some whose
-    /// [`group_names`] are none.
-    pub fn in_group(
-        self,
-        format: FormatVersion,
-        key: &str,
-        name: &Value,
-    ) -> Result<Self, BadFilter> {
+    /// Narrows it to the points of one of Qdrant's groups by `key`.
+    pub fn in_group(self, key: &str, name: &Value) -> Result<Self, BadFilter> {
         let wanted = KeySet::of(std::slice::from_ref(name)).unwrap_or_default();
-        Ok(Self { nodes: [Self::of_groups(format, key, wanted)?.nodes, self.nodes].concat() })
+        Ok(Self { nodes: [Self::of_groups(key, wanted)?.nodes, self.nodes].concat() })
     }
 
     /// The same for the points that are in a group other than these.
-    pub fn in_other_groups(
-        self,
-        format: FormatVersion,
-        key: &str,
-        names: &[Value],
-    ) -> Result<Self, BadFilter> {
+    pub fn in_other_groups(self, key: &str, names: &[Value]) -> Result<Self, BadFilter> {
         let wanted = KeySet::of(names).unwrap_or_default().complement();
-        Ok(Self { nodes: [self.nodes, Self::of_groups(format, key, wanted)?.nodes].concat() })
+        Ok(Self { nodes: [self.nodes, Self::of_groups(key, wanted)?.nodes].concat() })
     }
 
-    fn of_groups(format: FormatVersion, key: &str, names: KeySet) -> Result<Self, BadFilter> {
-        let test = Test::InGroups(Dialect::Qdrant.path(format, key)?, names);
-        Ok(Self { nodes: vec![Node { test, descendants: 0 }] }.readable_in(format))
-    }
-
-    /// Matches the points that this does, whose keys are from `first` to `last`.
-    pub fn within(&self, first: PointKey, last: PointKey) -> Self {
-        let narrows = (first, last) != (PointKey::FIRST, PointKey::LAST);
-        let range = narrows.then_some(Node { test: Test::KeyWithin(first, last), descendants: 0 });
-        Self { nodes: self.nodes.iter().cloned().chain(range).collect() }
+    fn of_groups(key: &str, names: KeySet) -> Result<Self, BadFilter> {
+        let test = Test::InGroups(Dialect::Qdrant.path(key)?, names);
+        Ok(Self { nodes: vec![Node { test, descendants: 0 }] })
     }
 
     /// Takes out the ids that the outermost `must_not` lists, and returns them with what is left.

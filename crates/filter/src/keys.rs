@@ -10,19 +10,17 @@
 use std::cmp::Ordering;
 use std::ops::Bound;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
 use sha2::{Digest, Sha256};
 use trellis_types::FieldType;
 
-use crate::rounding::found_in;
-
 const SIGN: u64 = 1 << 63;
 /// A set has the first of these keys of booleans without the second, or the reverse, if it lists large
-/// integers. In any other, such as an older server makes, each goes with its nearest float.
+/// integers. In any other, each goes with its nearest float.
 const LISTS_LARGE: [u64; 2] = [2, 3];
-/// Likewise, if its doubles are exact. [Older servers'](crate::rounding) are not.
-const IS_EXACT: [u64; 2] = [4, 5];
+/// A set of doubles has this key of booleans. Without it, a server of format 8 widens the set a little.
+const IS_EXACT: u64 = 4;
 const TYPES: [FieldType; 4] =
     [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
 
@@ -35,32 +33,8 @@ pub struct Span {
 
 /// A set of values: for each type, spans that are in order and do not overlap. A number that is both an
 /// integer and a float is in the set as both, or as neither.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(from = "Sent")]
-pub struct KeySet(
-    [Vec<Span>; 4],
-    /// The doubles that it stands for, if it does not list them exactly.
-    Option<Box<[Span]>>,
-);
-
-#[derive(Deserialize)]
-#[serde(rename = "KeySet")]
-struct Sent([Vec<Span>; 4]);
-
-impl From<Sent> for KeySet {
-    fn from(Sent(spans): Sent) -> Self {
-        let set = Self(spans, None);
-        let floats = set.spans(FieldType::Float);
-        let found = (!floats.is_empty() && !set.is_marked(IS_EXACT)).then(|| found_in(floats));
-        Self(set.0, found)
-    }
-}
-
-impl Serialize for KeySet {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_newtype_struct("KeySet", &self.0)
-    }
-}
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeySet([Vec<Span>; 4]);
 
 /// The type and the key of a value that is not a list, an object or null.
 pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
@@ -81,14 +55,10 @@ fn integer_key(integer: i64) -> u64 {
     integer as u64 ^ SIGN
 }
 
-pub(crate) fn float_key(float: f64) -> u64 {
+fn float_key(float: f64) -> u64 {
     // Adding zero turns -0 into 0.
     let bits = (float + 0.0).to_bits();
     if bits & SIGN == 0 { bits | SIGN } else { !bits }
-}
-
-pub(crate) fn float_of_key(key: u64) -> f64 {
-    f64::from_bits(if key & SIGN == 0 { !key } else { key ^ SIGN })
 }
 
 /// A value's key in a column of this type, if that can hold it exactly.
@@ -122,7 +92,7 @@ impl KeySet {
         let mut set = Self::default();
         for value in values {
             if let Value::Number(number) = value {
-                let Self(both, _) =
+                let Self(both) =
                     Self::between(&[Bound::Included(number)], &[Bound::Included(number)]);
                 set.0.iter_mut().zip(both).for_each(|(spans, more)| spans.extend(more));
             }
@@ -158,7 +128,7 @@ impl KeySet {
         }
         if least.1 <= most.1 {
             add(FieldType::Float, least.1, most.1);
-            add(FieldType::Bool, IS_EXACT[0], IS_EXACT[0]);
+            add(FieldType::Bool, IS_EXACT, IS_EXACT);
         }
         if lists_large && least_large <= most.0 {
             add(FieldType::Bool, least_large as u64, most.0 as u64);
@@ -166,28 +136,9 @@ impl KeySet {
         set
     }
 
-    pub(crate) fn lists_large_integers(&self) -> bool {
-        self.is_marked(LISTS_LARGE)
-    }
-
-    fn is_marked(&self, mark: [u64; 2]) -> bool {
-        let [first, second] = mark.map(|key| covers(self.spans(FieldType::Bool), key));
+    fn lists_large_integers(&self) -> bool {
+        let [first, second] = LISTS_LARGE.map(|key| covers(self.spans(FieldType::Bool), key));
         first != second
-    }
-
-    /// The set that an older server makes of the same numbers.
-    pub(crate) fn unmarked(&self) -> Self {
-        let mut spans = self.0.clone();
-        let booleans = (0..2).filter(|&key| covers(self.spans(FieldType::Bool), key));
-        spans[FieldType::Bool as usize] =
-            booleans.map(|key| Span { first: key, last: key }).collect();
-        Sent(spans).into()
-    }
-
-    pub(crate) fn with_floats(&self, floats: Vec<Span>) -> Self {
-        let mut spans = self.0.clone();
-        spans[FieldType::Float as usize] = floats;
-        Sent(spans).into()
     }
 
     /// Every value that has a key, and is not in this set.
@@ -199,15 +150,12 @@ impl KeySet {
             let gaps = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
             gaps.filter(|gap| gap.0 <= gap.1).map(|(first, last)| Span { first, last }).collect()
         });
-        Sent(rest).into()
+        Self(rest)
     }
 
     #[inline]
     pub fn spans(&self, kind: FieldType) -> &[Span] {
-        match (kind, &self.1) {
-            (FieldType::Float, Some(found)) => found,
-            _ => &self.0[kind as usize],
-        }
+        &self.0[kind as usize]
     }
 
     pub fn contains(&self, value: &Value) -> bool {
@@ -224,7 +172,7 @@ impl KeySet {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(Vec::as_slice).chain(self.1.as_deref()).map(size_of_val).sum()
+        self.0.iter().map(Vec::as_slice).map(size_of_val).sum()
     }
 }
 

@@ -11,7 +11,6 @@ mod keys;
 mod parse;
 mod path;
 mod payload;
-mod rounding;
 mod text;
 mod tree;
 

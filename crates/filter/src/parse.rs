@@ -4,13 +4,11 @@ use std::ops::Bound;
 
 use serde_json::{Number, Value};
 use trellis_types::PointKey;
-use trellis_types::format::FormatVersion;
 
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
 use crate::path::{loose_path, strict_path};
 use crate::payload::items;
-use crate::rounding::misread_numbers;
 use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test, foregone};
 
@@ -54,16 +52,11 @@ pub enum Dialect {
 }
 
 impl Dialect {
-    /// The path for a key, in a cluster that has reached `format`.
-    pub(crate) fn path(self, format: FormatVersion, key: &str) -> Result<String> {
-        let path = if self.is_strict(format) { strict_path(key) } else { loose_path(key) };
+    pub(crate) fn path(self, key: &str) -> Result<String> {
+        let path = if self == Self::Qdrant { strict_path(key) } else { loose_path(key) };
         path.ok_or_else(|| {
             bad("give a `key` such as `a`, `a.b` or `a[].b`; an index or quotes are not supported")
         })
-    }
-
-    fn is_strict(self, format: FormatVersion) -> bool {
-        self == Self::Qdrant && format >= FormatVersion::PRECONDITIONS
     }
 
     fn vacuous(self, needed: &str) -> BadFilter {
@@ -83,23 +76,14 @@ fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
 }
 
 impl Filter {
-    /// Reads a filter of Trellis's own API, in the newest format.
+    /// Reads a filter of Trellis's own API.
     pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
-        Self::parse_in((Dialect::Own, FormatVersion::NEWEST), json, key_of_id)
+        Self::parse_in(Dialect::Own, json, key_of_id)
     }
 
-    /// Reads a filter for a cluster that has reached `format`. `key_of_id` reads an id of the collection, or
-    /// says what is wrong with it.
-    pub fn parse_in(
-        (dialect, format): (Dialect, FormatVersion),
-        json: &str,
-        key_of_id: KeyOfId,
-    ) -> Result<Self> {
-        let mut json = Self::read_json(json)?;
-        if format < FormatVersion::PRECONDITIONS {
-            misread_numbers(&mut json);
-        }
-        Ok(Self::build((dialect, format), &json, key_of_id, false)?.readable_in(format))
+    /// `key_of_id` reads an id of the collection, or says what is wrong with it.
+    pub fn parse_in(dialect: Dialect, json: &str, key_of_id: KeyOfId) -> Result<Self> {
+        Self::build(dialect, &Self::read_json(json)?, key_of_id, false)
     }
 
     /// Checks a filter that chooses the points to delete or change, apart from its ids. A part that says
@@ -109,8 +93,7 @@ impl Filter {
         if dialect == Dialect::Qdrant && json.as_object().is_some_and(|all| all.is_empty()) {
             return Ok(());
         }
-        let filter =
-            Self::build((dialect, FormatVersion::NEWEST), &json, &|_| Ok(PointKey::FIRST), true)?;
+        let filter = Self::build(dialect, &json, &|_| Ok(PointKey::FIRST), true)?;
         match foregone(filter.root()) {
             Some(true) => Err(dialect.vacuous("a condition that some point could fail")),
             _ => Ok(()),
@@ -134,7 +117,7 @@ impl Filter {
     }
 
     fn build(
-        (dialect, format): (Dialect, FormatVersion),
+        dialect: Dialect,
         json: &Value,
         key_of_id: KeyOfId,
         is_for_write: bool,
@@ -144,7 +127,6 @@ impl Filter {
             conditions: 0,
             values: 0,
             dialect,
-            format,
             key_of_id,
             is_for_write,
             is_nested: false,
@@ -164,7 +146,6 @@ struct Parser<'a> {
     conditions: usize,
     values: usize,
     dialect: Dialect,
-    format: FormatVersion,
     key_of_id: KeyOfId<'a>,
     is_for_write: bool,
     is_nested: bool,
@@ -176,7 +157,7 @@ impl Parser<'_> {
     }
 
     fn path(&self, key: Option<&Value>) -> Result<String> {
-        self.dialect.path(self.format, key.and_then(Value::as_str).unwrap_or(""))
+        self.dialect.path(key.and_then(Value::as_str).unwrap_or(""))
     }
 
     /// Adds conditions, all of which hold if the filter does.
@@ -288,7 +269,7 @@ impl Parser<'_> {
                 let [key, filter] = members(body, ["key", "filter"])?;
                 let filter = filter.ok_or_else(|| bad("give a `filter`"))?;
                 let mut path = self.path(key)?;
-                if self.dialect.is_strict(self.format) {
+                if self.dialect == Dialect::Qdrant {
                     let list = path.strip_suffix("[]").unwrap_or(&path);
                     path = format!(".{}[]", list.trim_start_matches('.'));
                 }

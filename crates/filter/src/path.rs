@@ -2,7 +2,7 @@
 //!
 //! A *loose* path, `a.b`, leads through every list on its way. Trellis's own filters and its declared fields
 //! have those. A *strict* path begins with a dot, as in jq, and means what Qdrant's keys do: `.a.b` leads only
-//! through an object, and `.a[].b` only through a list. Servers of format 7 know only loose paths.
+//! through an object, and `.a[].b` only through a list.
 
 use serde_json::Value;
 

@@ -24,7 +24,7 @@ pub struct Filter {
 /// A scan of replicas sends one by itself.
 impl Format for Filter {
     const NAME: &'static str = "filter";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,11 +60,11 @@ pub enum Test {
     Text(String, TextMatch),
     /// The point's id is one of these, which are in order.
     HasId(Vec<PointKey>),
-    /// The point's key is from the first to the second. Only a server adds this.
+    /// The point's key is from the first to the second. Nothing adds this since format 8.
     KeyWithin(PointKey, PointKey),
-    /// Some value at the path is in the set, or is a list or an object. From format 8.
+    /// Some value at the path is in the set, or is a list or an object.
     InOrCompound(String, KeySet),
-    /// Some value at the path is in the set, and all are strings or integers. From format 8.
+    /// Some value at the path is in the set, and all are strings or integers.
     InGroups(String, KeySet),
 }
 
@@ -141,11 +141,6 @@ impl Filter {
         ids.sort_unstable();
         ids.dedup();
         Some(ids)
-    }
-
-    /// Whether it names a number from 2^63 to 2^64, which servers from before format 8 round.
-    pub fn has_large_integers(&self) -> bool {
-        self.tests().filter_map(Test::values).any(|(_, set)| set.lists_large_integers())
     }
 
     pub fn memory_bytes(&self) -> usize {

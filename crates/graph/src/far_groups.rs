@@ -73,7 +73,7 @@ impl FarGroups {
         GroupSurvey::default().advance(graph, router, usize::MAX).expect("there is no limit")
     }
 
-    /// This list as format 7 can carry it.
+    /// This list with only its groups.
     pub fn without_strays(self) -> Self {
         Self { strays: Codes::default(), ..self }
     }

@@ -41,7 +41,7 @@ pub struct Sealed {
 
 impl Format for Sealed {
     const NAME: &'static str = "import seal reply";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 impl Sealed {

@@ -66,7 +66,7 @@ pub struct Joiner {
     unreadable: Option<Unreadable>,
     /// Why a server has turned this one away since the last complaint.
     refusal: Option<String>,
-    /// Whether the list may be silent because its builds are from before the floor. If not, it is never
+    /// Whether the list may be silent because its builds are from before format 7. If not, it is never
     /// asked in their format, since a build of format 7 would take this server for one of them.
     may_face_old_cluster: bool,
     ask_old_cluster_at: Moment,
@@ -115,7 +115,7 @@ impl Joiner {
         let envelope = take_envelope(&mut bytes);
         self.may_face_old_cluster &= match &envelope {
             Ok(Envelope::JoinRequest { server, .. }) => {
-                server.build.newest_format() != FormatVersion::FLOOR
+                server.build.newest_format() != FormatVersion::PAYLOADS
             }
             Ok(Envelope::Probe { .. } | Envelope::Probed { .. }) | Err(_) => true,
             Ok(_) => false,
@@ -303,7 +303,7 @@ impl Joiner {
         None
     }
 
-    /// Gets a cluster from before the floor to answer with its format.
+    /// Gets a cluster from before format 7 to answer with its format.
     fn ask_in_oldest_format(&mut self, now: Moment, outputs: &mut Vec<Output>) {
         if self.may_face_old_cluster && now >= self.ask_old_cluster_at {
             self.ask_old_cluster_at = now + COMPLAIN_EVERY;

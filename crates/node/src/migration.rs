@@ -1,7 +1,7 @@
 //! The format of a data directory, and how one from before [the floor](FormatVersion::FLOOR) is
 //! brought up to it.
 //!
-//! This build reads every file of formats 3 to 6 where it lies, and checkpoints replace them in time.
+//! This build reads every file of formats 3 to 7 where it lies, and checkpoints replace them in time.
 //! So migrating is one atomic step: the directory's *marker* is renamed, before anything is written
 //! in the new format. A crash leaves a directory that is wholly old, or one that older builds refuse.
 
@@ -40,7 +40,7 @@ impl Incompatible {
 #[error(
     "its log is from before format 4, when a client that could write could also forge the log's \
      last batch; if you trust the clients that it had, start it once with --trust-old-log (see \
-     \"Upgrading to format 7\" in docs/operations.md). Nothing has been changed"
+     \"Upgrading from formats 3 to 7\" in docs/operations.md). Nothing has been changed"
 )]
 pub struct UntrustedLog;
 
@@ -76,7 +76,9 @@ pub fn migrate(
 ) -> Result<(), Error> {
     if marked < Some(FormatVersion::FLOOR) {
         let (from, to) = (metadata.logged_format(), metadata.format());
-        mark(disk, to)?;
+        // The floor's first build would open a directory that is marked with the floor. But it does not
+        // know how a log gets there from below, and would replay that otherwise.
+        mark(disk, if from < to { FormatVersion::NEWEST } else { to })?;
         // Formats 4 to 6 may have kept lists of long vectors here, which now count only under a lease.
         let _ = disk.remove("lost-lists");
         tracing::info!(%from, %to, "migrated the data directory; older builds now refuse it");
@@ -84,9 +86,10 @@ pub fn migrate(
     Ok(())
 }
 
-/// Leaves the disk with one marker, of this format. A rename does that even on a full disk.
+/// Leaves the disk with one marker, of this format or the newer one that it has. A rename does that even on a full disk.
 pub fn mark(disk: &Arc<dyn Disk>, format: FormatVersion) -> Result<(), Error> {
     let mut markers = markers(&**disk)?;
+    let format = markers.iter().copied().fold(format, Ord::max);
     if !markers.contains(&format) {
         match markers.pop() {
             Some(old) => {

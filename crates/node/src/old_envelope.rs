@@ -1,4 +1,4 @@
-//! The two messages by which this build and one from before the floor find out that they cannot work
+//! The two messages by which this build and one from before format 7 find out that they cannot work
 //! together. Those builds number an envelope's variants otherwise, and read no newer format.
 
 use serde::{Deserialize, Serialize};

@@ -79,7 +79,7 @@ impl IdClaim {
 
 impl Format for Envelope {
     const NAME: &'static str = "peer envelope";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 impl Envelope {
@@ -141,7 +141,7 @@ pub enum Message {
 
 impl Format for Message {
     const NAME: &'static str = "peer message";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -337,7 +337,7 @@ pub struct HeartbeatPayload {
 
 impl Format for HeartbeatPayload {
     const NAME: &'static str = "heartbeat payload";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 /// The part of a [`HeartbeatPayload`] that seldom changes.

@@ -9,7 +9,6 @@ use serde_json::value::RawValue;
 use trellis_api::{GivenFilter, Id, IdType, Result};
 use trellis_filter::{Dialect, Filter as Parsed};
 use trellis_types::PointKey;
-use trellis_types::format::FormatVersion;
 
 use crate::ids::{PointId, Spellings};
 use crate::{Backend, Points};
@@ -41,12 +40,8 @@ impl<'de> Deserialize<'de> for FilterJson {
 }
 
 impl FilterJson {
-    fn parse(
-        &self,
-        format: FormatVersion,
-        key_of: impl Fn(PointId) -> Result<PointKey>,
-    ) -> Result<Parsed> {
-        Ok(Parsed::parse_in((Dialect::Qdrant, format), &self.0, &|id| {
+    fn parse(&self, key_of: impl Fn(PointId) -> Result<PointKey>) -> Result<Parsed> {
+        Ok(Parsed::parse_in(Dialect::Qdrant, &self.0, &|id| {
             let id = PointId::deserialize(id).map_err(|error| error.to_string())?;
             key_of(id).map_err(|error| error.message)
         })?)
@@ -54,16 +49,14 @@ impl FilterJson {
 }
 
 impl GivenFilter for Filter {
-    fn parse(&self, format: FormatVersion, id_type: IdType) -> Result<Option<Parsed>> {
+    fn parse(&self, id_type: IdType) -> Result<Option<Parsed>> {
         let mut filter = match &self.json {
-            Some(json) => json.parse(format, |id| id.to_own(&self.spellings)?.key(id_type))?,
+            Some(json) => json.parse(|id| id.to_own(&self.spellings)?.key(id_type))?,
             None => Parsed::default(),
         };
         filter = match &self.groups {
-            Some((key, InGroups::Named(name))) => filter.in_group(format, key, name)?,
-            Some((key, InGroups::OtherThan(names))) => {
-                filter.in_other_groups(format, key, names)?
-            }
+            Some((key, InGroups::Named(name))) => filter.in_group(key, name)?,
+            Some((key, InGroups::OtherThan(names))) => filter.in_other_groups(key, names)?,
             None => filter,
         };
         if !self.excluded.is_empty() {
@@ -86,7 +79,7 @@ impl<B: Backend> Points<'_, B> {
         if let Some(json) =
             json.as_ref().filter(|it| it.0.contains("has_id") || it.0.contains("\\u"))
         {
-            json.parse(FormatVersion::NEWEST, |id| {
+            json.parse(|id| {
                 ids.borrow_mut().push(id);
                 Ok(PointKey::FIRST)
             })?;

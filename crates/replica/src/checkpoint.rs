@@ -55,7 +55,7 @@ impl Sidecar {
 
 impl Format for Sidecar {
     const NAME: &'static str = "checkpoint sidecar";
-    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
+    const WRITTEN_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 fn write_components(

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{FarGroups, Graph, GroupSurvey, LongVectors, Longest, SlabId};
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{Address, Metric, Moment};
 
@@ -49,8 +48,8 @@ pub(crate) struct LongVectorTracker {
     /// The indexes of the held entries, each with when its hold ends, which is known once it has settled.
     held: VecDeque<(u64, Moment)>,
     survey: GroupSurvey,
-    /// The same count when the last such pass began, and the format then.
-    surveyed_at_changes: Option<(u64, FormatVersion)>,
+    /// The same count when the last such pass began.
+    surveyed_at_changes: Option<u64>,
     next_survey: Moment,
     has_surveyed: bool,
     /// The generation of the router that the survey last used.
@@ -167,7 +166,7 @@ impl LongVectorTracker {
     }
 
     fn survey_groups(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        let changes = Some((self.changes, cx.format));
+        let changes = Some(self.changes);
         let is_in_pass = self.survey.is_in_pass();
         if !is_in_pass && self.surveyed_at_changes == changes || !cx.due(self.next_survey) {
             return;
@@ -200,8 +199,6 @@ impl LongVectorTracker {
     }
 
     fn set_groups(&mut self, cx: &mut WriteContext, groups: FarGroups) {
-        let has_strays = cx.format >= FormatVersion::PRECONDITIONS;
-        let groups = if has_strays { groups } else { groups.without_strays() };
         if self.list.as_ref().is_none_or(|list| list.far_groups != groups) {
             Arc::make_mut(self.list.get_or_insert_default()).far_groups = groups;
             cx.has_summary_news = true;

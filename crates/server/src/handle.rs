@@ -15,7 +15,6 @@ use trellis_node::{
 use trellis_replica::Chore;
 use trellis_search::View;
 use trellis_store::Disk;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, ServerId};
 
@@ -161,10 +160,8 @@ impl Handle {
             true if metadata.meaning_of(&settings.name).is_some() => {
                 return Err(from_node(NodeError::NameTaken));
             }
-            true if metadata.format() >= FormatVersion::PRECONDITIONS => {
-                Request::CreateNew(settings)
-            }
-            _ => Request::Create(settings),
+            true => Request::CreateNew(settings),
+            false => Request::Create(settings),
         };
         let id = self.change(request).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;

@@ -12,7 +12,6 @@ use trellis_store::{
     Blobs, BlockCache, ColumnRoom, Columns, Manifest, MemoryDisk, Naming, PAGE_BYTES, Record,
     SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
 };
-use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
 
@@ -162,13 +161,13 @@ fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
     let filters = |key: &str| {
         let parse = |condition: Value| {
             let json = json!({"must": condition}).to_string();
-            Filter::parse_in((Dialect::Qdrant, FormatVersion::NEWEST), &json, &|_| unreachable!())
+            Filter::parse_in(Dialect::Qdrant, &json, &|_| unreachable!())
         };
         [
             parse(json!({"key": key, "match": {"value": 1}})),
             parse(json!({"must_not": {"key": key, "match": {"except": [2]}}})),
             parse(json!({"is_empty": {"key": key}})),
-            Filter::default().in_other_groups(FormatVersion::NEWEST, key, &[]),
+            Filter::default().in_other_groups(key, &[]),
         ]
         .map(Result::unwrap)
     };

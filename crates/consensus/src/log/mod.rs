@@ -39,7 +39,7 @@ struct RecordBatch {
 
 impl Format for RecordBatch {
     const NAME: &'static str = "log batch";
-    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
+    const WRITTEN_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 /// The first fields of a [`RecordBatch`], which can be decoded without the rest.

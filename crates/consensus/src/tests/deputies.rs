@@ -2,7 +2,6 @@
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use trellis_types::format::FormatVersion;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
@@ -113,13 +112,4 @@ fn one_zone_alone_stands_in_for_no_notaries() {
     [2, 4, 5].into_iter().for_each(|server| cluster.kill(server));
     assert_eq!(cluster.try_write(GROUP, ms(15_000)), None);
     assert_eq!(cluster.groups(1).awaited_witnesses(), ids(&[2, 4, 5]));
-}
-
-#[test]
-fn format_7_has_no_deputies() {
-    let mut cluster = at_rest(9, None, 1);
-    (0..9).for_each(|at| cluster.act(at, |p| p.groups.set_format(FormatVersion::FLOOR)));
-    cluster.run_for(ms(1000));
-    (2..5).for_each(|server| cluster.kill(server));
-    assert_eq!(cluster.try_write(GROUP, ms(5000)), None);
 }

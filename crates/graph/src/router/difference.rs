@@ -16,7 +16,7 @@ pub struct RouterDifference {
 
 impl Format for RouterDifference {
     const NAME: &'static str = "router difference";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 impl Router {

@@ -26,7 +26,7 @@ pub struct AdvancePlan<R = Arc<Router>> {
 
 impl<R: Serialize + DeserializeOwned> Format for AdvancePlan<R> {
     const NAME: &'static str = "import plan";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 impl AdvancePlan {

@@ -33,7 +33,7 @@ pub fn handle_join_request(
     }
     if !server.build.reads(cx.metadata.format()) {
         let format = cx.metadata.format();
-        return cx.outputs.push(match server.build.newest_format() < FormatVersion::FLOOR {
+        return cx.outputs.push(match server.build.newest_format() < FormatVersion::PAYLOADS {
             true => OldEnvelope::Incompatible(format).send_to(server.endpoint),
             false => Envelope::Incompatible(format).send_to(server.endpoint),
         });

@@ -10,7 +10,6 @@ use trellis_cluster::{
     ServerMetadata, Settings, planner,
 };
 use trellis_store::Manifest;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -187,8 +186,7 @@ impl MetadataChanges {
                 !cx.groups.is_admitted() || cx.now < cx.liveness.started() + AWAIT_DISPLACED;
             id != cx.me && cx.groups.peer(id).is_none() && is_awaited
         });
-        let certificate =
-            cx.config.certificate.clone().filter(|_| cx.format >= FormatVersion::PRECONDITIONS);
+        let certificate = cx.config.certificate.clone();
         let own = ServerMetadata { certificate, ..cx.config.server.clone() };
         if !has_displaced && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != own) {
             self.propose_unasked(cx, MetadataCommand::Describe(cx.me, own));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use trellis_cluster::memory::Room;
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{GroupEvent, Output as Event};
-use trellis_types::format::{self, FormatVersion};
+use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Moment, ServerId};
 
 use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
@@ -121,6 +121,9 @@ impl Member {
     fn handle_messages(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
         if header.cluster != self.cx.metadata.cluster {
             return self.strangers.handle_messages(&mut self.cx, header);
+        }
+        if header.format < FormatVersion::FLOOR {
+            return self.cx.report_unreadable("a message", &Unreadable::outdated(Envelope::NAME));
         }
         if self.gossip.is_from_fork(header, self.cx.now) {
             return;

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::LogTip;
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
@@ -153,12 +152,9 @@ impl Keeper {
 
     pub fn warnings(&self, cx: &MemberContext) -> Vec<String> {
         let warn = |(&number, snapshot): (&u32, &Snapshot)| {
-            let is_overdue = |&group: &PartitionId| {
-                cx.now >= snapshot.since + WARN_AFTER
-                    && (cx.format >= FormatVersion::PRECONDITIONS
-                        || cx.groups.leader(group).is_none())
-            };
-            let overdue = snapshot.unanswered.iter().map(|&(group, _)| group).filter(is_overdue);
+            let is_overdue = cx.now >= snapshot.since + WARN_AFTER;
+            let overdue =
+                snapshot.unanswered.iter().map(|&(group, _)| group).filter(|_| is_overdue);
             let groups = Vec::from_iter(snapshot.unique.iter().copied().chain(overdue));
             (!groups.is_empty() || !snapshot.has_note).then(|| warning(cx.me, number, &groups))
         };
@@ -166,15 +162,11 @@ impl Keeper {
     }
 }
 
-/// The group's leader. During an upgrade that may be too old to know the question, and any other
-/// replica can show that the writes are held, including one that has been rebuilt here.
+/// The group's leader, or else another voter, since any replica can show that the writes are held.
 fn whom_to_ask(cx: &MemberContext, group: PartitionId) -> ServerId {
-    let understands = |&server: &ServerId| {
-        let mut heartbeats = cx.liveness.heartbeats();
-        heartbeats.any(|(id, it)| id == server && it.newest_format >= FormatVersion::PRECONDITIONS)
-    };
     let others = cx.metadata.voters(group).iter().copied().filter(|&server| server != cx.me);
-    cx.groups.leader(group).into_iter().chain(others).find(understands).unwrap_or(cx.me)
+    let mut known = cx.groups.leader(group).into_iter().chain(others);
+    known.find(|&server| cx.liveness.heartbeats().any(|(id, _)| id == server)).unwrap_or(cx.me)
 }
 
 fn warning(server: ServerId, number: u32, groups: &[PartitionId]) -> String {

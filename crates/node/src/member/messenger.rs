@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_types::format;
+use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use super::relay_routes::RelayRoutes;
@@ -236,7 +236,8 @@ impl Messenger {
             history: (self.metadata.servers.len() > 1).then_some(self.metadata.history),
         };
         let mut envelope = Vec::with_capacity(2048);
-        format::append(&Envelope::Messages(header), &mut envelope);
+        // A build from before the floor must not read this header, whose format would make it stop.
+        format::append_in(FormatVersion::FLOOR, &Envelope::Messages(header), &mut envelope);
         envelope
     }
 

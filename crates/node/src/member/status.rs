@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::refounding::groups_in_service;
@@ -84,17 +83,11 @@ fn wait_for_witness(
         true => ("saves no write that a replica lacks", "can save how far its log has got"),
         false => ("takes no part", "can confirm that its disk is not old"),
     };
-    let hides_volume = (cx.liveness.heartbeats())
-        .any(|(id, beat)| id == witness && beat.newest_format < FormatVersion::PRECONDITIONS);
     let remedy = match (cx.liveness.is_up(witness), is_admitted) {
         (false, _) => format!("start server {witness}, or mend its network"),
         (true, true) => {
             format!("server {witness} is up, so check whether its disk is hung or full")
         }
-        (true, false) if hides_volume => format!(
-            "server {witness} is up, but its build cannot show that it has its own volume mounted, \
-             so check that, and start it with the newer build"
-        ),
         (true, false) => format!(
             "server {witness} is up, so check that it can be reached and has its own volume \
              mounted, without which it counts as gone"

@@ -156,13 +156,13 @@ fn a_replica_that_was_rebuilt_elsewhere_is_not_kept_though_an_upgrade_is_not_fin
         let mut config = config(at);
         config.rebuild_after = Duration::from_secs(3);
         config.finalize_after = Duration::from_secs(3600);
-        config.server.build.formats = FormatVersion(7)..=FormatVersion(newest);
+        config.server.build.formats = FormatVersion(8)..=FormatVersion(newest);
         config
     };
     let mut cluster = Cluster::default();
-    for newest in [7, 8] {
+    for newest in [8, 9] {
         for at in servers {
-            let disk = if newest == 7 { Arc::default() } else { cluster.kill(at) };
+            let disk = if newest == 8 { Arc::default() } else { cluster.kill(at) };
             cluster.start(at, reading(at, newest), disk);
             cluster.until_ready(at);
         }
@@ -176,8 +176,8 @@ fn a_replica_that_was_rebuilt_elsewhere_is_not_kept_though_an_upgrade_is_not_fin
     let disk = cluster.kill(away);
     cluster.run_for(30);
 
-    cluster.start(away, reading(away, 8), disk);
+    cluster.start(away, reading(away, 9), disk);
     cluster.until("it is kept", |c| !kept_files(c, away).is_empty());
     cluster.until("it is removed", |c| kept_files(c, away).is_empty());
-    assert_eq!(cluster.metadata("a").format(), FormatVersion(7));
+    assert_eq!(cluster.metadata("a").format(), FormatVersion(8));
 }

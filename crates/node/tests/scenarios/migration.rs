@@ -40,6 +40,11 @@ pub fn marks(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with("format-")).collect()
 }
 
+/// No earlier build opens a directory that has this.
+fn migrated_mark() -> String {
+    format!("format-{}", FormatVersion::NEWEST)
+}
+
 fn assert_serves(cluster: &mut Cluster) {
     ALL.iter().for_each(|at| cluster.until_ready(at));
     let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
@@ -62,13 +67,13 @@ fn a_log_from_before_format_4_is_refused_and_left_as_it_is_until_it_has_been_tru
 }
 
 #[test]
-fn a_server_is_in_format_7_before_it_has_heard_from_any_other() {
+fn a_server_is_at_the_floor_before_it_has_heard_from_any_other() {
     let mut cluster = Cluster::migrated(THREE_SERVERS, &["a"]);
-    assert_eq!(marks(&cluster.hosts["a"].disk), ["format-7"]);
+    assert_eq!(marks(&cluster.hosts["a"].disk), [migrated_mark()]);
     cluster.run_for(3);
     assert_eq!(cluster.metadata("a").format(), FormatVersion::FLOOR);
-    assert!(!cluster.sent.is_empty() && cluster.sent.iter().all(|message| message[0] == 7));
-    assert_eq!(marks(&cluster.hosts["a"].disk), ["format-7"]);
+    assert!(!cluster.sent.is_empty() && cluster.sent.iter().all(|message| message[0] == 8));
+    assert_eq!(marks(&cluster.hosts["a"].disk), [migrated_mark()]);
 }
 
 #[test]
@@ -93,7 +98,7 @@ fn a_power_cut_at_any_step_leaves_a_disk_that_is_unchanged_or_marked_and_that_op
         disk.cut_power(seed);
         disk.set_faults(Faults::default());
         disk.reopen();
-        assert!(disk.files() == files || marks(&disk) == ["format-7"], "{changes}, {seed}");
+        assert!(disk.files() == files || marks(&disk) == [migrated_mark()], "{changes}, {seed}");
         cluster.start("a", trusting("a"), disk);
         assert_serves(&mut cluster);
     }
@@ -104,7 +109,7 @@ fn a_full_disk_is_migrated() {
     let disk = old_disk(THREE_SERVERS, "a");
     disk.set_faults(Faults { full: true, ..Faults::default() });
     drop(Node::open(trusting("a"), disk.clone(), 0, Moment::ZERO).unwrap());
-    assert_eq!(marks(&disk), ["format-7"]);
+    assert_eq!(marks(&disk), [migrated_mark()]);
 }
 
 #[test]

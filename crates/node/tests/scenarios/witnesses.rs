@@ -87,28 +87,6 @@ fn a_restarted_server_names_a_dead_witness_and_waits_until_an_operator_does_with
     }
 }
 
-#[test]
-fn a_stand_in_whose_build_names_no_volume_is_told_to_upgrade() {
-    let older = |address| {
-        let mut config = config(address);
-        config.server.build.formats = FormatVersion::FLOOR..=FormatVersion::FLOOR;
-        config
-    };
-    let mut cluster = Cluster::default();
-    for address in ["a", "b", "c"] {
-        cluster.start(address, older(address), Arc::default());
-        cluster.until_ready(address);
-    }
-    cluster.run_for(3);
-    ["a", "b"].into_iter().for_each(|address| restart(&mut cluster, address, config(address)));
-    cluster.start("c", Config { volume: 1, ..older("c") }, Arc::default());
-    cluster.run_for(10);
-    let warnings = cluster.warnings("a").concat();
-    assert!(warnings.contains("start it with the newer build"), "{warnings}");
-    restart(&mut cluster, "c", config("c"));
-    cluster.until_ready("a");
-}
-
 /// Server c is emptied in the same step as it is upgraded. On a twin volume it is a stand-in once upgraded.
 #[test]
 fn a_volume_that_an_older_build_has_named_is_not_new_after_the_upgrade() {

@@ -20,7 +20,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use trellis_search::has_room;
-use trellis_types::format::FormatVersion;
 use trellis_types::payload::PayloadRef;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
@@ -124,7 +123,7 @@ impl Gateway {
             request.deadline = request.deadline.min(cx.now + patience);
             unanswered = Some(Vec::new());
         }
-        let peeks = unanswered.is_some() && cx.format >= FormatVersion::PRECONDITIONS;
+        let peeks = unanswered.is_some();
         let (ids, tasks) = match wanted {
             Wanted::Points(ids) | Wanted::PointsWithin(ids, _) => {
                 let task = || if peeks { ItemTask::Peek } else { ItemTask::Get };

@@ -9,7 +9,6 @@ use std::time::Duration;
 use trellis_graph::{AnchoredCode, NextAnchor, Slab, SlabId};
 use trellis_store::{Result, VectorIndex};
 use trellis_types::Moment;
-use trellis_types::format::FormatVersion;
 use trellis_vector::{Space, centre_of};
 
 use super::held_records::HeldRecords;
@@ -55,8 +54,7 @@ impl AnchorEraser {
 
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
         let (cx, state) = (&mut *turn.cx, turn.state);
-        if self.is_waiting || cx.now < self.paused_until || cx.format < FormatVersion::PRECONDITIONS
-        {
+        if self.is_waiting || cx.now < self.paused_until {
             return;
         }
         let deletes = (state.protocol.totals.deletes, state.index.read().graph.counts().tombstones);

@@ -217,8 +217,7 @@ impl Partitions {
 
     pub fn figures(&self, partition: PartitionId) -> Option<ReplicaFigures> {
         let replica = self.replicas.get(&partition)?;
-        let counts_ids =
-            self.cx.format >= FormatVersion::PRECONDITIONS && !replica.state.is_sealed();
+        let counts_ids = !replica.state.is_sealed();
         Some(ReplicaFigures {
             ids: counts_ids.then(|| replica.state.count_ids()),
             ..replica.figures()

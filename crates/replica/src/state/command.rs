@@ -98,7 +98,7 @@ pub(crate) enum PartitionCommand {
 
 impl Format for PartitionCommand {
     const NAME: &'static str = "partition command";
-    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
+    const WRITTEN_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 /// Whether an entry of a partition's log may begin a write. All others only finish writes, or keep up

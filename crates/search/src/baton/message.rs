@@ -49,7 +49,7 @@ pub struct SearchMessage {
 
 impl Format for SearchMessage {
     const NAME: &'static str = "search message";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

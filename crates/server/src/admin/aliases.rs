@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use trellis_api::{Alias, AliasList, Error, ErrorCode, Result, limits, validate_name};
 use trellis_cluster::{AliasChanges, Metadata, MetadataCommand};
 use trellis_node::rejected;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::rounds::Rounds;
@@ -80,7 +79,7 @@ impl Service {
         let assumption = |Alias { alias, collection }| Ok((alias, Some(id_of(collection)?)));
         let assumed: AliasChanges = assumed.into_iter().map(assumption).collect::<Result<_>>()?;
         metadata.aliases.check(&assumed).map_err(|why| from_node(rejected(why)))?;
-        let command = match assumed.is_empty() || metadata.format() < FormatVersion::PRECONDITIONS {
+        let command = match assumed.is_empty() {
             true => MetadataCommand::SwitchAliases(changes),
             false => MetadataCommand::SwitchAliasesIf { assumed, changes },
         };

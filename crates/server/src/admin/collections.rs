@@ -15,7 +15,6 @@ use trellis_api::{
 use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::CollectionId;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use crate::gateway::target::note_target;
@@ -76,10 +75,7 @@ impl Service {
     ) -> Result<Collection> {
         update.validate()?;
         let (id, former) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let command = match self.handle.metadata()?.format() >= FormatVersion::PRECONDITIONS {
-            true => MetadataCommand::Declare(id, update.target_recall, update.fields),
-            false => MetadataCommand::Alter(id, update.target_recall, update.fields),
-        };
+        let command = MetadataCommand::Declare(id, update.target_recall, update.fields);
         self.handle.change_everywhere(command).await.map_err(about(name))?;
         Ok(self.describe_changed(id, former).await)
     }

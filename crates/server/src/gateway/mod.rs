@@ -270,9 +270,7 @@ impl ApiSession {
         head.extensions.insert(call.clone());
         let Ok(mut response) =
             call.scope(self.api.routes.call(Request::from_parts(head, body))).await;
-        if let Ok(metadata) = self.api.handle.metadata() {
-            target::add_headers(response.headers_mut(), call, &metadata);
-        }
+        target::add_headers(response.headers_mut(), call);
         Ok(grpc::finish(response, call))
     }
 }

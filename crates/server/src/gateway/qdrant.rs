@@ -301,8 +301,7 @@ impl Backend for OwnCalls<'_> {
         filter: &Filter,
         selection: &Selection,
     ) -> Result<GetReply> {
-        let filter =
-            filter.parse(self.service.handle.metadata()?.format(), target.id_type)?.map(Arc::new);
+        let filter = filter.parse(target.id_type)?.map(Arc::new);
         let (mut rest, mut at_once, mut all) = (ids, ids.len(), GetReply::default());
         loop {
             let (part, later) = rest.split_at(at_once.min(rest.len()));

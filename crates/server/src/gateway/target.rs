@@ -4,8 +4,6 @@
 //! makes the later ones as `@ID`, and none has to remember a collection's type of ids.
 
 use axum::http::{HeaderMap, HeaderValue};
-use trellis_cluster::Metadata;
-use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType};
 
 use super::call::Call;
@@ -17,15 +15,12 @@ pub fn note_target(id: CollectionId, id_type: IdType) {
     }
 }
 
-pub fn add_headers(headers: &mut HeaderMap, call: &Call, metadata: &Metadata) {
+pub fn add_headers(headers: &mut HeaderMap, call: &Call) {
     let Some((id, id_type)) = *call.target().lock() else { return };
     let id_type = match id_type {
         IdType::Integer => "integer",
         IdType::String => "string",
     };
     headers.insert("trellis-id-type", HeaderValue::from_static(id_type));
-    // Until then the next request may reach a server that knows no `@ID`.
-    if metadata.format() >= FormatVersion::PRECONDITIONS {
-        headers.insert("trellis-collection-id", id.0.into());
-    }
+    headers.insert("trellis-collection-id", id.0.into());
 }

@@ -38,7 +38,7 @@ pub enum ImportCommand {
 
 impl Format for ImportCommand {
     const NAME: &'static str = "import request";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 /// What a worker needs beyond the collection's layout, which comes with the metadata.
@@ -73,7 +73,7 @@ pub struct WorkDone(pub u64);
 
 impl Format for WorkDone {
     const NAME: &'static str = "import progress reply";
-    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
+    const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
 }
 
 /// A connection to one server, for one import.

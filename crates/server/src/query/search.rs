@@ -14,7 +14,6 @@ use trellis_api::{
 };
 use trellis_qdrant::Selection;
 use trellis_search::{Answer, EngineHit, EngineRequest, SearchError};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType};
 use trellis_vector::Space;
 
@@ -45,7 +44,6 @@ pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
     id_type: IdType,
-    format: FormatVersion,
     /// Present if it is only [presumed](super::presumption) to be what an alias stands for.
     presumed: Option<Arc<AliasCopy>>,
 }
@@ -76,8 +74,7 @@ impl SearchTarget {
                 .check_query(&search.vector)
                 .map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
-        let filter =
-            filter.unwrap_or(&search.filter).parse(self.format, self.id_type)?.map(Arc::new);
+        let filter = filter.unwrap_or(&search.filter).parse(self.id_type)?.map(Arc::new);
         let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
         if self.presumed.is_some() && filter.as_ref().is_some_and(|it| it.listed_ids().is_some()) {
             // Its caller now makes a lookup.
@@ -278,11 +275,10 @@ impl Service {
         let metadata = self.handle.metadata().ok()?;
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
-        let format = metadata.format();
         let id_type = collection.point_schema.id_type;
         let is_alias = metadata.aliases.targets.contains_key(name);
         let presumed = is_alias.then(|| Arc::new(AliasCopy { alias: name.to_owned(), metadata }));
-        Some(SearchTarget { id, space, id_type, format, presumed })
+        Some(SearchTarget { id, space, id_type, presumed })
     }
 
     /// Finds the collection `name` by a linearizable lookup.
@@ -298,7 +294,6 @@ impl Service {
             id,
             space: open.unwrap_or_else(|| Arc::new(Space::new(collection.schema))),
             id_type: collection.point_schema.id_type,
-            format: self.handle.metadata()?.format(),
             presumed: None,
         })
     }

@@ -4,7 +4,6 @@ use trellis_api::{
     ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest, limits,
 };
 use trellis_replica::Edit;
-use trellis_types::format::FormatVersion;
 
 use super::matches::Matches;
 use super::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
@@ -122,7 +121,7 @@ impl Service {
             .await
             .inspect_err(count_unwritten)?;
         filter.check_for_write()?;
-        let filter = filter.parse(FormatVersion::NEWEST, matches.id_type)?.map(Into::into);
+        let filter = filter.parse(matches.id_type)?.map(Into::into);
         if edit == Edit::Delete {
             matches.expect_deletion();
         }

@@ -22,7 +22,6 @@ use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::Filter;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
@@ -62,25 +61,16 @@ struct Part {
 }
 
 impl Service {
-    /// `None` if the replicas cannot tell, as when their servers are of an older version.
+    /// `None` if the replicas cannot tell.
     pub async fn scan_matches(
         &self,
         call: &Call,
         (id, filter): (CollectionId, &Filter),
         wanted: Sought,
     ) -> Result<Option<Scanned>> {
-        // An older server would not refuse, but keep silent. It counts as having failed every try.
-        let metadata = self.handle.metadata()?;
-        let is_old = |id: &ServerId| {
-            let listed = metadata.servers.get(id);
-            listed.is_some_and(|server| *server.build.formats.end() < FormatVersion::PRECONDITIONS)
-        };
-        let mut failed =
-            Vec::from_iter(metadata.servers.keys().copied().filter(is_old)).repeat(TRIES);
+        let mut failed = Vec::new();
         for _ in 0..TRIES {
-            let parts = self.share_out(call, (id, filter), wanted, &failed)?;
-            let can_scan = |parts: &Vec<Part>| !parts.iter().any(|part| is_old(&part.server));
-            let Some(parts) = parts.filter(can_scan) else { break };
+            let Some(parts) = self.share_out(call, (id, filter), wanted, &failed)? else { break };
             match self.run_scan(parts, wanted).await {
                 Ok(scanned) => {
                     let keys = scanned.keys.len() + scanned.moved.len();

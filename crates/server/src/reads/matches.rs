@@ -4,7 +4,6 @@
 //!
 //! - While matches are common, the directories list every key, and each point is read and tested.
 //! - Otherwise a [scan](super::match_scan) reads the id of every match, and gives the least.
-//! - If older servers cannot scan, [searches](super::match_search) let the listing skip to the matches.
 
 use std::collections::VecDeque;
 use std::future::ready;
@@ -16,11 +15,9 @@ use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::match_scan::{Scanned, Sought};
-use super::match_search::MatchSearch;
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
@@ -47,9 +44,6 @@ pub struct Matches<'a> {
     /// The next keys that may match, and where those after them begin.
     queue: VecDeque<PointKey>,
     rest: Option<PointKey>,
-    search: Option<MatchSearch>,
-    /// Whether the queue came from that.
-    is_searched: bool,
     /// For the points of the last read, and for the bytes that the caller holds.
     charge: Charge,
     held_bytes: usize,
@@ -77,7 +71,7 @@ impl<'a> Matches<'a> {
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
-            Ok((stored.schema.dim, id_type, given.parse(FormatVersion::NEWEST, id_type)?, first))
+            Ok((stored.schema.dim, id_type, given.parse(id_type)?, first))
         };
         let found = service.resolve(name, 1, |stored| ready(check(stored)));
         let (collection, (dim, id_type, filter, first)) =
@@ -86,14 +80,6 @@ impl<'a> Matches<'a> {
         if metadata.partitions_of(collection).any(|id| metadata.losses(id) > 0) {
             return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));
         }
-        if metadata.format() < FormatVersion::PRECONDITIONS
-            && filter.as_ref().is_some_and(Filter::has_large_integers)
-        {
-            return Err(Error::invalid(
-                "older servers round numbers from 2^63 to 2^64, so finalize the upgrade first",
-            ));
-        }
-        let filter = given.parse(metadata.format(), id_type)?;
         let (method, queue, rest) = match filter.as_ref().map(Filter::listed_ids) {
             None => (Method::Listing, Vec::new(), Some(first)),
             Some(None) => (Method::Trial { reads_left: FIRST_READS }, Vec::new(), Some(first)),
@@ -115,8 +101,6 @@ impl<'a> Matches<'a> {
             method,
             queue,
             rest,
-            search: None,
-            is_searched: false,
             charge: call.new_charge(),
             held_bytes: 0,
         })
@@ -151,9 +135,6 @@ impl<'a> Matches<'a> {
         let unwanted = found.drain(most.min(found.len())..).next();
         let done = unwanted.map_or(count, |next| self.queue.partition_point(|&key| key < next.id));
         let done = self.queue.drain(..done.min(self.queue.len())).len();
-        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched) {
-            search.credit(found.len());
-        }
         if let Method::Trial { reads_left } = &mut self.method {
             *reads_left = (*reads_left + READS_PER_MATCH * found.len()).saturating_sub(done);
             *reads_left = (*reads_left).min(READS_PER_MATCH * POINTS_PER_READ);
@@ -188,12 +169,7 @@ impl<'a> Matches<'a> {
             (self.queue, self.rest) = (keys.into_iter().collect(), rest);
             return Ok(());
         }
-        self.is_searched &= !self.queue.is_empty();
-        if let Some(search) = self.search.as_mut().filter(|_| !self.is_searched)
-            && let Some((keys, rest)) = search.keys_from(self.call, first, self.ends_at).await
-        {
-            (self.queue, self.rest, self.is_searched) = (keys.into(), rest, true);
-        } else if self.queue.is_empty() {
+        if self.queue.is_empty() {
             let page = self.list(first).await?;
             (self.queue, self.rest) = (page.ids.into_iter().collect(), page.next);
         }
@@ -209,10 +185,6 @@ impl<'a> Matches<'a> {
             timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??
         else {
             self.method = Method::Listing;
-            if self.service.handle.metadata()?.format() < FormatVersion::PRECONDITIONS {
-                let search = |filter| MatchSearch::new(self.collection, filter, self.dim);
-                self.search = filter.widened_for_format_7().map(search);
-            }
             return Ok(None);
         };
         for part in scanned.moved.chunks(POINTS_PER_READ) {

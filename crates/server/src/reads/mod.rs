@@ -2,7 +2,6 @@
 
 mod by_filter;
 mod match_scan;
-mod match_search;
 pub mod matches;
 pub mod paced_filter;
 pub mod paid_reads;

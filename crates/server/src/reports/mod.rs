@@ -200,7 +200,7 @@ impl Service {
         // the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
         // A client that is too old for the router does without the map, and starts searches anywhere.
-        let is_readable = request.format >= format::FormatVersion::FLOOR.0.into();
+        let is_readable = request.format >= format::FormatVersion::PAYLOADS.0.into();
         routes.map_version = Some(version);
         if request.map_version != Some(version) && is_readable && !request.omit_map {
             routes.map =

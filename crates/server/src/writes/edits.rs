@@ -8,9 +8,6 @@ use std::time::Instant;
 use trellis_api::{Error, ErrorCode, Id, Outcome, Result, WriteResult};
 use trellis_filter::Filter;
 use trellis_replica::{Edit, Precondition, StoredVector, Wanted, Write};
-use trellis_types::format::FormatVersion;
-use trellis_types::json_text;
-use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, PointKey};
 
 use crate::gateway::call::{Call, REPLY_PATIENCE};
@@ -48,27 +45,20 @@ impl Service {
 impl Editor<'_> {
     /// Succeeds once each of these points is edited, or has been seen to be absent or not to match.
     pub async fn edit(&mut self, keys: Vec<PointKey>) -> Result<()> {
-        let has_preconditions =
-            self.service.handle.metadata()?.format() >= FormatVersion::PRECONDITIONS;
         let filter_bytes = self.filter.as_ref().map_or(0, |filter| filter.memory_bytes());
-        if has_preconditions && filter_bytes <= MAX_SENT_FILTER_BYTES {
+        if filter_bytes <= MAX_SENT_FILTER_BYTES {
             return self.edit_matches(keys).await;
         }
         for keys in keys.chunks(POINTS_PER_READ) {
             let mut charge = self.call.new_charge();
             let points = self.read_matches(keys, &mut charge).await?.into_iter();
-            if has_preconditions {
-                let write = |StoredVector { id, payload, .. }| Write::Edit {
-                    id,
-                    edit: self.edit.clone(),
-                    only_if: Precondition::HasPayload(payload),
-                };
-                let changed = self.write(points.map(write).collect()).await?;
-                self.edit_matches(changed).await?;
-            } else {
-                let writes = points.map(|point| unconditional(&self.edit, &point));
-                self.write(writes.collect::<Result<_>>()?).await?;
-            }
+            let write = |StoredVector { id, payload, .. }| Write::Edit {
+                id,
+                edit: self.edit.clone(),
+                only_if: Precondition::HasPayload(payload),
+            };
+            let changed = self.write(points.map(write).collect()).await?;
+            self.edit_matches(changed).await?;
         }
         Ok(())
     }
@@ -132,27 +122,6 @@ impl Editor<'_> {
             }
         }
     }
-}
-
-/// The nearest to an edit that format 7 has. It is right unless the point is written meanwhile.
-fn unconditional(edit: &Edit, point: &StoredVector) -> Result<Write> {
-    let change = match edit {
-        Edit::Delete => return Ok(Write::Delete { id: point.id }),
-        Edit::Merge(json) => json.clone(),
-        Edit::Replace(json) => replacement(&point.payload, json)
-            .ok_or_else(|| Error::internal("a payload is no object"))?
-            .into(),
-    };
-    Ok(Write::SetPayload { id: point.id, change })
-}
-
-/// The change that turns a stored payload into `json`.
-fn replacement(stored: &[u8], json: &[u8]) -> Option<String> {
-    let former = Some(Payload::decode(stored)?.json).filter(|json| !json.is_empty());
-    let mut members = json_text::members(former.unwrap_or("{}"))?;
-    members.values_mut().for_each(|value| *value = "null");
-    members.extend(json_text::members(str::from_utf8(json).ok()?)?);
-    Some(json_text::object(&members))
 }
 
 /// Only this code says that a call may have changed something.

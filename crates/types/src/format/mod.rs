@@ -34,14 +34,17 @@ impl FormatVersion {
     /// Adds the mark that tells two histories of one cluster apart.
     pub const FURTHER_SAFEGUARDS: Self = Self(5);
 
-    /// The oldest version in which this build runs. It is reached by one restart of all servers.
-    pub const FLOOR: Self = Self(7);
+    /// Adds payloads, string ids and aliases, and lays out the messages between servers anew.
+    pub const PAYLOADS: Self = Self(7);
 
     /// Adds what a write, a search or a restart has assumed, so that it can be checked.
     pub const PRECONDITIONS: Self = Self(8);
 
     /// Adds the evidence from which searches earn their effort, and that which exposes an old machine.
     pub const EVIDENCE: Self = Self(9);
+
+    /// The oldest version in which this build runs. It is reached by one restart of all servers.
+    pub const FLOOR: Self = Self::PRECONDITIONS;
 
     pub const NEWEST: Self = Self::EVIDENCE;
 
@@ -65,8 +68,8 @@ impl fmt::Display for FormatVersion {
 pub trait Format: Serialize + DeserializeOwned {
     /// The format's name in error messages. Its golden files have this name too.
     const NAME: &'static str;
-    /// The oldest version that is decoded. A message between servers sets this to
-    /// [`FormatVersion::FLOOR`], so that it is never exchanged with a build from before then.
+    /// The oldest version that is decoded. A message between servers sets this to the version that gave
+    /// it its layout. Never use [`FormatVersion::FLOOR`]: a cluster at the floor still sends older tags.
     const READ_FROM: FormatVersion = FormatVersion::OLDEST;
     /// The oldest version that is encoded. A value that needs a newer one is encoded twice, so a type
     /// that is often stored raises this.
@@ -87,6 +90,16 @@ pub struct Unreadable {
 impl Unreadable {
     pub fn new(name: &'static str, reason: impl ToString) -> Self {
         Self { name, problem: "cannot be decoded", reason: reason.to_string() }
+    }
+
+    /// For a message from a server that runs below the floor.
+    pub fn outdated(name: &'static str) -> Self {
+        let reason = format!(
+            "its sender runs in a format older than {}, and so cannot run beside this build; \
+             stop all servers, and start them all with this build",
+            FormatVersion::FLOOR
+        );
+        Self { name, problem: "is refused", reason }
     }
 
     pub fn misfit(name: &'static str, reason: impl ToString) -> Self {
@@ -186,14 +199,11 @@ fn take_within<T: Format>(
     let (version, body) = postcard::take_from_bytes(bytes).map_err(malformed)?;
     if !supported.contains(&version) {
         let (oldest, newest) = supported.into_inner();
-        let reason = if (FormatVersion::OLDEST..oldest).contains(&version) {
-            format!(
-                "it is from a build older than format {oldest}, which cannot run beside this one; \
-                 stop all servers, and start them all with this build"
-            )
-        } else {
-            format!("it is in format {version}, and this build reads {oldest} to {newest}")
-        };
+        if (FormatVersion::OLDEST..oldest).contains(&version) {
+            return Err(Unreadable::outdated(T::NAME));
+        }
+        let reason =
+            format!("it is in format {version}, and this build reads {oldest} to {newest}");
         return Err(Unreadable::new(T::NAME, reason));
     }
     let (result, _) = since::in_version(version, || postcard::take_from_bytes(body));

@@ -11,14 +11,18 @@ use trellis_local::ClusterOptions;
 
 use super::load::COLLECTION;
 use super::volume::{Volume, freeze};
-use super::{Clients, DIM, IMPORTED, assert_all_was_readable, blobs, format_of, recorded_build};
+use super::{
+    Clients, DIM, IMPORTED, assert_all_was_readable, blobs, format_of, hold_format, recorded_build,
+};
 use crate::harness::{
     BINARY, Cluster, Http, Vectors, eventually, fail, hit_ids, scratch_dir, succeed,
 };
 
-// scripts/test builds these two ahead of the tests.
+// scripts/test builds these ahead of the tests.
 const IN_FORMAT_3: &str = "e9ff9b4";
 const IN_FORMAT_6: &str = "d7f54cc";
+const IN_FORMAT_7: &str = "54b9b63d";
+const IN_FORMAT_7_OR_8: &str = "5b5237a6";
 
 const ALL: [usize; 3] = [0, 1, 2];
 /// A collection that began empty, and whose cells are changing when its cluster stops.
@@ -58,6 +62,21 @@ fn format_6_opens_whole_after_power_cuts() {
 }
 
 #[test]
+fn format_7_opens_whole_after_a_clean_stop() {
+    opens_whole(Some(IN_FORMAT_7), Stop::Clean);
+}
+
+#[test]
+fn format_7_opens_whole_after_power_cuts() {
+    opens_whole(Some(IN_FORMAT_7), Stop::PowerCuts);
+}
+
+#[test]
+fn an_upgrade_to_format_8_that_was_never_finalized_opens_whole_after_power_cuts() {
+    builds_leave_data_whole(&[Some(IN_FORMAT_7), Some(IN_FORMAT_7_OR_8)], Stop::PowerCuts);
+}
+
+#[test]
 fn the_recorded_builds_data_opens_whole_after_power_cuts() {
     opens_whole(None, Stop::PowerCuts);
 }
@@ -72,13 +91,22 @@ fn formats_4_and_5_open_whole() {
 }
 
 fn opens_whole(commit: Option<&str>, stop: Stop) {
-    let (old, mut volume, backups) = (recorded_build(commit), Volume::new(), scratch_dir());
+    builds_leave_data_whole(&[commit], stop)
+}
+
+/// The first of the `commits` founds the cluster, and the last one fills it.
+fn builds_leave_data_whole(commits: &[Option<&str>], stop: Stop) {
+    let (founder, old) = (recorded_build(commits[0]), recorded_build(commits[commits.len() - 1]));
+    let (mut volume, backups) = (Volume::new(), scratch_dir());
     let options = ClusterOptions {
         flags: ["--reassign-rate", "5"].map(String::from).into(),
-        ..ClusterOptions::new(&old, ALL.len())
+        ..ClusterOptions::new(&founder, ALL.len())
     };
     let mut cluster = Cluster::up_in(volume.scratch_dir(), options);
     let old_format = format_of(&cluster);
+    if old != founder {
+        restart_with(&mut cluster, &old);
+    }
 
     let imported = Vectors::base(IMPORTED, DIM);
     import_by(&old, &cluster, COLLECTION, &imported, &[]);
@@ -116,7 +144,7 @@ fn opens_whole(commit: Option<&str>, stop: Stop) {
         }
     }
     cluster.start().unwrap();
-    assert_eq!(format_of(&cluster), 7);
+    assert_eq!(format_of(&cluster), 8);
     assert_eq!(cluster.http(0).describe(GROWN).ok()["rebalancing"], true);
     clients.check_all();
     assert_holds(&cluster, GROWN, &grown);
@@ -125,8 +153,8 @@ fn opens_whole(commit: Option<&str>, stop: Stop) {
         assert_eq!(hit_ids(&cluster.http(1).search(GROWN, vector, 1)), [id]);
     }
     cluster.down().unwrap();
-    if old_format < 7 {
-        assert_refused(&old, &cluster, "its files are in format 7");
+    if old_format < 8 {
+        assert_refused(&old, &cluster, "its files are in format 9");
     }
 
     // The change of cells ends, and this build's checkpoints come to lie on the old ones.
@@ -149,9 +177,39 @@ fn opens_whole(commit: Option<&str>, stop: Stop) {
     assert_all_was_readable(&cluster);
 }
 
+/// Moves a cluster to a later build, and leaves it in its format.
+fn restart_with(cluster: &mut Cluster, program: &Path) {
+    let format = format_of(cluster);
+    hold_format(cluster, true);
+    cluster.down().unwrap();
+    cluster.set_binary(program);
+    cluster.start().unwrap();
+    assert_eq!(format_of(cluster), format);
+}
+
+fn cluster_of(commit: &str) -> Cluster {
+    Cluster::up_as(ClusterOptions::new(recorded_build(Some(commit)), 3))
+}
+
 #[test]
-fn a_server_that_is_upgraded_alone_says_what_to_do_while_the_others_serve() {
-    let mut cluster = Cluster::up_as(ClusterOptions::new(recorded_build(Some(IN_FORMAT_6)), 3));
+fn a_server_that_is_upgraded_alone_from_format_6_says_what_to_do_while_the_others_serve() {
+    upgrade_one_alone(cluster_of(IN_FORMAT_6), "it is in format 8");
+}
+
+#[test]
+fn a_server_that_is_upgraded_alone_from_format_7_says_what_to_do_while_the_others_serve() {
+    upgrade_one_alone(cluster_of(IN_FORMAT_7), "it is in format 8");
+}
+
+#[test]
+fn a_server_that_is_upgraded_alone_before_format_8_is_finalized_says_what_to_do() {
+    let mut cluster = cluster_of(IN_FORMAT_7);
+    restart_with(&mut cluster, &recorded_build(Some(IN_FORMAT_7_OR_8)));
+    // That build can read the upgraded server's messages, so it has no complaint.
+    upgrade_one_alone(cluster, "");
+}
+
+fn upgrade_one_alone(mut cluster: Cluster, complaint_of_others: &str) {
     let contents = halves(20);
     let mut rows = contents.iter().map(|(&id, vector)| (id, &vector[..]));
     cluster.http(1).create(HALVES, json!({"dim": DIM})).ok();
@@ -161,7 +219,7 @@ fn a_server_that_is_upgraded_alone_says_what_to_do_while_the_others_serve() {
     cluster.launch(0).unwrap();
     let log_of = |server: usize| fs::read_to_string(cluster.servers()[server].log_path()).unwrap();
     eventually("each side says why", || {
-        log_of(0).contains("stop all servers") && log_of(1).contains("it is in format 7")
+        log_of(0).contains("stop all servers") && log_of(1).contains(complaint_of_others)
     });
     assert_eq!(cluster.http(0).get("/readyz").status, 503);
     cluster.http(1).save(HALVES, rows);

@@ -57,7 +57,7 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
     // Replicas of different builds must have come to the same state, and must import together.
     cluster.check(COLLECTION);
     cluster.import("mixed", &Vectors::base(1000, DIM), &[]);
-    edits::check(&cluster, false);
+    edits::check(&cluster, "edits-while-mixed");
 
     clients.during(&mut cluster, |operator| operator.roll(&HALF, &old));
     assert_runs(&cluster, [&old; SERVERS]);
@@ -75,7 +75,7 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
         operator.await_writes();
     });
     assert_runs(&cluster, [&new; SERVERS]);
-    edits::check(&cluster, true);
+    edits::check(&cluster, "edits-once-finalized");
 
     cluster.kill_all().unwrap();
     cluster.start().unwrap();

@@ -134,7 +134,10 @@ fn a_scan_leaves_out_what_is_deleted_excepted_or_filtered_and_marks_what_is_rece
     let (id, vector) = (replica.rows[7].0, replica.space.load(&replica.rows[7].1));
     let (first, last) = (PointKey::from(ROWS - 50), PointKey::from(ROWS + 50));
     let plain = query(vector.clone(), f32::INFINITY);
-    let filter = Some(Arc::new(Filter::default().within(first, last)));
+    let listed =
+        format!(r#"{{"must": {{"has_id": {:?}}}}}"#, Vec::from_iter(ROWS - 50..=ROWS + 50));
+    let filter = Filter::parse(&listed, &|id| Ok(id.as_u64().unwrap().into())).unwrap();
+    let filter = Some(Arc::new(filter));
     let queries =
         [ScanQuery { except: Some(id), ..plain.clone() }, ScanQuery { filter, ..plain.clone() }];
     let (found, _) = replica.scan(&queries);

@@ -38,8 +38,9 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of the writes to {{ $labels.collection }} are refused or unknown."}
+      # The limit is a bucket's bound. Between two bounds, a quantile is only a guess.
       - alert: TrellisSearchesSlow
-        expr: histogram_quantile(0.99, sum by (collection, le) (rate(trellis_collection_search_seconds_bucket[5m]))) > 0.015
+        expr: histogram_quantile(0.99, sum by (collection, le) (rate(trellis_collection_search_seconds_bucket[5m]))) > 0.016
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The p99 of {{ $labels.collection }} is {{ $value | humanizeDuration }}. See `trellis slow-log`."}

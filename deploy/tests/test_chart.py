@@ -1,4 +1,4 @@
-"""The Helm chart. No Kubernetes runs here: its output is checked against Kubernetes's schemas, and
+"""The Helm chart. Its output is checked against Kubernetes's schemas, and
 its container's command and variables are run as processes."""
 
 import json
@@ -35,9 +35,9 @@ def render(values, version="1.35.0"):
 @pytest.mark.parametrize(
     "values",
     [
-        "secret=keys",
+        "secret=keys,certificates=pods",
         "secret=keys,certificates=pods,backups=/backups,backupsClaim=nfs,flags={--moved}",
-        "secret=keys,stopped=true",
+        "secret=keys,certificates=pods,stopped=true",
         "insecure=true,zones=false,oneServerPerNode=false,servers=40,storageClass=ssd,"
         "backups=s3://lake/a,env[0].name=A,env[0].value=b,envFrom[0].secretRef.name=aws",
     ],
@@ -53,7 +53,8 @@ def test_unsafe_values_are_refused():
     assert "either `secret`" in helm("image=a").stderr
     assert "at least 3" in helm("image=a,secret=b,servers=2").stderr
     assert "`zones`" in helm("image=a,secret=b", "1.34.0").stderr
-    assert "`backupsClaim`" in helm("image=a,secret=b,backups=/var/lib/trellis/b").stderr
+    assert "`certificates`" in helm("image=a,secret=b").stderr
+    assert "`backupsClaim`" in helm("image=a,insecure=true,backups=/var/lib/trellis/b").stderr
 
 
 class Pods:
@@ -81,7 +82,7 @@ class Pods:
             process.wait()
 
     def restart(self, numbers, values="servers=3"):
-        resources = render(f"secret=keys,cores=1,memoryGiB=0.5,{values}")
+        resources = render(f"secret=keys,certificates=pods,cores=1,memoryGiB=0.5,{values}")
         [servers] = (each for each in resources if each["kind"] == "StatefulSet")
         for number in numbers:
             self.stop(number)
@@ -175,7 +176,7 @@ def test_a_drained_pod_has_no_key_that_is_still_trusted(pods):
 
     for name in ["cert", "key"]:
         (pods.folder / f"keys/{name}.pem").unlink()
-    pods.install(4, "servers=4,certificates=pods")
+    pods.install(4, "servers=4")
     [own], [other] = keys_of(3), keys_of(2)
     assert is_trusted(own)
     [last] = (server for server in pods.servers() if server["zone"] == "3")

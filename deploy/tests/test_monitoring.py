@@ -97,3 +97,9 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
 
     cluster.command("start")
     eventually(lambda: not alerts() & {*outage, "TrellisUnreachable"})
+
+
+def test_alerts_compare_quantiles_only_with_the_bounds_of_buckets(cluster):
+    bounds = re.findall(r'search_seconds_bucket.*le="(.*?)"', fetch(f"{cluster.urls[0]}/metrics"))
+    limits = re.findall(r"histogram_quantile.* > (.*)", (FOLDER / "alerts.yml").read_text())
+    assert limits and set(limits) <= set(bounds)

@@ -15,8 +15,7 @@ oneServerPerNode: true
 
 # A Secret with ca.pem, keys and any revoked.pem.
 secret: ""
-# A Secret that has each pod's certificate and private key, under the pod's name. Without it, all pods
-# share the cert.pem and key.pem of `secret`, which no drain can revoke.
+# Needed with `secret`: a Secret that has each pod's certificate and private key, under the pod's name.
 certificates: ""
 # In place of a Secret: whoever can reach a pod may read and change the data.
 insecure: false
@@ -24,6 +23,7 @@ insecure: false
 # For each server. It has a search thread for each core.
 cores: 4
 memoryGiB: 16
+# To raise it later, see docs/kubernetes.md.
 disk: 100Gi
 # It should be an SSD, bound with WaitForFirstConsumer.
 storageClass: ""

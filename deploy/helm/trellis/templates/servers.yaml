@@ -7,8 +7,8 @@
 {{- if and .Values.zones (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
   {{- fail "pods are told their zones only from Kubernetes 1.35 on; set `zones` to false" }}
 {{- end }}
-{{- if and .Values.certificates (not .Values.secret) }}
-  {{- fail "`certificates` needs `secret`" }}
+{{- if ne (empty .Values.certificates) (empty .Values.secret) }}
+  {{- fail "set `secret` and `certificates` together, so that each pod has a key that a drain can revoke" }}
 {{- end }}
 {{- if ne (empty .Values.backupsClaim) (or (empty .Values.backups) (hasPrefix "s3://" .Values.backups)) }}
   {{- fail "set `backups` to s3://BUCKET/PREFIX, or to a directory together with `backupsClaim`" }}
@@ -27,9 +27,12 @@ spec:
   serviceName: {{ .Release.Name }}-peers
   # No server becomes ready alone. Upgrades still go one pod at a time.
   podManagementPolicy: Parallel
-  {{- if $isRecovering }}
+  {{- if or $isRecovering (include "trellis.isDegraded" .) }}
   # The operator says which pods are meant, by deleting them.
   updateStrategy: {type: OnDelete, rollingUpdate: null}
+  {{- else }}
+  # Helm 4 can take `rollingUpdate` away again only if it has set it.
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
   {{- end }}
   selector:
     matchLabels: {{- include "trellis.labels" . | nindent 6 }}
@@ -82,7 +85,7 @@ spec:
               {{- if .Values.zones }}
               : "${TRELLIS_ZONE:?this pod has no label topology.kubernetes.io/zone}"
               {{- end }}
-              {{- if .Values.certificates }}
+              {{- if .Values.secret }}
               rm -rf /run/trellis/tls && mkdir /run/trellis/tls
               ln -s /etc/trellis/* /run/trellis/tls
               for name in cert key; do ln -sf /etc/trellis-pod.pem /run/trellis/tls/$name.pem; done
@@ -102,10 +105,11 @@ spec:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: TRELLIS_DATA, value: /var/lib/trellis/data}
+            - {name: TRELLIS_MARKER_DIR, value: /run/trellis}
             - {name: TRELLIS_ADVERTISE, value: "$(POD).{{ $domain }}:7700"}
-            # Only the first three, so that adding servers restarts none. A revival must know of all.
+            # A revival must know of every server.
             - name: TRELLIS_JOIN
-              value: "{{ range until (ternary 3 (int .Values.servers) (empty $isRecovering)) }}{{ if . }},{{ end }}{{ $.Release.Name }}-{{ . }}.{{ $domain }}:7700{{ end }}"
+              value: "{{ range until (int .Values.servers) }}{{ if . }},{{ end }}{{ $.Release.Name }}-{{ . }}.{{ $domain }}:7700{{ end }}"
             - {name: TRELLIS_THREADS, value: "{{ .Values.cores | ceil | int }}"}
             - {name: TRELLIS_MEMORY, value: "{{ $memoryMiB }}MiB"}
             - {name: TRELLIS_LOG_JSON, value: "true"}
@@ -114,7 +118,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             {{- end }}
             {{- if .Values.secret }}
-            - {name: TRELLIS_TLS, value: {{ if .Values.certificates }}/run/trellis/tls{{ else }}/etc/trellis{{ end }}}
+            - {name: TRELLIS_TLS, value: /run/trellis/tls}
             - {name: TRELLIS_KEYS, value: /etc/trellis/keys}
             {{- else }}
             - {name: TRELLIS_INSECURE, value: "true"}
@@ -155,8 +159,6 @@ spec:
             - {name: run, mountPath: /run/trellis}
             {{- if .Values.secret }}
             - {name: secret, mountPath: /etc/trellis, readOnly: true}
-            {{- end }}
-            {{- if .Values.certificates }}
             # A pod sees no other's key, which would outlast the revocation of its own.
             - {name: certificates, mountPath: /etc/trellis-pod.pem, subPathExpr: $(POD), readOnly: true}
             {{- end }}

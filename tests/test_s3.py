@@ -1,5 +1,6 @@
 """`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
+import contextlib
 import fcntl
 import http.client
 import http.server
@@ -97,10 +98,12 @@ def test_what_cannot_be_read_is_named_with_the_cause(load):
     assert "403" in load("none", "s3://lake/rows", secret="wrong").stderr
 
 
-@pytest.fixture
-def cut_listings(s3):
-    """As `s3`, but every other reply to each listing breaks off half way."""
-    cut = set()
+@contextlib.contextmanager
+def store_with(habit, s3):
+    """As `s3`, but `habit` gets each request and its reply's body, and returns the body to send.
+
+    The reply breaks off if that is shorter, and is a refusal if it is `None`.
+    """
 
     class Proxy(http.server.BaseHTTPRequestHandler):
         def relay(self):
@@ -108,35 +111,96 @@ def cut_listings(s3):
             sent = self.rfile.read(int(self.headers.get("content-length", 0)))
             link.request(self.command, self.path, sent, dict(self.headers))
             reply = link.getresponse()
-            body = reply.read()
+            body = habit(self, reply.read())
             link.close()
+            if body is None:
+                self.send_error(400)
+                return
             self.send_response_only(reply.status)
             for header in reply.getheaders():
                 self.send_header(*header)
             self.end_headers()
-            if "list-type" in self.path:
-                cut.symmetric_difference_update([self.path])
-            self.wfile.write(body[: len(body) // 2] if self.path in cut else body)
+            self.wfile.write(body)
 
-        do_GET = do_HEAD = do_PUT = do_POST = relay
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         threading.Thread(target=proxy.serve_forever).start()
-        yield s3 | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_port}"}
-        proxy.shutdown()
+        try:
+            yield s3 | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_port}"}
+        finally:
+            proxy.shutdown()
 
 
-def test_a_listing_that_breaks_off_is_made_again(cut_listings, tmp_path):
+CYCLE = ["import s3://lake/night", "backup create", "backup create"]
+CYCLE += ["backup prune --keep=1", "backup restore --as=copy"]
+
+
+@contextlib.contextmanager
+def commands(habit, s3, tmp_path):
+    """Runs commands on a new cluster, whose store has this habit and a file to import."""
     (tmp_path / "buckets/lake/night").mkdir()
-    np.save(tmp_path / "buckets/lake/night/rows.npy", vectors := random_vectors(9))
-    env = cut_listings | {"TRELLIS_BACKUPS": "s3://lake/backups"}
-    commands = ["import s3://lake/night", "backup create", "backup create"]
-    commands += ["backup prune --keep=1", "backup restore --as=copy"]
-    with Cluster(tmp_path, 1, env=env) as cluster, cluster.client() as client:
-        for command in commands:
-            words = [TRELLIS, *command.split(), "--collection=photos"]
-            subprocess.run(words, env=env | {"TRELLIS_URL": cluster.urls[0]}, check=True)
-        assert np.array_equal(client.collection("copy").get(range(9)).vectors, vectors)
+    np.save(tmp_path / "buckets/lake/night/rows.npy", random_vectors(9))
+    with store_with(habit, s3) as env:
+        env["TRELLIS_BACKUPS"] = "s3://lake/backups"
+        with Cluster(tmp_path, 1, env=env) as cluster, cluster.client() as client:
+            env["TRELLIS_URL"] = cluster.urls[0]
+
+            def run(command):
+                words = [TRELLIS, *command.split(), "--collection=photos"]
+                return subprocess.run(words, env=env, check=False, capture_output=True, text=True)
+
+            yield run, client
+
+
+def check_cycle(habit, s3, tmp_path):
+    with commands(habit, s3, tmp_path) as (run, client):
+        for done in map(run, CYCLE):
+            assert done.returncode == 0, done.stderr
+        assert np.array_equal(client.collection("copy").get(range(9)).vectors, random_vectors(9))
+
+
+def test_a_listing_that_breaks_off_is_made_again(s3, tmp_path):
+    cut = set()
+
+    def cut_every_other(request, body):
+        if "list-type" in request.path:
+            cut.symmetric_difference_update([request.path])
+        return body[: len(body) // 2] if request.path in cut else body
+
+    check_cycle(cut_every_other, s3, tmp_path)
+
+
+def test_a_store_may_require_checksums(s3, tmp_path):
+    def object_lock(request, body):
+        is_unchecked = request.command == "PUT" and "x-amz-checksum-sha256" not in request.headers
+        return None if is_unchecked else body
+
+    check_cycle(object_lock, s3, tmp_path)
+
+
+def test_a_store_may_refuse_checksums_and_deletes_in_bulk(s3, tmp_path):
+    def refuse(request, body):
+        is_refused = request.command == "POST" or "x-amz-checksum-sha256" in request.headers
+        return None if is_refused else body
+
+    check_cycle(refuse, s3 | {"AWS_REQUEST_CHECKSUM_CALCULATION": "when_required"}, tmp_path)
+
+
+def test_a_listing_that_cannot_be_continued_fails_its_command(s3, tmp_path):
+    is_truncating = False
+
+    def truncate(_, body):
+        return (
+            body.replace(b">false</IsT", b">true</IsT").ljust(len(body)) if is_truncating else body
+        )
+
+    with commands(truncate, s3, tmp_path) as (run, _):
+        assert [run(command).returncode for command in CYCLE[:3]] == [0, 0, 0]
+        is_truncating, files = True, set((tmp_path / "buckets/lake").rglob("*.json"))
+        for command in [*CYCLE[:2], *CYCLE[3:], "backup list", "backup verify"]:
+            assert "cut a listing short" in run(command).stderr, command
+        assert set((tmp_path / "buckets/lake").rglob("*.json")) == files
 
 
 def test_backups_in_a_bucket_restore_onto_more_servers(cluster, s3, tmp_path):

@@ -14,6 +14,7 @@
 //! Every object is named by its hash, and the manifest is written last. So damage is found, and a backup
 //! that was interrupted does not exist. journal/backups.md has the reasons for the design.
 
+mod bucket;
 mod claim;
 mod contents;
 mod copy;
@@ -27,12 +28,13 @@ mod prune;
 mod repository;
 mod store;
 
+pub use bucket::open_bucket;
 pub use claim::Claim;
 pub use contents::{Contents, PACKS_AT_ONCE, Row};
 pub use copy::{Copied, Host, copy};
 pub use manifest::Manifest;
 pub use names::{Name, ObjectId};
-pub use place::{Place, S3_SCHEME, open_bucket};
+pub use place::{Place, S3_SCHEME};
 pub use prune::{Pruned, prune};
 pub use repository::Repository;
-pub use store::{is_outage, list_again_if_cut};
+pub use store::is_outage;

@@ -18,6 +18,10 @@ pub struct Manifest {
     pub format: u16,
     pub name: Name,
     pub cluster: String,
+    /// The collection's own name. Its backups are filed under an alias if they were made through one.
+    /// Those of 5b5237a6 and before lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collection: Option<String>,
     pub settings: CollectionSettings,
     /// A point that was written while the backup began may count more than once.
     pub rows: u64,

@@ -6,14 +6,13 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result, ensure};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
 use serde::Deserialize;
 
-use crate::Repository;
 use crate::directory::{Directory, make_folder};
 use crate::store::Store;
+use crate::{Repository, open_bucket};
 
 pub const S3_SCHEME: &str = "s3://";
 
@@ -22,13 +21,6 @@ pub const S3_SCHEME: &str = "s3://";
 pub enum Place {
     Directory(PathBuf),
     S3 { bucket: String, prefix: Key },
-}
-
-/// AWS's usual environment variables give the credentials, the region and any other endpoint.
-pub fn open_bucket(bucket: &str) -> Result<AmazonS3> {
-    // It fails only if a provider has been installed already.
-    let _ = Arc::unwrap_or_clone(trellis_security::crypto()).install_default();
-    Ok(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?)
 }
 
 impl Place {

@@ -1,21 +1,17 @@
 //! Files by key, in a directory or in a bucket. A change has reached the disk when its call returns.
 
-use std::error::Error;
-use std::iter::successors;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::Error::NotFound;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, RetryError};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 
 use crate::directory::Directory;
 
 const DELETES_AT_ONCE: usize = 16;
-const LIST_RETRIES: u32 = 5;
-const FIRST_LIST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub enum Store {
@@ -39,25 +35,6 @@ impl From<ObjectMeta> for Entry {
 /// Whether a bucket failed in a way that may pass. The library gives up on that within seconds.
 pub fn is_outage(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
-}
-
-/// Repeats a listing whose reply broke off. The library repeats only a request that gets no reply, or an
-/// error's status, and says by a [`RetryError`] that it has given up.
-pub async fn list_again_if_cut<T, F>(list: impl Fn() -> F) -> object_store::Result<T>
-where
-    F: Future<Output = object_store::Result<T>>,
-{
-    let is_final = |error: &(dyn Error + 'static)| {
-        successors(Some(error), |&cause| cause.source()).any(|cause| cause.is::<RetryError>())
-    };
-    for retry in 0..LIST_RETRIES {
-        match list().await {
-            Err(error) if !is_final(&error) => tracing::warn!("listing again: {error}"),
-            outcome => return outcome,
-        }
-        tokio::time::sleep(FIRST_LIST_PAUSE * (1 << retry)).await;
-    }
-    list().await
 }
 
 impl Store {
@@ -98,11 +75,10 @@ impl Store {
         match (self, folder) {
             (Self::Directory(files), _) => files.run(move |files| files.list(folder)).await,
             (Self::Bucket(bucket), Some(folder)) => {
-                let list = || bucket.list(Some(&folder.into())).map_ok(Entry::from).try_collect();
-                Ok(list_again_if_cut(list).await?)
+                Ok(bucket.list(Some(&folder.into())).map_ok(Entry::from).try_collect().await?)
             }
             (Self::Bucket(bucket), None) => {
-                let objects = list_again_if_cut(|| bucket.list_with_delimiter(None)).await?.objects;
+                let objects = bucket.list_with_delimiter(None).await?.objects;
                 Ok(objects.into_iter().map(Entry::from).collect())
             }
         }

@@ -121,7 +121,19 @@ impl Folder {
             new_bytes += copied.new_bytes;
         }
         let cluster = String::new();
-        (claim, Manifest { format: 7, name, cluster, settings: settings(), rows, new_bytes, parts })
+        (
+            claim,
+            Manifest {
+                format: 7,
+                name,
+                cluster,
+                collection: None,
+                settings: settings(),
+                rows,
+                new_bytes,
+                parts,
+            },
+        )
     }
 
     async fn back_up(&self, replica: &Replica) -> Manifest {

@@ -62,6 +62,7 @@ pub async fn run(
             format: metadata.format().0,
             name: claim.name,
             cluster: metadata.cluster.to_string(),
+            collection: Some(stored.name.clone()),
             settings: settings_of(stored),
             rows: 0,
             new_bytes: 0,
@@ -97,7 +98,9 @@ pub async fn run(
     let done =
         BackedUp { name: backup.to_string(), place: repository.to_string(), rows, new_bytes };
     tracing::info!(done.place, done.name, rows, new_bytes, "finished a backup");
-    Ok(events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await?)
+    // The backup exists, even if its caller has left.
+    let _ = events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await;
+    Ok(())
 }
 
 async fn reach(repository: &Repository) -> Result<()> {
@@ -220,13 +223,7 @@ impl Coordinator<'_> {
     async fn ask_about_place(&self) -> Result<()> {
         self.has_place.borrow_mut().insert(self.handle.id()?, true);
         let servers = Vec::from_iter(self.handle.metadata()?.servers.keys().copied());
-        let ask = async |server| {
-            let Share { cut, mut events, .. } = self.watch_in_time(server, Vec::new()).await?;
-            // This lets it end the call without an error.
-            let _ = cut.send(Step::Cut(Empty {}));
-            tokio::spawn(timeout(START_TIMEOUT, async move { events.message().await }));
-            Ok(())
-        };
+        let ask = async |server| self.watch_in_time(server, Vec::new()).await.map(drop);
         let unheard = servers.iter().filter(|id| !self.has_place.borrow().contains_key(id));
         let mut answers = FuturesUnordered::from_iter(unheard.map(|&id| self.blaming(id, ask(id))));
         let most_say = |answer: bool| {

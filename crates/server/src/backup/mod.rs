@@ -44,14 +44,20 @@ pub struct Backups {
 #[tonic::async_trait]
 impl Backup for Backups {
     async fn run(&self, request: Request<BackupRequest>) -> GrpcResult<BoxStream<BackupEvent>> {
-        self.start(&self.coordinators, request.into_inner(), coordinator::run)
+        // Only the coordinator knows whether a backup has failed. It goes round a worker that fails, and
+        // leaves those that it no longer needs.
+        self.start(&self.coordinators, request.into_inner(), coordinator::run, |error| {
+            tracing::warn!("a backup failed: {error:#}");
+        })
     }
 
     async fn copy(
         &self,
         request: Request<Streaming<CopyStep>>,
     ) -> GrpcResult<BoxStream<CopyEvent>> {
-        self.start(&self.workers, request.into_inner(), worker::run)
+        self.start(&self.workers, request.into_inner(), worker::run, |error| {
+            tracing::debug!("its share of a backup ended: {error:#}");
+        })
     }
 }
 
@@ -61,6 +67,7 @@ impl Backups {
         permits: &Arc<Semaphore>,
         request: Q,
         work: impl AsyncFnOnce(&Handle, &Place, Q, &Events<T>) -> anyhow::Result<()> + Send + 'static,
+        log: fn(&anyhow::Error),
     ) -> GrpcResult<BoxStream<T>> {
         let nowhere = "this server has no place for backups; start every server with --backups";
         let place = self.place.clone().ok_or_else(|| Error::invalid(nowhere))?;
@@ -80,7 +87,7 @@ impl Backups {
             });
             if let Err(error) = outcome {
                 let code = error.downcast_ref().map_or(ErrorCode::Unavailable, |e: &Error| e.code);
-                tracing::warn!("a backup failed: {error:#}");
+                log(&error);
                 let _ = events.blocking_send(Err(Error::new(code, format!("{error:#}")).into()));
             }
             drop(permit);

@@ -42,7 +42,7 @@ pub enum BackupCommand {
         access: Access,
         #[command(flatten)]
         backup: Chosen,
-        /// The name of the new collection [default: the one that it had]
+        /// The name of the new collection [default: the one that it had, with the alias that it was backed up through]
         #[arg(long = "as", value_name = "COLLECTION")]
         new_name: Option<String>,
     },
@@ -93,8 +93,7 @@ pub async fn run(command: BackupCommand) -> Result<()> {
         BackupCommand::List(folder) => list(&folder.open()?).await,
         BackupCommand::Verify(backup) => verify(backup).await,
         BackupCommand::Restore { access, backup, new_name } => {
-            let name = new_name.as_ref().unwrap_or(&backup.folder.collection);
-            restore(access, &backup, name).await.context("the restore failed")
+            restore(access, &backup, new_name).await.context("the restore failed")
         }
         BackupCommand::Prune { folder, keep, replaced } => {
             prune(&folder.open()?, keep, &replaced).await
@@ -173,18 +172,28 @@ async fn choose(client: &Client, repository: &Repository) -> Result<Name> {
     name.context("several other clusters have backups there; give --name, as `list` shows it")
 }
 
-async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
-    let (client, began) = (Client::pinned(access).await?, Instant::now());
+async fn ensure_unused(client: &Client, name: &str) -> Result<()> {
     match client.collection(name).await {
         Ok(_) => bail!("`{name}` exists; delete it, or choose another name with --as"),
-        Err(error) => ensure!(error.code == ErrorCode::NotFound, error),
+        Err(error) if error.code == ErrorCode::NotFound => Ok(()),
+        Err(error) => Err(error.into()),
     }
+}
+
+async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> Result<()> {
+    let (client, began) = (Client::pinned(access).await?, Instant::now());
+    let wanted = new_name.as_ref().unwrap_or(&backup.folder.collection);
+    ensure_unused(&client, wanted).await?;
     let repository = backup.folder.open()?;
     let chosen = match backup.name {
         Some(name) => name,
         None => choose(&client, &repository).await?,
     };
     let manifest = repository.find(Some(chosen)).await?;
+    // A name that was an alias becomes one again, so that it can still be switched.
+    let own_name = manifest.collection.clone().filter(|own| new_name.is_none() && own != wanted);
+    let name = own_name.as_ref().unwrap_or(wanted);
+    ensure_unused(&client, name).await?;
     let contents = Contents::open(repository, &manifest).await?;
     let Manifest { name: from, settings, .. } = manifest;
     let rows = Arc::new(BackupRows::new(contents, &settings));
@@ -197,5 +206,12 @@ async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
         crate::import::import(&client, name, options, rows.clone()).await?;
     }
     let (seconds, points) = (began.elapsed().as_secs_f64(), HumanCount(rows.len()));
-    print(&format!("`{name}` is restored from {from} after {seconds:.1} s (points: {points})."))
+    print(&format!("`{name}` is restored from {from} after {seconds:.1} s (points: {points})."))?;
+    if own_name.is_some() {
+        let unaliased = || format!("`{name}` is whole, but the alias `{wanted}` was not set");
+        ensure_unused(&client, wanted).await.with_context(unaliased)?;
+        client.set_alias(wanted, name).await.with_context(unaliased)?;
+        print(&format!("`{wanted}` is its alias again."))?;
+    }
+    Ok(())
 }

@@ -12,7 +12,6 @@ use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 pub use trellis_backup::S3_SCHEME as SCHEME;
-use trellis_backup::list_again_if_cut;
 
 use super::listing::{ICEBERG_LOG, Listed, TABLE_LOGS, is_data, is_iceberg_log, refuse_log};
 
@@ -67,8 +66,7 @@ async fn refuse_table(store: &AmazonS3, folder: &str) -> Result<()> {
         let is_log = |it: ObjectMeta| {
             ready(log != ICEBERG_LOG || it.location.filename().is_some_and(is_iceberg_log))
         };
-        let has_log = || store.list(Some(&key)).take(MOST_LOG_FILES).try_any(is_log);
-        match list_again_if_cut(has_log).await {
+        match store.list(Some(&key)).take(MOST_LOG_FILES).try_any(is_log).await {
             Ok(true) => return refuse_log(key),
             // A key may be allowed to read only what it was asked to import.
             Ok(false) | Err(object_store::Error::PermissionDenied { .. }) => {}
@@ -90,7 +88,7 @@ async fn find(store: &AmazonS3, key: &Key) -> Result<Vec<(Vec<String>, ObjectMet
         }
     }
     let mut objects = Vec::new();
-    for object in list_again_if_cut(|| store.list(Some(key)).try_collect::<Vec<_>>()).await? {
+    for object in store.list(Some(key)).try_collect::<Vec<_>>().await? {
         let names = object.location.prefix_match(key).into_iter().flatten();
         let names = Vec::from_iter(names.map(|name| name.as_ref().to_owned()));
         objects.push((names, object));

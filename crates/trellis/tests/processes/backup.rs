@@ -196,3 +196,33 @@ fn a_damaged_backup_is_refused_and_leaves_no_collection_until_a_full_one_replace
     succeed(backups.command(&cluster, "restore").arg("--as=copy"));
     assert_eq!(cluster.check("copy")["live"], 25_000);
 }
+
+#[test]
+fn good_backups_log_no_failure() {
+    let (backups, mut cluster) = Backups::of_servers(5);
+    cluster.import("c", &Vectors::base(100, 2), &[]);
+    for _ in 0..5 {
+        assert_eq!(backups.create(&cluster).len(), 100);
+    }
+    cluster.down().unwrap();
+    for server in cluster.servers() {
+        let log = fs::read_to_string(server.log_path()).unwrap();
+        assert!(!log.contains("a backup failed"), "{log}");
+    }
+}
+
+#[test]
+fn a_name_that_was_an_alias_is_restored_as_one() {
+    let ((backups, cluster), other) = (Backups::of_servers(1), Cluster::up(1));
+    cluster.import("c-v1", &Vectors::base(100, 2), &[]);
+    cluster.http(0).send("PUT", "/v1/aliases/c", r#"{"collection": "c-v1"}"#).ok();
+    succeed(&mut backups.command(&cluster, "create"));
+
+    let aliases = || other.http(0).get("/v1/aliases").ok()["aliases"].clone();
+    succeed(backups.command(&other, "restore").arg("--as=copy"));
+    assert_eq!(aliases(), json!([]));
+    succeed(&mut backups.command(&other, "restore"));
+    assert_eq!(aliases(), json!([{"alias": "c", "collection": "c-v1"}]));
+    assert_eq!(other.check("c-v1")["live"], 100);
+    fail(&mut backups.command(&other, "restore"), "`c` exists");
+}

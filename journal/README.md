@@ -357,6 +357,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-347-scans-during-a-drain.md](bug-347-scans-during-a-drain.md): calls by filter were refused after restarts during a drain.
 - [bug-348-long-ids-on-a-slow-link.md](bug-348-long-ids-on-a-slow-link.md): an export of long ids failed on a slow link.
 - [bug-349-python-get-on-a-slow-link.md](bug-349-python-get-on-a-slow-link.md): Python's `get` timed out while its reply was arriving.
+- [bug-353-634-nginx.md](bug-353-634-nginx.md): nginx resent writes, and limited bodies.
 - [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounded a payload's integers of over 64 bits.
 - [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (partly fixed).
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
@@ -395,6 +396,10 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-431-null-beside-a-folder.md](bug-431-null-beside-a-folder.md): a null kept a dotted column flat, if one of them was a folder.
 - [bug-432-listing-cut-short.md](bug-432-listing-cut-short.md): a listing of S3 that broke off was not made again.
 - [bug-433-one-empty-mount.md](bug-433-one-empty-mount.md): one server's empty mount point failed every backup.
+- [bug-434-append-erased-payloads.md](bug-434-append-erased-payloads.md): `import --append` erased payloads.
+- [bug-435-rewritten-exports.md](bug-435-rewritten-exports.md): an export that pandas rewrote lost its payloads and settings.
+- [bug-436-habits-of-s3-stores.md](bug-436-habits-of-s3-stores.md): a truncated listing of S3 was taken for a whole one.
+- [bug-437-438-backups-logs-and-aliases.md](bug-437-438-backups-logs-and-aliases.md): good backups logged a failure, and a restore took an alias's name.
 - [leads-about-backups-and-files.md](leads-about-backups-and-files.md): what became of the suspicions about backups and files.
 - [bug-501-saved-payload-aborts-servers.md](bug-501-saved-payload-aborts-servers.md): a saved payload aborted servers and spoiled backups.
 - [bug-502-payload-changes-fill-disks.md](bug-502-payload-changes-fill-disks.md): small changes of large payloads filled every disk.
@@ -443,6 +448,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-119-scrubbed-before-loading.md](bug-119-scrubbed-before-loading.md): a survivor that would have loaded was given up, if the scrub found its damage first.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.
+- [bug-633-helm-upgrades.md](bug-633-helm-upgrades.md): the chart's upgrades failed under Helm 4, or stopped a second pod.
 - [bug-621-two-voters-in-one-zone.md](bug-621-two-voters-in-one-zone.md): a change of membership put two of three voters in one zone.
 - [bug-701-revocation-silently-skipped.md](bug-701-revocation-silently-skipped.md): a revoked certificate stayed trusted.
 - [bug-702-backups-readable-by-all.md](bug-702-backups-readable-by-all.md): every user could read backups in a directory.

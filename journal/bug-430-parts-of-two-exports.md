@@ -8,6 +8,21 @@
 
 **Fix.** Its footer has the ids of the cluster and the collection, and each collection among the files needs all its parts. An independent test found that a first fix, without the cluster's id, let two clusters' parts pass.
 
-**Left.** A part that 54b9b63d wrote goes with any. Parts of one collection from different days pass: they are separate runs that share nothing. A sender sees only its own files.
+**Left.** A part that 54b9b63d wrote goes with any.
 
 **Test.** `the_parts_of_an_export_are_restored_by_a_sender_each_and_none_may_be_missing`, which fails without the fix.
+
+## Parts of two runs
+
+Yesterday's part, left by a failed job, passed for today's: deleted points came back, and new ones were missing. Parts are written by separate commands, so nothing ties them but what the operator says.
+
+| Option | Verdict |
+|---|---|
+| Require `--run NAME` | Sound, but every job that exports in parts would stop at the upgrade. |
+| The date as the default name | It splits a run at midnight, and joins hourly ones. |
+| The cluster counts runs | A part that fails once puts the count out of step for good, and an export would need to write. |
+| **`--run NAME`, or else all parts begin within ten minutes** | Chosen. |
+
+Senders compare their runs through the server (`api/src/export_runs.rs`), which also catches a sender with another collection's part.
+*Left:* unnamed runs under ten minutes apart, a name that is used twice, two runs of 5b5237a6, and senders that fill a collection that exists, which never meet.
+`parts_of_different_runs_are_not_imported_as_one` is the test.

@@ -1,13 +1,15 @@
 """An export is ordinary Parquet, which another implementation reads and can write again."""
 
+import json
 import subprocess
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import TRELLIS, random_vectors
+from harness import TRELLIS, fetch, random_vectors
 
 
 def test_arrow_reads_an_export_and_its_rewrite_is_imported_only_on_request(cluster, tmp_path):
@@ -70,3 +72,47 @@ def test_an_export_that_repeats_a_name_is_appended_with_the_last(exported, clien
     client.create(target.name, dim=2)
     load(exported, "--skip-checksum", "--append")
     assert target.get([1]).payloads == [{"a": [{"n": 2}]}]
+
+
+@pytest.mark.parametrize("flags", [[], ["--payload"]], ids=str)
+@pytest.mark.parametrize("convert", [str, json.loads], ids=["text", "structure"])
+def test_an_export_that_pandas_rewrote_keeps_its_payloads(exported, load, target, flags, convert):
+    frame = pd.read_parquet(exported)
+    frame["payload"] = [convert('{"a": {"b": 5}}')]
+    others = pd.DataFrame({"id": [0], "payload": ["" if convert is str else None]}, dtype=object)
+    frame = pd.concat([others, frame], ignore_index=True).astype({"id": int})
+    frame.assign(vector=[[1.0, 2.0, 3.0]] * 2).to_parquet(exported)
+    load(exported, *flags)
+    assert target.get([0, 1]).payloads == [None, {"a": {"b": 5}}]
+
+
+def test_a_column_payload_is_objects_or_a_member_but_never_both(load, target, tmp_path):
+    def rows(*texts):
+        tags = pa.array(['["a"]', "null"], pa.json_())
+        columns = {"id": [1, 2], "vector": [[1], [2]], "payload": texts, "tags": tags}
+        pq.write_table(pa.table(columns), tmp_path / "rows.parquet")
+        return tmp_path / "rows.parquet"
+
+    assert "row 0: its `payload` is not" in load(rows("fragile", "{}"), "--payload", status=1)
+    assert "row 1" in load(rows("{}", "{'a': 1}"), "--payload", status=1)
+    load(rows("fragile", "heavy"), "--payload")
+    first = {"payload": "fragile", "tags": ["a"]}
+    assert target.get([1, 2]).payloads == [first, {"payload": "heavy"}]
+
+
+def test_an_import_takes_another_collections_settings_and_names_its_metric(
+    cluster, client, tmp_path
+):
+    def run(name, *flags):
+        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", name, *flags]
+        return subprocess.check_output([*command, tmp_path / "rows.npy"], text=True)
+
+    def settings(name):
+        found = json.loads(fetch(f"{cluster.urls[0]}/v1/collections/{name}"))
+        return [found[key] for key in ["dim", "metric", "datatype", "id_type", "fields"]]
+
+    np.save(tmp_path / "rows.npy", random_vectors(5))
+    client.create("model", dim=2, metric="cosine", id_type="string", fields={"price": "float"})
+    assert "metric: l2" in run("unlike")
+    assert "metric: cosine" in run("alike", "--like=model", "--datatype=f16")
+    assert settings("alike") == [8, "cosine", "f16", "string", {"price": "float"}]

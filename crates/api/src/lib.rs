@@ -6,6 +6,7 @@
 
 mod collection;
 mod error;
+mod export_runs;
 mod id;
 mod import;
 mod json;
@@ -28,6 +29,7 @@ pub use collection::{
     AliasTarget, Collection, CollectionList, CollectionSettings, validate_name, validate_reference,
 };
 pub use error::{Error, ErrorBody, ErrorCode, Result};
+pub use export_runs::ExportRuns;
 pub use id::Id;
 pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time};
 pub use point::{

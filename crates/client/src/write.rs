@@ -10,16 +10,29 @@ use crate::call::{Failure, call};
 /// Half the rate below which a server gives up on a request, so that the server decides.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
+fn points_request(collection: &str, points: Vec<Point>) -> Result<(Vec<Id>, proto::UpsertRequest)> {
+    let ids = points.iter().map(Point::id).collect();
+    let request = proto::UpsertRequest { collection: collection.to_owned(), points };
+    limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
+    Ok((ids, request))
+}
+
 impl Client {
     /// Inserts or overwrites points, and gives one result for each, in order.
     ///
     /// An error means that the request is at fault and changed nothing.
     pub async fn upsert(&self, collection: &str, points: Vec<Point>) -> Result<Vec<WriteResult>> {
-        let ids: Vec<Id> = points.iter().map(Point::id).collect();
-        let request = proto::UpsertRequest { collection: collection.to_owned(), points };
-        limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
+        let (ids, request) = points_request(collection, points)?;
         let timeout = timeout(&ids, &request);
         results(&ids, call!(self, upsert(request), IfNotTaken, timeout))
+    }
+
+    /// As [`upsert`](Self::upsert), but a point keeps the members of its payload, at any depth, that are
+    /// not given. No other write can come in between.
+    pub async fn merge(&self, collection: &str, points: Vec<Point>) -> Result<Vec<WriteResult>> {
+        let (ids, request) = points_request(collection, points)?;
+        let timeout = timeout(&ids, &request);
+        results(&ids, call!(self, merge(request), IfNotTaken, timeout))
     }
 
     /// Merges changes into the payloads of points that exist, and gives one result for each, in order.

@@ -45,7 +45,9 @@ impl DeclaredFields {
 /// The JSON that a client's write puts into a payload.
 fn new_json(action: &Action) -> Option<&str> {
     match action {
-        Action::Upsert(upsert) => Some(Payload::decode(&upsert.payload)?.json),
+        Action::Upsert(upsert) | Action::Merge(upsert) => {
+            Some(Payload::decode(&upsert.payload)?.json)
+        }
         Action::SetPayload(json) | Action::Edit(Edit::Merge(json) | Edit::Replace(json), _) => {
             str::from_utf8(json).ok()
         }

@@ -162,12 +162,14 @@ pub(crate) enum Action {
     Edit(Edit, Precondition),
     /// Since format 8: as `Locate`, but wait for no write.
     Peek,
+    /// Since format 9: as `Upsert`, but its payload is laid over the one that the id has.
+    Merge(Upsert),
 }
 
 impl Action {
     /// The vector to be written, if there is one.
     pub fn upsert(&self) -> Option<&Upsert> {
-        if let Self::Upsert(upsert) | Self::Reassign { upsert, .. } = self {
+        if let Self::Upsert(upsert) | Self::Merge(upsert) | Self::Reassign { upsert, .. } = self {
             Some(upsert)
         } else {
             None

@@ -84,6 +84,8 @@ pub enum Write {
     SetPayload { id: PointKey, change: Bytes },
     /// Edits the point if it meets the precondition. Since format 8.
     Edit { id: PointKey, edit: Edit, only_if: Precondition },
+    /// An upsert that keeps whatever of the id's payload `payload` does not replace. Since format 9.
+    Merge { id: PointKey, vector: Vec<f32>, payload: Bytes },
 }
 
 impl Write {
@@ -97,7 +99,8 @@ impl Write {
             Self::Upsert { id, .. }
             | Self::Delete { id }
             | Self::SetPayload { id, .. }
-            | Self::Edit { id, .. } => id,
+            | Self::Edit { id, .. }
+            | Self::Merge { id, .. } => id,
         }
     }
 }

@@ -321,7 +321,9 @@ impl<'a> RecordedWrite<'a> {
             Write::Upsert { vector, payload, .. } => (Some(vector.as_slice()), last_write(payload)),
             Write::Delete { .. } => (None, None),
             Write::SetPayload { .. } => unreachable!("it is a call of its own"),
-            Write::Edit { .. } => unreachable!("no simulated client sends one"),
+            Write::Edit { .. } | Write::Merge { .. } => {
+                unreachable!("no simulated client sends one")
+            }
         };
         Self { payload, ..Self::new(vector, item, sent, response) }
     }

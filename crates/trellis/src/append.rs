@@ -13,7 +13,6 @@ use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
     Client, Collection, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
 };
-use trellis_types::format::FormatVersion;
 
 use crate::interruption::interruption;
 
@@ -28,30 +27,19 @@ const FIRST_SLOW_BUCKET: usize = 13;
 /// How long a batch may go without any of its points being saved.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// With `merges`, a point keeps the members of its payload that its row lacks.
 pub async fn append(
     client: &Client,
     collection: &Collection,
     source: Arc<GoodRows>,
+    merges: bool,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
-    let Collection { name, id, .. } = collection;
-    // Before format 8 a server may know no `NAME@ID`, so the id is also checked at the end.
-    let can_pin = client.cluster().await?.format >= u32::from(FormatVersion::PRECONDITIONS.0);
-    let name = &if can_pin { format!("{name}@{id}") } else { name.clone() };
-    let (rows, step) = (source.len(), source.batch_rows());
+    let (name, rows) = (&format!("{}@{}", collection.name, collection.id), source.len());
     progress.set_length(rows);
-    let read = async |start: u64| {
-        let (source, range) = (source.clone(), start..rows.min(start + step));
-        let mut points =
-            tokio::task::spawn_blocking(move || source.points(range)).await??.into_iter();
-        anyhow::Ok(stream::iter(
-            std::iter::from_fn(move || next_batch(&mut points)).map(anyhow::Ok),
-        ))
-    };
-    let batches =
-        stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten();
     let (window, interrupted) = (Cell::new(1), interruption()?);
-    let saving = save_all(batches, &window, |batch| save(client, name, batch, progress));
+    let saving =
+        save_all(batches(&source), &window, |batch| save(client, name, batch, merges, progress));
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
@@ -63,9 +51,23 @@ pub async fn append(
             progress.position()
         )
     })?;
-    let filled = client.collection(name).await?;
-    ensure!(filled.id == *id, "the collection was replaced by another during the import");
-    Ok(ImportSummary { rows, partitions: filled.partitions })
+    Ok(ImportSummary { rows, partitions: client.collection(name).await?.partitions })
+}
+
+/// All of the rows, in batches that are fit to send.
+pub fn batches(source: &Arc<GoodRows>) -> impl Stream<Item = Result<Vec<Point>>> {
+    let (rows, step) = (source.len(), source.batch_rows());
+    let read = move |start: u64| {
+        let (source, range) = (source.clone(), start..rows.min(start + step));
+        async move {
+            let mut points =
+                tokio::task::spawn_blocking(move || source.points(range)).await??.into_iter();
+            anyhow::Ok(stream::iter(
+                std::iter::from_fn(move || next_batch(&mut points)).map(anyhow::Ok),
+            ))
+        }
+    };
+    stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten()
 }
 
 /// After any failure, the batches in flight are waited for, so that their outcomes are known.
@@ -138,10 +140,14 @@ async fn save(
     client: &Client,
     name: &str,
     batch: Vec<Point>,
+    merges: bool,
     progress: &ProgressBar,
 ) -> Result<Vec<WriteResult>> {
     let upsert = async |points| {
-        let results = client.upsert(name, points).await?;
+        let results = match merges {
+            true => client.merge(name, points).await?,
+            false => client.upsert(name, points).await?,
+        };
         progress.inc(results.iter().filter(|one| one.outcome == Outcome::Saved).count() as u64);
         Ok(results)
     };

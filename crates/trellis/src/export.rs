@@ -7,13 +7,14 @@
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
+use trellis_api::proto::ExportRun;
 use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, Part, StoredPoint};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,6 +46,9 @@ pub struct Args {
     /// Write only the Kth of N shares of the ids, so that N machines can export at once
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     part: Part,
+    /// A new name that all parts of one export share, such as the date [default: none, and all must begin within ten minutes]
+    #[arg(long, value_name = "NAME", requires = "part")]
+    run: Option<String>,
     /// How long to wait for a partition that is down, before failing
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience_s: u64,
@@ -109,7 +113,7 @@ async fn copy(
     collection: &Collection,
     draft: &NamedTempFile,
 ) -> Result<(u64, bool)> {
-    let is_partial = Cell::new(false);
+    let (is_partial, began_s) = (Cell::new(false), UNIX_EPOCH.elapsed()?.as_secs());
     // Nothing says beforehand whether a collection has payloads. A file with no column for them is far
     // quicker to import, so that is tried first.
     let mut has_payloads = !collection.fields.is_empty();
@@ -128,7 +132,9 @@ async fn copy(
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
     let cluster = client.cluster_id().unwrap_or_default();
-    export.mark_part(args.part, format!("{cluster} {}", collection.id));
+    let (source, name) =
+        (format!("{cluster} {}", collection.id), args.run.clone().unwrap_or_default());
+    export.mark_part(args.part, ExportRun { source, name, first_s: began_s, last_s: began_s });
     if is_partial.get() {
         export.mark_partial();
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
@@ -12,13 +12,14 @@ use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 use trellis::files::{self, GoodRows, Inputs, Listed, s3};
 use trellis_client::{
-    Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, ImportOptions,
-    ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
+    Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, IdType,
+    ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
 use crate::append::append;
 use crate::existing;
 use crate::interruption::interruption;
+use crate::old_payloads::OldPayloads;
 use crate::output::print;
 
 #[derive(clap::Args)]
@@ -33,9 +34,14 @@ pub struct Args {
     files: Vec<PathBuf>,
     #[command(flatten)]
     chosen: Chosen,
+    /// Take the metric, datatype, target recall, fields and kind of id from this collection, unless flags give them
+    #[arg(long, value_name = "COLLECTION")]
+    like: Option<String>,
     /// Add to a collection that has points, and overwrite those with the same ids
     #[arg(long)]
     append: bool,
+    #[command(flatten)]
+    old_payloads: OldPayloads,
     /// Leave out rows that cannot be saved, and of rows with one id all but the last
     #[arg(long)]
     skip_bad_rows: bool,
@@ -154,22 +160,22 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         collection: name,
         files,
         chosen,
+        like,
         append: may_append,
+        old_payloads,
         skip_bad_rows,
         sender,
         plan,
         reading,
     } = args;
-    let role = ImportRole::new(sender, plan.as_deref())?;
+    let mut role = ImportRole::new(sender, plan.as_deref())?;
     let (began, stages) = (Instant::now(), Stages::default());
     let listed = list(&files, downloads, &stages).await?;
     let (allow_partial, first_id) = (reading.allow_partial, reading.first_id);
     // Files are read on other threads, so that this one is free to see an interruption.
     let mut inputs = spawn_blocking(move || Inputs::open(listed, &reading)).await??;
-    if let Some(part) = inputs.missing_part(sender).filter(|_| !allow_partial) {
-        bail!(
-            "part {part} of the export is missing, or is another collection's; add its file, or give --allow-partial"
-        );
+    if !allow_partial {
+        role.exports = inputs.check_parts(sender)?.into_vec();
     }
     let has_ids = inputs.id_type.is_some() || first_id.is_some();
     ensure!(
@@ -186,7 +192,10 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         .as_ref()
         .map(Collection::settings)
         .filter(|_| may_append || inputs.exported.is_none());
-    let implied = implied.unwrap_or(inputs.settings());
+    let implied = match &like {
+        Some(like) => settings_like(&client, like, &inputs).await?,
+        None => implied.unwrap_or(inputs.settings()),
+    };
     let settings = chosen.over(CollectionSettings { dim, ..implied });
     settings.validate()?;
     settings.fields.keys().try_for_each(|name| inputs.check_field(name))?;
@@ -209,12 +218,19 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         );
         eprintln!("Bad rows that are left out: {count}{which}");
     }
+    let metric = serde_json::to_value(settings.metric)?;
     let summary = if let Some(existing) = &existing {
         if !has_ids {
             existing::check_holds_only(&client, existing, &rows).await?;
         }
-        append(&Client::connect(access).await?, existing, rows, &stages.enter("saving rows"))
-            .await?
+        let client = Client::connect(access).await?;
+        let merges = old_payloads.must_merge(&client, &rows).await?;
+        if may_append {
+            old_payloads
+                .check(&client, existing, &rows, || stages.enter("checking payloads"))
+                .await?;
+        }
+        append(&client, existing, rows, merges, &stages.enter("saving rows")).await?
     } else if is_restore && rows.is_empty() && sender.count == 1 {
         ImportSummary {
             rows: 0,
@@ -226,10 +242,21 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         client.import_as(role, &name, options, rows, |progress| stages.show(progress)).await?
     };
     stages.end();
+    let metric = metric.as_str().unwrap_or_default();
     let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));
-    let size = format!("vectors: {rows}, partitions: {}", summary.partitions);
+    let size = format!("vectors: {rows}, partitions: {}, metric: {metric}", summary.partitions);
     let outcome = if existing.is_some() { "has the new rows" } else { "is searchable" };
     print(&format!("`{name}` {outcome} after {seconds:.1} s ({size})."))
+}
+
+async fn settings_like(client: &Client, like: &str, inputs: &Inputs) -> Result<CollectionSettings> {
+    let found = client.collection(like).await;
+    let settings = found.context("cannot read the settings for --like")?.settings();
+    ensure!(
+        settings.id_type == IdType::String || inputs.id_type != Some(IdType::String),
+        "the rows' ids are strings, and those of `{like}` are integers; convert them, or leave out --like"
+    );
+    Ok(settings)
 }
 
 /// Gives folders' columns the types that they have in the collection, and that other senders give them.

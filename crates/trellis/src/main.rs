@@ -11,6 +11,7 @@ mod export;
 mod import;
 mod init;
 mod interruption;
+mod old_payloads;
 mod output;
 mod secrets;
 mod serve;

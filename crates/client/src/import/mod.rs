@@ -77,7 +77,7 @@ impl Client {
     /// have called, and fails for all if any gives up.
     pub async fn import_as(
         &self,
-        ImportRole { sender, plan }: ImportRole,
+        ImportRole { sender, plan, exports }: ImportRole,
         name: &str,
         options: ImportOptions,
         source: Arc<dyn RowSource>,
@@ -96,6 +96,7 @@ impl Client {
             senders: sender.count,
             has_plan: plan.is_some(),
             resumes: true,
+            exports,
         };
 
         let server = self.routes.any_server(&[]).expect("a client knows at least one server");

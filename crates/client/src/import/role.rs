@@ -57,6 +57,8 @@ pub struct ImportRole {
     pub sender: Part,
     /// What `trellis plan` wrote. It is enough that one sender has it.
     pub plan: Option<Bytes>,
+    /// The exports that it has parts of, which must agree with the other senders'.
+    pub exports: Vec<trellis_api::proto::ExportRun>,
 }
 
 impl ImportRole {
@@ -65,6 +67,6 @@ impl ImportRole {
             let unreadable = |why| Error::invalid(format!("cannot read {}: {why}", file.display()));
             std::fs::read(file).map(Bytes::from).map_err(unreadable)
         };
-        Ok(Self { sender, plan: plan_file.map(read).transpose()? })
+        Ok(Self { sender, plan: plan_file.map(read).transpose()?, exports: Vec::new() })
     }
 }

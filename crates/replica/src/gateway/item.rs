@@ -43,6 +43,8 @@ pub(super) enum ItemTask {
         payload: Bytes,
         home: Option<CellId>,
         from: Option<(DirectoryEntry, bool)>,
+        /// Set for a [`Write::Merge`](crate::Write::Merge).
+        keeps_payload: bool,
     },
     /// A change to be merged into the id's payload.
     SetPayload(Bytes),
@@ -133,6 +135,7 @@ impl PendingItem {
         let record_bytes = self.layout.space.schema().vector_bytes() + payload_bytes;
         64 + match &self.task {
             ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get | ItemTask::Peek => record_bytes,
+            ItemTask::Upsert { payload, keeps_payload: true, .. } => record_bytes + payload.len(),
             ItemTask::Upsert { vector, payload, .. } => vector.len() + payload.len(),
             ItemTask::SetPayload(change) => record_bytes + change.len(),
             ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
@@ -145,13 +148,14 @@ impl PendingItem {
     pub fn message(&mut self, ticket: ItemTicket, now: Moment) -> ReplicaMessage {
         let (id, partition) = (self.id, self.directory_owner);
         let action = match &mut self.task {
-            ItemTask::Upsert { vector, payload, home, from } => {
+            ItemTask::Upsert { vector, payload, home, from, keeps_payload } => {
                 let cell = *home.get_or_insert_with(|| self.layout.home(vector));
                 let generation = self.layout.version.written_generation();
                 let upsert =
                     Upsert { cell, generation, vector: vector.clone(), payload: payload.clone() };
                 match *from {
                     Some((from, has_payload)) => Action::Reassign { from, has_payload, upsert },
+                    None if *keeps_payload => Action::Merge(upsert),
                     None => Action::Upsert(upsert),
                 }
             }

@@ -77,18 +77,21 @@ impl Gateway {
         // Each vector is freed once it has its stored form, so that the batch is never held twice.
         for write in writes {
             let task = match &write {
-                Write::Upsert { id, vector, payload } => match request.layout.space.store(vector) {
-                    Ok(bytes) => ItemTask::Upsert {
-                        vector: bytes.into(),
-                        payload: payload.clone(),
-                        home: None,
-                        from: None,
-                    },
-                    Err(why) => {
-                        return cx
-                            .reply(request_id, Err(Error::Invalid(format!("id {id}: {why}"))));
+                Write::Upsert { id, vector, payload } | Write::Merge { id, vector, payload } => {
+                    match request.layout.space.store(vector) {
+                        Ok(bytes) => ItemTask::Upsert {
+                            vector: bytes.into(),
+                            payload: payload.clone(),
+                            home: None,
+                            from: None,
+                            keeps_payload: matches!(write, Write::Merge { .. }),
+                        },
+                        Err(why) => {
+                            return cx
+                                .reply(request_id, Err(Error::Invalid(format!("id {id}: {why}"))));
+                        }
                     }
-                },
+                }
                 Write::Edit { edit, only_if, .. } => ItemTask::Edit(edit.clone(), only_if.clone()),
                 Write::Delete { .. } => ItemTask::Delete,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
@@ -163,6 +166,7 @@ impl Gateway {
                     payload: Bytes::new(),
                     home: Some(home),
                     from: Some((dir_entry, has_payload)),
+                    keeps_payload: false,
                 },
             )
         };

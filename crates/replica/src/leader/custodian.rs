@@ -170,6 +170,7 @@ impl Custodian {
             _ if !state.is_sealed() => ItemResponse::NotTaken,
             Action::Upsert(_)
             | Action::Reassign { .. }
+            | Action::Merge(_)
             | Action::Delete
             | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),

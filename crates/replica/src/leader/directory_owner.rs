@@ -256,7 +256,7 @@ impl DirectoryOwner {
         }
         let waiting = self.queues.values().flat_map(|queue| &queue.waiting);
         let upserts = waiting.filter_map(|waiting| match &waiting.request.action {
-            Action::Upsert(upsert) => Some(&upsert.vector),
+            Action::Upsert(upsert) | Action::Merge(upsert) => Some(&upsert.vector),
             _ => None,
         });
         let whole = upserts.filter(|vector| vector.len() == layout.space.schema().vector_bytes());
@@ -429,6 +429,11 @@ impl DirectoryOwner {
                 }
             },
             (Action::Upsert(upsert), _) => Some(upsert),
+            (Action::Merge(upsert), _) => match self.payload_to_merge(id, old, &upsert.payload) {
+                Ok(payload) => Some(Upsert { payload, ..upsert }),
+                // A refusal is a read of the id, so it waits for the leadership to be confirmed.
+                Err(response) => return self.unconfirmed.push((ticket, response)),
+            },
         };
         // The directory's leader decides a vector's home, so that an id never returns to its home
         // in a former generation. If this server's layout is behind the log, it cannot decide.

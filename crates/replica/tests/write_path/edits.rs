@@ -50,3 +50,42 @@ fn an_edit_spares_an_upsert_that_fails_its_precondition_whichever_comes_first() 
         }
     }
 }
+
+fn merge(cluster: &mut Cluster, json: &str) -> Vec<Write> {
+    vec![Write::Merge { id: 1.into(), vector: cluster.vector(), payload: stored(json) }]
+}
+
+#[test]
+fn a_merge_keeps_what_any_other_write_made_of_the_payload_whichever_comes_first() {
+    let mut cluster = Cluster::new(1);
+    let change = vec![Write::SetPayload { id: 1.into(), change: FRESH.into() }];
+    for other in [change, upsert(&mut cluster, FRESH)] {
+        for merge_is_first in [false, true] {
+            let (stale, merging) = (upsert(&mut cluster, STALE), merge(&mut cluster, ""));
+            save(&mut cluster, stale);
+            let racing = if merge_is_first { [&merging, &other] } else { [&other, &merging] };
+            let requests = racing.map(|one| cluster.begin_write(ServerId(0), one.clone()));
+            requests.into_iter().for_each(|request| drop(cluster.wait(request)));
+            assert_eq!(payload(&mut cluster), Some(stored(FRESH)));
+        }
+    }
+}
+
+#[test]
+fn a_merge_inserts_or_replaces_the_vector_and_only_the_members_that_it_has() {
+    let mut cluster = Cluster::new(1);
+    let large = format!(r#"{{"a":"{}"}}"#, "x".repeat(trellis_types::payload::MAX_JSON_BYTES - 8));
+    for (given, then) in [
+        (r#"{"n":1.50,"s":{"id":1,"tags":[1]}}"#, r#"{"n":1.50,"s":{"id":1,"tags":[1]}}"#),
+        (r#"{"m":2,"s":{"tags":[2]}}"#, r#"{"m":2,"n":1.50,"s":{"id":1,"tags":[2]}}"#),
+        (r#"{"m":{"a":1},"s":null}"#, r#"{"m":{"a":1},"n":1.50,"s":null}"#),
+    ] {
+        let (before, writes) = (cluster.get(vec![1]).pop(), merge(&mut cluster, given));
+        save(&mut cluster, writes);
+        let point = cluster.get(vec![1]).pop().unwrap();
+        assert_eq!(point.payload, stored(then));
+        assert!(before.is_none_or(|before| before.vector != point.vector));
+    }
+    let writes = merge(&mut cluster, &large);
+    assert_eq!(cluster.write(writes)[0].outcome, WriteOutcome::Refused(Refusal::PayloadTooLarge));
+}

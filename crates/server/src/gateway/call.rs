@@ -92,11 +92,10 @@ impl Terms {
             ("/trellis.v1.Import", "Build") if is_importing() => {
                 (CallShape::Build, MAX_BODY_BYTES, CALL_BYTES)
             }
-            (_, "upsert" | "Upsert" | "payload" | "SetPayload" | "SendRows" | "Build")
-                if side == Side::Writes =>
-            {
-                (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES)
-            }
+            (
+                _,
+                "upsert" | "Upsert" | "Merge" | "payload" | "SetPayload" | "SendRows" | "Build",
+            ) if side == Side::Writes => (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES),
             _ if is_batch => (CallShape::Unary, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES),
             (_, "search" | "Search" | "get" | "Get" | "delete" | "Delete") => {
                 (CallShape::Unary, MAX_QUERY_BYTES, CALL_BYTES)

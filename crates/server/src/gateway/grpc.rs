@@ -116,6 +116,11 @@ impl Trellis for Grpc {
         reply(self.0.upsert(&call, &compact(collection), points).await)
     }
 
+    async fn merge(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
+        let (call, UpsertRequest { collection, points }) = open(request);
+        reply(self.0.merge(&call, &compact(collection), points).await)
+    }
+
     async fn set_payload(&self, request: Request<SetPayloadRequest>) -> GrpcResult<WriteReply> {
         let (call, SetPayloadRequest { collection, points }) = open(request);
         reply(self.0.set_payload(&call, &compact(collection), points).await)

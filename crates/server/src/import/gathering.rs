@@ -13,7 +13,7 @@ use tonic::Streaming;
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportStart, ImportStep};
-use trellis_api::{CollectionSettings, Error, ErrorCode, Result, validate_name};
+use trellis_api::{CollectionSettings, Error, ErrorCode, ExportRuns, Result, validate_name};
 use trellis_cluster::Settings;
 
 use super::importer::{Events, Importer, out_of_turn};
@@ -33,6 +33,7 @@ struct Gathering {
     settings: Settings,
     senders: u32,
     arrived: Mutex<BTreeSet<u32>>,
+    exports: Mutex<ExportRuns>,
     arrivals: mpsc::Sender<(ImportStart, Importer)>,
     /// Why a sender has gone, which ends the import.
     departures: mpsc::Sender<Error>,
@@ -74,6 +75,8 @@ impl Gatherings {
             let message = format!("use at most {MAX_SENDERS} senders, and be one of them");
             return Err(Error::invalid(message));
         }
+        let mut exports = ExportRuns::default();
+        exports.add_sender(&start.exports)?;
         let began = Instant::now();
         loop {
             if senders > 1 {
@@ -104,9 +107,9 @@ impl Gatherings {
                 all,
                 departing,
             ));
-            let arrived = Mutex::new([start.sender].into());
+            let (arrived, exports) = (Mutex::new([start.sender].into()), Mutex::new(exports));
             let gathering =
-                Arc::new(Gathering { settings, senders, arrived, arrivals, departures });
+                Arc::new(Gathering { settings, senders, arrived, exports, arrivals, departures });
             let mut gatherings = self.0.lock();
             gatherings.retain(|_, gathering| !gathering.arrivals.is_closed());
             gatherings.insert(name, gathering.clone());
@@ -121,6 +124,8 @@ impl Gathering {
             format!("whose number of senders is {}", self.senders)
         } else if *settings != self.settings {
             "with other settings; give every sender the same".to_owned()
+        } else if let Err(error) = self.exports.lock().add_sender(&start.exports) {
+            return Err(error);
         } else if !self.arrived.lock().insert(start.sender) {
             format!("which has its sender {} already", start.sender + 1)
         } else {

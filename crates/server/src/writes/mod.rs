@@ -17,6 +17,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Refusal, Write, WriteOutcome, Written};
+use trellis_types::format::FormatVersion;
 use trellis_types::json_text::{self, Members};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
@@ -47,12 +48,33 @@ struct Batch {
 
 impl Service {
     pub async fn upsert(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
-        let vector_bytes = points.iter().map(|point| size_of_val(&point.vector[..])).sum();
-        let text_bytes =
-            points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
         let write = |point: Point, id, payload| {
             (Write::Upsert { id, vector: point.vector, payload }, Id::of(point.id, point.string_id))
         };
+        self.write_points(call, name, points, write).await
+    }
+
+    /// An upsert that keeps the members of stored payloads that the points lack.
+    pub async fn merge(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
+        if self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
+            return Err(Error::invalid("payloads can be kept only once the upgrade is finalized"));
+        }
+        let write = |point: Point, id, payload| {
+            (Write::Merge { id, vector: point.vector, payload }, Id::of(point.id, point.string_id))
+        };
+        self.write_points(call, name, points, write).await
+    }
+
+    async fn write_points(
+        &self,
+        call: &Call,
+        name: &str,
+        points: Vec<Point>,
+        write: fn(Point, PointKey, Bytes) -> (Write, Id),
+    ) -> Result<WriteReply> {
+        let vector_bytes = points.iter().map(|point| size_of_val(&point.vector[..])).sum();
+        let text_bytes =
+            points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
         let batch = self
             .admit(call, name, points, [vector_bytes, text_bytes], validate_points, write)
             .await?;

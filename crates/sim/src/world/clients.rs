@@ -264,7 +264,7 @@ impl World {
             stored_in.chain([layout.directory_owner(id)]).chain(recipient)
         };
         let of_write = |write: &Write| match write {
-            Write::Upsert { id, vector, .. } => {
+            Write::Upsert { id, vector, .. } | Write::Merge { id, vector, .. } => {
                 of_id(*id).chain(homes(vector).next_back()).collect()
             }
             Write::Delete { id } | Write::SetPayload { id, .. } | Write::Edit { id, .. } => {

@@ -8,6 +8,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Schema,
 use trellis_client::IdType;
 
 use super::pandas::RangeIndex;
+use super::payload_column;
 
 const DEFAULT_VECTOR_NAME: &str = "vector";
 const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
@@ -42,7 +43,7 @@ pub struct Columns {
     pub ids: Option<(TypePtr, IdType)>,
     /// The members of the payload.
     pub payload: Vec<TypePtr>,
-    /// Whether they begin with an export's column of JSON, to which the others are added.
+    /// Whether they begin with a [`payload_column`], to which the others are added.
     pub is_json: bool,
     /// They may be among the columns above, though the file does not store them.
     pub ranges: Vec<RangeIndex>,
@@ -79,7 +80,7 @@ impl ColumnChoice {
     pub fn choose(
         &self,
         footer: &FileMetaData,
-        is_export: bool,
+        has_whole_payloads: bool,
         outside: &[&str],
     ) -> Result<Columns> {
         let ranges = RangeIndex::all_of(footer)?;
@@ -96,7 +97,8 @@ impl ColumnChoice {
         let added = ranges.iter().filter(is_column).map(|range| &range.column);
         let fields = footer.schema().get_fields().iter().chain(added).cloned().collect();
         let schema = Schema::group_type_builder("row").with_fields(fields).build()?;
-        let chosen = self.choose_from(&SchemaDescriptor::new(schema.into()), is_export, outside)?;
+        let chosen =
+            self.choose_from(&SchemaDescriptor::new(schema.into()), has_whole_payloads, outside)?;
         let columns = Columns { ranges, ..chosen };
         for range in columns.others().filter_map(|column| columns.range_of(column)) {
             ensure!(
@@ -111,7 +113,7 @@ impl ColumnChoice {
     fn choose_from(
         &self,
         schema: &SchemaDescriptor,
-        is_export: bool,
+        has_whole_payloads: bool,
         outside: &[&str],
     ) -> Result<Columns> {
         let name = |index| schema.get_column_root(index).name();
@@ -136,15 +138,15 @@ impl ColumnChoice {
                 || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
         };
         leaves.retain(|leaf| !is_accounted_for(leaf));
-        let is_exported = |leaf: &Leaf| is_export && leaf.name == "payload";
-        self.allow_left_out(leaves.iter().filter(|it| !is_exported(it)).map(|leaf| leaf.name))?;
-        leaves.retain(|leaf| self.payload || (is_exported(leaf) && !self.ignore_other_columns));
+        let is_json = |leaf: &Leaf| has_whole_payloads && leaf.name == payload_column::NAME;
+        self.allow_left_out(leaves.iter().filter(|it| !is_json(it)).map(|leaf| leaf.name))?;
+        leaves.retain(|leaf| self.payload || is_json(leaf));
         leaves.dedup_by_key(|leaf| schema.get_column_root_idx(leaf.index));
         for leaf in &leaves {
             ensure!(is_whole(&leaves, leaf), "it has two columns `{}`; rename one", leaf.name);
         }
-        leaves.sort_by_key(|leaf| !is_exported(leaf));
-        let is_json = leaves.first().is_some_and(is_exported);
+        leaves.sort_by_key(|leaf| !is_json(leaf));
+        let is_json = leaves.first().is_some_and(is_json);
         let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
         let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
         Ok(Columns { vectors, ids, payload, is_json, ranges: Vec::new() })
@@ -163,6 +165,13 @@ impl ColumnChoice {
             "{left_out} would be left out; give --payload to keep that, or else --ignore-column or --ignore-other-columns"
         );
         Ok(())
+    }
+
+    /// Whether no flag has left a column out, or given it another use.
+    pub fn may_read(&self, name: &str) -> bool {
+        let is_taken =
+            [&self.id_column, &self.vector_column].iter().any(|it| it.as_deref() == Some(name));
+        !is_taken && !self.ignore_other_columns && !self.is_ignored(name)
     }
 
     fn is_ignored(&self, name: &str) -> bool {

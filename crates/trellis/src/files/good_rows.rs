@@ -65,6 +65,10 @@ impl GoodRows {
         Ok(Self { batch_rows: (BATCH_BYTES / largest.unwrap_or(1)).min(16_384) as u64, ..good })
     }
 
+    pub fn inputs(&self) -> &Inputs {
+        &self.inputs
+    }
+
     /// `range` counts only good rows.
     pub fn points(&self, range: Range<u64>) -> Result<Vec<Point>> {
         let with_bad =

@@ -9,15 +9,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
+use trellis_api::ExportRuns;
 use trellis_api::limits::MAX_DIM;
 use trellis_client::{CollectionSettings, IdType, Part, Point};
 
-use super::ReadOptions;
 use super::folders::{FolderColumn, FolderType, literal};
 use super::json::{Json, is_path, payload};
 use super::listing::Listed;
 use super::matrix::Matrix;
 use super::parquet::Parquet;
+use super::{ReadOptions, export_parts};
 
 /// A point, or why its row is none.
 pub type Row = Result<Point, String>;
@@ -34,11 +35,11 @@ pub struct Shared {
 impl Shared {
     pub fn payload<'a>(
         &'a self,
-        exported: Option<String>,
+        whole: Option<String>,
         mut own: Vec<(&'a str, Json)>,
     ) -> Result<Option<String>, String> {
         own.extend(self.values.iter().map(|(name, value)| (name.as_str(), value.clone())));
-        payload(exported, own, &self.plain)
+        payload(whole, own, &self.plain)
     }
 }
 
@@ -123,6 +124,15 @@ impl Input {
         }
         self.plain = plain.into();
         Ok(())
+    }
+
+    /// The columns that make its payloads, or `None` if one holds them whole.
+    fn payload_columns(&self) -> Option<BTreeSet<String>> {
+        let mut names = BTreeSet::from_iter(self.listed.columns.iter().map(|it| it.name.clone()));
+        if let Format::Parquet(parquet) = &self.format {
+            names.extend(parquet.payload_columns()?);
+        }
+        Some(names)
     }
 
     /// Fails if pandas gave the rows other numbers than they are to get, since those may be their ids.
@@ -230,20 +240,24 @@ impl Inputs {
         self.exported.clone().unwrap_or(CollectionSettings { id_type, ..defaults })
     }
 
-    /// A part of an export that is not among the files, though another is. Senders take the parts in turn.
-    pub fn missing_part(&self, sender: Part) -> Option<Part> {
-        let given = BTreeSet::from_iter(self.files.iter().filter_map(|file| match &file.format {
-            Format::Parquet(parquet) => Some((parquet.part, parquet.source.as_deref())),
+    /// Fails unless the parts of exports are all there, and of one run for each collection.
+    pub fn check_parts(&self, sender: Part) -> Result<ExportRuns> {
+        let files = self.files.iter().filter_map(|file| match &file.format {
+            Format::Parquet(parquet) => Some((file.listed.name.as_str(), &**parquet)),
             Format::Matrix(_) => None,
-        }));
-        let is_given = |part: Part, source: Option<&str>| {
-            let mut alike = given.range((part, None)..).take_while(|other| other.0 == part);
-            alike.any(|other| other.1.zip(source).is_none_or(|(theirs, own)| theirs == own))
-        };
-        given.iter().find_map(|&(Part { count, .. }, source)| {
-            let own = (sender.index..count).step_by(sender.count as usize);
-            own.map(|index| Part { index, count }).find(|&part| !is_given(part, source))
-        })
+        });
+        export_parts::check(&Vec::from_iter(files), sender)
+    }
+
+    /// Whether any file or folder gives its rows payloads.
+    pub fn has_payloads(&self) -> bool {
+        self.files.iter().any(|file| file.payload_columns().is_none_or(|names| !names.is_empty()))
+    }
+
+    /// The members of a payload that every file has a column for, or `None` if all have whole payloads.
+    pub fn common_columns(&self) -> Option<BTreeSet<String>> {
+        let with_rows = self.files.iter().filter(|file| !file.rows.is_empty());
+        with_rows.filter_map(Input::payload_columns).reduce(|common, own| &common & &own)
     }
 
     /// Fails if a column of this name goes where a filter on it would not look.

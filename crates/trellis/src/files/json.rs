@@ -43,6 +43,8 @@ impl Json {
             let items: Vec<&RawValue> = serde_json::from_str(text)?;
             let items = items.into_iter().map(|item| Self::expand(item, depth - 1));
             Self::List(items.collect::<Result<_, _>>()?)
+        } else if text == "null" {
+            Self::Null
         } else {
             Self::Verbatim(json.to_owned())
         })
@@ -53,19 +55,19 @@ impl Json {
     }
 }
 
-/// A row's payload: the JSON that it was exported with, if any, and the values of columns.
+/// A row's payload: the JSON that it has whole, if any, and the values of columns.
 ///
 /// To a filter, `a.b` is the member `b` of `a`, so that is where such a column goes. It keeps its whole
 /// name if `a` is among the `plain` columns, which can have no members.
 pub fn payload(
-    exported: Option<String>,
+    whole: Option<String>,
     values: Vec<(&str, Json)>,
     plain: &BTreeSet<String>,
 ) -> Result<Option<String>, String> {
     if values.is_empty() {
-        return Ok(exported);
+        return Ok(whole);
     }
-    let Ok(Json::Object(mut members)) = Json::parse(exported.as_deref().unwrap_or("{}")) else {
+    let Ok(Json::Object(mut members)) = Json::parse(whole.as_deref().unwrap_or("{}")) else {
         return Err("its payload is not a JSON object".into());
     };
     for (column, value) in values {

@@ -4,6 +4,7 @@
 mod checksum;
 mod columns;
 mod export;
+mod export_parts;
 mod folders;
 mod good_rows;
 mod inputs;
@@ -12,6 +13,7 @@ mod listing;
 mod matrix;
 mod pandas;
 mod parquet;
+mod payload_column;
 mod records;
 pub mod s3;
 mod screening;
@@ -40,7 +42,7 @@ pub struct ReadOptions {
     /// Import an export without verifying it: one that another tool rewrote, or an older one with no checksum
     #[arg(long)]
     skip_checksum: bool,
-    /// Import an export of a collection that had lost a partition, or only some parts of one
+    /// Import an export of a collection that had lost a partition, or parts that are not all of one run's
     #[arg(long)]
     pub allow_partial: bool,
     /// The id of the first row, if the files have no ids [default: 0]

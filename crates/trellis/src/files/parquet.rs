@@ -11,10 +11,8 @@ use arrow_array::ArrayRef;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::ConvertedType;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
-use parquet::file::properties::ReaderProperties;
-use parquet::file::serialized_reader::SerializedRowGroupReader;
 use parquet::schema::types::TypePtr;
-use serde_json::Value;
+use trellis_api::proto::ExportRun;
 use trellis_client::{CollectionSettings, IdType, Part, Point};
 
 use super::columns::Columns;
@@ -22,12 +20,10 @@ use super::folders::FolderType;
 use super::inputs::{Batches, Row, Shared};
 use super::json::Json;
 use super::pandas::{self, RangeIndex};
-use super::records::Records;
+use super::records::{BATCH_ROWS, Records, find_value, row_group};
 use super::values::{to_id, to_json};
 use super::vectors::{Vector, VectorReader};
-use super::{ReadOptions, export};
-
-const BATCH_ROWS: u64 = 256;
+use super::{ReadOptions, export, payload_column};
 
 /// It holds no open file, since a folder may have thousands.
 pub struct Parquet {
@@ -36,8 +32,8 @@ pub struct Parquet {
     /// Other tools carry the settings over to the files that they make of an export.
     pub is_untouched_export: bool,
     pub part: Part,
-    /// The collection that it is a part of.
-    pub source: Option<String>,
+    /// The export that it is a part of.
+    pub run: Option<ExportRun>,
     /// The rows of each row group.
     pub groups: Vec<Range<u64>>,
     /// `None` if no row has a vector.
@@ -71,7 +67,9 @@ impl Parquet {
             .context("it is truncated or damaged, or is not Parquet")?;
         let footer = metadata.file_metadata();
         let settings = export::admit(&file, footer, options)?;
-        let columns = options.columns.choose(footer, settings.is_some(), outside)?;
+        let has_whole_payloads = options.columns.may_read(payload_column::NAME)
+            && payload_column::is_in(&file, &metadata)?;
+        let columns = options.columns.choose(footer, has_whole_payloads, outside)?;
         let stored = Vec::from_iter(columns.others().filter(|it| columns.range_of(it).is_none()));
         let records = Records::new(footer, &stored)?.into();
         let mut groups: Vec<Range<u64>> = Vec::new();
@@ -84,7 +82,7 @@ impl Parquet {
                 && (!options.skip_checksum || export::verify(&file, footer).is_ok()),
             settings,
             part: export::part(footer),
-            source: export::source(footer),
+            run: export::run(footer),
             groups,
             dim: None,
             path: path.to_owned(),
@@ -122,11 +120,17 @@ impl Parquet {
         self.metadata.file_metadata().schema().get_fields().iter().any(|it| it.name() == column)
     }
 
+    /// The columns that make its payloads, or `None` if one holds them whole.
+    pub fn payload_columns(&self) -> Option<impl Iterator<Item = String>> {
+        let names = self.columns.payload.iter().map(|column| column.name().to_owned());
+        (!self.columns.is_json).then_some(names)
+    }
+
     /// The payload's columns that hold something other than objects. One that has only nulls holds
     /// nothing: pandas leaves such a column where it has flattened objects of which some were missing.
     pub fn plain_columns(&self, of_folders: &[&str]) -> Result<Vec<String>> {
         let (payload, mut plain) = (&self.columns.payload, Vec::new());
-        for column in payload {
+        for column in &payload[usize::from(self.columns.is_json)..] {
             let is_list = column.get_basic_info().converted_type() == ConvertedType::LIST;
             let prefix = format!("{}.", column.name());
             let mut names =
@@ -142,18 +146,9 @@ impl Parquet {
     }
 
     fn has_value(&self, column: &TypePtr) -> Result<bool> {
-        let mut stored = self.columns.others().filter(|it| self.columns.range_of(it).is_none());
-        let Some(at) = stored.position(|it| Arc::ptr_eq(it, column)) else { return Ok(true) };
-        for group in self.groups.iter().filter(|group| !group.is_empty()) {
-            for batch in self.cursor_at(group.start)?.others.into_iter().flatten() {
-                let batch = batch?;
-                let value = |row| to_json(batch.column(at), row, &self.records.meanings[at]);
-                if (0..batch.num_rows()).any(|row| !matches!(value(row), Ok(Json::Null))) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+        let is_value = |value| !matches!(value, Ok(Json::Null));
+        Ok(self.columns.range_of(column).is_some()
+            || find_value(&File::open(&self.path)?, &self.metadata, column, is_value)?)
     }
 
     pub fn ranges(&self) -> &[RangeIndex] {
@@ -179,15 +174,9 @@ impl Parquet {
     fn cursor_at(&self, row: u64) -> Result<RowCursor> {
         let Self { metadata, columns, groups, records, .. } = self;
         let index = groups.partition_point(|group| group.end <= row);
-        let group = SerializedRowGroupReader::new(
-            File::open(&self.path)?.into(),
-            metadata.row_group(index),
-            metadata.page_index_for_row_group(index),
-            ReaderProperties::builder().build().into(),
-        )?;
-        let others = (!records.meanings.is_empty())
-            .then(|| records.read(metadata, &group, BATCH_ROWS as usize))
-            .transpose()?;
+        let group = row_group(File::open(&self.path)?, metadata, index)?;
+        let others =
+            (!records.meanings.is_empty()).then(|| records.read(metadata, &group)).transpose()?;
         let vectors = VectorReader::new(&group, columns.vectors)?;
         Ok(RowCursor {
             rows: groups[index].clone(),
@@ -248,18 +237,15 @@ impl RowCursor {
             Some((column, _)) => to_id(next(column)?)?,
             None => (first_id + row).into(),
         };
-        let (mut exported, mut values) = (None, Vec::new());
+        let (mut whole, mut values) = (None, Vec::new());
         for (at, column) in columns.payload.iter().enumerate() {
             match next(column)? {
                 Json::Null => {}
-                Json::Scalar(Value::String(json)) if columns.is_json && at == 0 => {
-                    exported = Some(json);
-                }
-                _ if columns.is_json && at == 0 => return Err("its `payload` is not text".into()),
+                value if columns.is_json && at == 0 => whole = payload_column::read(value)?,
                 value => values.push((column.name(), value)),
             }
         }
-        Ok(Point { payload: shared.payload(exported, values)?, ..Point::new(id, vector?) })
+        Ok(Point { payload: shared.payload(whole, values)?, ..Point::new(id, vector?) })
     }
 }
 

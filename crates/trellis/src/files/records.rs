@@ -1,5 +1,6 @@
 //! Reading the columns of a Parquet file other than its vectors, as Arrow arrays.
 
+use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -12,11 +13,16 @@ use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
+use parquet::file::properties::ReaderProperties;
 use parquet::file::reader::RowGroupReader;
+use parquet::file::serialized_reader::SerializedRowGroupReader;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type, TypePtr};
 
-use super::values::{Meaning, members_of};
+use super::json::Json;
+use super::values::{Meaning, members_of, to_json};
 
+/// How many rows are decoded at a time.
+pub const BATCH_ROWS: u64 = 256;
 /// The length of an `INT96` time, and of an interval.
 const PACKED_BYTES: i32 = 12;
 
@@ -56,16 +62,50 @@ impl Records {
         &self,
         file: &ParquetMetaData,
         group: &dyn RowGroupReader,
-        batch_rows: usize,
     ) -> Result<ParquetRecordBatchReader> {
         let group = Projection { file, group, leaves: &self.leaves };
         Ok(ParquetRecordBatchReader::try_new_with_row_groups(
             &self.levels,
             &group,
-            batch_rows,
+            BATCH_ROWS as usize,
             None,
         )?)
     }
+}
+
+/// Opens one of a file's row groups.
+pub fn row_group<'a>(
+    file: File,
+    metadata: &'a ParquetMetaData,
+    index: usize,
+) -> Result<SerializedRowGroupReader<'a, File>> {
+    Ok(SerializedRowGroupReader::new(
+        file.into(),
+        metadata.row_group(index),
+        metadata.page_index_for_row_group(index),
+        ReaderProperties::builder().build().into(),
+    )?)
+}
+
+/// Reads a column until `is_wanted` accepts one of its values, and returns whether it did.
+pub fn find_value(
+    file: &File,
+    metadata: &ParquetMetaData,
+    column: &TypePtr,
+    mut is_wanted: impl FnMut(Result<Json, String>) -> bool,
+) -> Result<bool> {
+    let records = Records::new(metadata.file_metadata(), &[column])?;
+    for index in (0..metadata.num_row_groups()).filter(|&at| metadata.row_group(at).num_rows() > 0)
+    {
+        for batch in records.read(metadata, &row_group(file.try_clone()?, metadata, index)?)? {
+            let batch = batch?;
+            let value = |row| to_json(batch.column(0), row, &records.meanings[0]);
+            if (0..batch.num_rows()).map(value).any(&mut is_wanted) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn leaves_of(field: &Field) -> Vec<&Field> {
@@ -88,6 +128,7 @@ fn meaning(leaf: &ColumnDescriptor, field: Option<&Field>) -> Result<Meaning> {
         _ if leaf.logical_type_ref() == Some(&LogicalType::Uuid) => Meaning::Uuid,
         _ if extension == Some("arrow.bool8") => Meaning::Bool,
         (ConvertedType::INTERVAL, _) => Meaning::Interval,
+        (ConvertedType::JSON, _) => Meaning::Json,
         (ConvertedType::ENUM, _) => Meaning::Text,
         (_, Some(DataType::Dictionary(_, kind))) if kind.is_temporal() => {
             Meaning::Time((**kind).clone())

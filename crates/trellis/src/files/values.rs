@@ -19,6 +19,8 @@ pub enum Meaning {
     Plain,
     Bool,
     Text,
+    /// Text that is marked as JSON.
+    Json,
     Uuid,
     /// An `INT96`.
     JulianTime,
@@ -129,6 +131,9 @@ fn scalar(array: &dyn Array, row: usize, meaning: &Meaning) -> Result<Json, &'st
         Timestamp(Millisecond, _) => own_time(at!(TimestampMillisecondType)),
         Timestamp(Microsecond, _) => own_time(at!(TimestampMicrosecondType)),
         Timestamp(Nanosecond, _) => own_time(at!(TimestampNanosecondType)),
+        Utf8 if matches!(meaning, Meaning::Json) => {
+            Json::parse(array.as_string::<i32>().value(row)).map_err(|_| "holds malformed JSON")
+        }
         Utf8 => Ok(Json::of(array.as_string::<i32>().value(row))),
         Binary => bytes(array.as_binary::<i32>().value(row), meaning),
         FixedSizeBinary(_) => bytes(array.as_fixed_size_binary().value(row), meaning),

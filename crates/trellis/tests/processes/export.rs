@@ -57,6 +57,36 @@ fn an_export_restores_the_same_ids_vectors_and_settings() {
 }
 
 #[test]
+fn parts_of_different_runs_are_not_imported_as_one() {
+    let cluster = Cluster::up(1);
+    cluster.import("c", &Vectors::base(300, 8), &[]);
+    let export = |part: &str, run: &str| {
+        let file = cluster.path(&format!("{run}-{}", &part[..1]));
+        succeed(cluster.command("export", "c").arg(&file).args(["--part", part, "--run", run]));
+        file
+    };
+    let [stale, first, second] = [export("2/2", "old"), export("1/2", "new"), export("2/2", "new")];
+    fail(cluster.command("import", "copy").args([&first, &stale]), "different runs");
+    succeed(cluster.command("import", "mixed").args([&first, &stale]).arg("--allow-partial"));
+
+    let send = |file, sender| {
+        let mut command = cluster.command("import", "copy");
+        command.arg(file).args(["--sender", sender]);
+        command
+    };
+    // Whichever of the two calls first waits for a sender of its own run.
+    let mut senders = [(&first, "1/2"), (&stale, "2/2")]
+        .map(|(file, sender)| send(file, sender).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("one is refused", || senders.iter_mut().any(|it| it.try_wait().unwrap().is_some()));
+    let said = senders.map(|mut sender| {
+        sender.kill().unwrap();
+        String::from_utf8(sender.wait_with_output().unwrap().stderr).unwrap()
+    });
+    assert!(said.concat().contains("different runs"), "{said:?}");
+    succeed(cluster.command("import", "whole").args([&first, &second]));
+}
+
+#[test]
 fn the_parts_of_an_export_are_restored_by_a_sender_each_and_none_may_be_missing() {
     let cluster = Cluster::up(3);
     cluster.import("c", &Vectors::base(3000, 8), &[]);

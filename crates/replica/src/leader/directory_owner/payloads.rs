@@ -1,4 +1,4 @@
-//! The writes that build on an id's stored payload: a change of it, a write by filter, and a reassignment.
+//! The writes that build on an id's stored payload: a change of it, a merge, a write by filter, and a reassignment.
 //!
 //! The directory fetches the record while it holds the id's queue, so no other write can come between
 //! the read and the write, and nothing has to be tried again. The changes that have queued up for one
@@ -10,6 +10,7 @@ use trellis_types::misfit::contain_request;
 use trellis_types::{PointKey, payload};
 
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, Waiting, has_room};
+use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
@@ -28,6 +29,7 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let (Action::SetPayload(change)
+        | Action::Merge(Upsert { payload: change, .. })
         | Action::Edit(Edit::Merge(change) | Edit::Replace(change), _)) =
             &queue.waiting[0].request.action
         else {
@@ -82,7 +84,7 @@ impl DirectoryOwner {
         let is_delete = matches!(action, Action::Edit(Edit::Delete, _));
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
-            Action::SetPayload(_) | Action::Edit(..) => true,
+            Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
             Action::Reassign { from, has_payload, .. } => {
                 from.address == old.address && (has_payload || from != old)
             }
@@ -130,6 +132,22 @@ impl DirectoryOwner {
         let old = old.filter(|old| old.address == from.address)?;
         let record = self.queues.get_mut(&id)?.take_record(old);
         (record.vector == upsert.vector).then_some(record.payload)
+    }
+
+    /// The payload that a merge writes, which is `given` over any that the id has.
+    pub(super) fn payload_to_merge(
+        &mut self,
+        id: PointKey,
+        old: Option<DirectoryEntry>,
+        given: &Bytes,
+    ) -> Result<Bytes, ItemResponse> {
+        let queue = self.queues.entry(id).or_default();
+        // A merge depends on the writes before it, so none is coalesced into it.
+        queue.clear_marks();
+        let Some(old) = old else { return Ok(given.clone()) };
+        let stored = queue.take_record(old).payload;
+        let merged = contain_request(|| overlaid(&stored, given)).ok_or(ItemResponse::Stalled)?;
+        merged.map(Bytes::from).ok_or(ItemResponse::Refused(Refusal::PayloadTooLarge))
     }
 
     /// Refuses a change of payload, or proposes it along with the others that wait for the same id.

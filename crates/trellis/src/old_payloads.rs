@@ -1,0 +1,97 @@
+//! What an import into a collection that exists does to the payloads of the points that it overwrites.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use trellis::files::GoodRows;
+use trellis_client::{Client, Collection, Id, Point, RowSource};
+use trellis_types::format::FormatVersion;
+use trellis_types::json_text;
+
+use crate::append::batches;
+use crate::existing::IDS_PER_GET;
+
+const GETS_AT_ONCE: usize = 4;
+const ADVICE: &str = "give --keep-payloads or --drop-payloads";
+
+#[derive(clap::Args)]
+pub struct OldPayloads {
+    /// With --append, a point keeps the members of its payload that its row lacks
+    #[arg(long, requires = "append")]
+    keep_payloads: bool,
+    /// With --append, a point has only its row's payload afterwards, or none
+    #[arg(long, requires = "append", conflicts_with = "keep_payloads")]
+    drop_payloads: bool,
+}
+
+impl OldPayloads {
+    /// Whether rows must be merged into their points, and not replace them.
+    pub async fn must_merge(&self, client: &Client, rows: &GoodRows) -> Result<bool> {
+        let can_merge = client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0);
+        ensure!(
+            can_merge || !self.keep_payloads,
+            "--keep-payloads needs the upgrade to be finalized"
+        );
+        // Rows with no payloads then spare one that is written after `check` has looked.
+        Ok(self.keep_payloads
+            || (can_merge && !self.drop_payloads && !rows.inputs().has_payloads()))
+    }
+
+    /// Unless a flag has decided, fails if a point would lose a member that the files have no column for.
+    pub async fn check(
+        &self,
+        client: &Client,
+        collection: &Collection,
+        rows: &Arc<GoodRows>,
+        progress: impl FnOnce() -> ProgressBar,
+    ) -> Result<()> {
+        let is_decided = self.keep_payloads || self.drop_payloads;
+        let Some(columns) = rows.inputs().common_columns().filter(|_| !is_decided) else {
+            return Ok(());
+        };
+        let progress = progress();
+        progress.set_length(rows.len());
+        let check = async |batch: Vec<Point>| {
+            let given =
+                BTreeMap::from_iter(batch.iter().map(|row| (row.id().to_string(), row.payload())));
+            for some in batch.chunks(IDS_PER_GET) {
+                let stored = client.get_ids(&collection.name, some.iter().map(Point::id)).await;
+                for point in
+                    stored.with_context(|| format!("cannot look for payloads; {ADVICE}"))?
+                {
+                    let id = Id::of(point.id, point.string_id.clone()).to_string();
+                    let row = given.get(&id).copied().unwrap_or_default();
+                    if let Some(member) = first_lost(point.payload(), row, "", &columns) {
+                        bail!(
+                            "nothing was imported, since id {id:.80} would lose `{member}` of its payload; {ADVICE}"
+                        );
+                    }
+                }
+            }
+            progress.inc(batch.len() as u64);
+            Ok(())
+        };
+        let mut checked = pin!(batches(rows).map_ok(check).try_buffered(GETS_AT_ONCE));
+        while checked.next().await.transpose()?.is_some() {}
+        Ok(())
+    }
+}
+
+/// The path of a member of `stored` that `row` lacks. A column's null asks for that, and does not count.
+fn first_lost(stored: &str, row: &str, prefix: &str, columns: &BTreeSet<String>) -> Option<String> {
+    let given = json_text::members(row).unwrap_or_default();
+    json_text::members(stored)?.into_iter().find_map(|(name, value)| {
+        let (path, own) = (format!("{prefix}{name}"), given.get(&name).copied());
+        if columns.contains(&path) {
+            None
+        } else if json_text::members(value).is_some() {
+            first_lost(value, own.unwrap_or_default(), &format!("{path}."), columns)
+        } else {
+            own.is_none().then_some(path)
+        }
+    })
+}

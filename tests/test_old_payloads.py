@@ -1,0 +1,49 @@
+"""`import --append` erases no part of a payload unless it is asked to."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+OLD = {"price": 1, "seller": {"id": 7, "name": "Ann"}}
+
+
+@pytest.fixture(params=[[1, 2], ["a" * 40, "b"]], ids=["integers", "strings"])
+def ids(request, client, target):
+    """The first has a payload, and the second is absent."""
+    id_type = "integer" if request.param[0] == 1 else "string"
+    client.create(target.name, dim=2, id_type=id_type).upsert(request.param[:1], [[0, 0]], [OLD])
+    return request.param
+
+
+@pytest.fixture
+def rows(ids, tmp_path):
+    def write(**columns):
+        path = tmp_path / "rows.parquet"
+        pq.write_table(pa.table({"id": ids, "vector": [[1, 1], [2, 2]], **columns}), path)
+        return path
+
+    return write
+
+
+def test_rows_without_payloads_need_a_flag_to_overwrite_points_with_some(load, target, ids, rows):
+    assert "`price` of its payload; give --keep-payloads" in load(rows(), "--append", status=1)
+    assert target.get(ids).vectors.tolist() == [[0, 0]]
+    for flag, payload in [("--keep-payloads", OLD), ("--drop-payloads", None)]:
+        load(rows(), "--append", flag)
+        got = target.get(ids)
+        assert np.array_equal(got.vectors, [[1, 1], [2, 2]]) and got.payloads == [payload, None]
+    load(rows(), "--append")
+
+
+def test_so_do_rows_with_only_some_of_the_columns(load, target, ids, rows):
+    path = rows(price=[2, 3], **{"seller.id": [8, None]})
+    assert "`seller.name`" in load(path, "--append", "--payload", status=1)
+    load(path, "--append", "--payload", "--keep-payloads")
+    kept = {"price": 2, "seller": {"id": 8, "name": "Ann"}}
+    assert target.get(ids).payloads == [kept, {"price": 3}]
+
+
+def test_a_null_in_a_column_removes_its_member_with_no_flag(load, target, ids, rows):
+    load(rows(price=[None, 3], seller=[{"id": 8}, None]), "--append", "--payload")
+    assert target.get(ids).payloads == [{"seller": {"id": 8}}, {"price": 3}]

@@ -108,6 +108,8 @@ def test_a_recovery_or_an_upgrade_beside_a_dead_pod_stops_no_pod(kubernetes):
 
 def test_the_guide_grows_the_disks_and_stops_no_pod(kubernetes):
     pods = kubernetes.pods()
+    with pytest.raises(AssertionError, match="how to grow the disks"):
+        kubernetes.upgrade("disk=200Gi")
     assert not kubernetes.kubectl("delete", "statefulset/db", "--cascade=orphan").returncode
     kubernetes.upgrade("disk=200Gi")
     eventually(lambda: kubernetes.status().get("readyReplicas") == 3)

@@ -13,6 +13,14 @@
 {{- if ne (empty .Values.backupsClaim) (or (empty .Values.backups) (hasPrefix "s3://" .Values.backups)) }}
   {{- fail "set `backups` to s3://BUCKET/PREFIX, or to a directory together with `backupsClaim`" }}
 {{- end }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+  {{- $disk := (first .spec.volumeClaimTemplates).spec.resources.requests.storage }}
+  {{- /* Kubernetes respells 1024Gi as 1Ti, so only sizes in one unit are compared. */}}
+  {{- $wanted := toString $.Values.disk }}
+  {{- if and (ne $disk $wanted) (eq (trimAll ".0123456789" $disk) (trimAll ".0123456789" $wanted)) }}
+    {{- fail (printf "`disk` is %s, and an upgrade alone cannot change it; docs/kubernetes.md says how to grow the disks" $disk) }}
+  {{- end }}
+{{- end }}
 {{- $isRecovering := or .Values.flags .Values.stopped }}
 {{- $domain := include "trellis.domain" . }}
 {{- $memoryMiB := mulf .Values.memoryGiB 1024 | int }}

@@ -1,4 +1,4 @@
-//! Filters that a server adds to a client's own.
+//! The values by which points are grouped, and the filters that a server adds to a client's own.
 
 use std::collections::BTreeSet;
 
@@ -6,69 +6,64 @@ use serde_json::Value;
 use trellis_types::{FieldType, PointKey};
 
 use crate::keys::{KeySet, key_as, key_of};
-use crate::parse::{BadFilter, Dialect, MAX_VALUES};
-use crate::path::{any_at, loose_path};
+use crate::parse::Dialect;
+use crate::path::any_at;
 use crate::payload::{Document, items};
 use crate::tree::{Filter, Node, Test};
 
-/// The most ids that the filter for further groups may leave out. It has to fit in a baton.
-pub const MAX_SPENT_IDS: usize = 10 * MAX_VALUES;
-/// About what a key takes in a B-tree.
-const BYTES_PER_KEY: usize = 16;
+/// Stands for a value. Those of 3 and 3.0 are equal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupKey(u8, u64);
 
-/// The values of one field that a search's hits have so far.
-#[derive(Clone, Default)]
-pub struct Groups {
+/// The field that points are grouped by.
+#[derive(Clone)]
+pub struct GroupBy {
+    dialect: Dialect,
     path: String,
-    /// Their keys, by type.
-    seen: [BTreeSet<u64>; 4],
-    /// As many of the values as a filter may list.
-    listed: Vec<Value>,
-    /// The points that were looked at once that list was full. They are left out by their ids.
-    spent_ids: BTreeSet<PointKey>,
 }
 
-impl Groups {
-    /// `None` if `path` is malformed.
-    pub fn by(path: &str) -> Option<Self> {
-        Some(Self { path: loose_path(path)?, ..Self::default() })
+impl GroupBy {
+    /// `None` if `key` is malformed.
+    pub fn new(dialect: Dialect, key: &str) -> Option<Self> {
+        Some(Self { dialect, path: dialect.path(key).ok()? })
     }
 
-    /// Adds a stored payload's values. Returns whether any is new.
-    pub fn add(&mut self, id: PointKey, stored: &[u8]) -> bool {
-        let mut has_new = false;
-        any_at(&Document::parse(stored).0, &self.path, &mut |member| {
-            for value in items(member) {
-                // So 3 and 3.0 are one group.
-                let as_float = key_as(FieldType::Float, value).map(|key| (FieldType::Float, key));
-                if let Some((kind, key)) = as_float.or_else(|| key_of(value))
-                    && self.seen[kind as usize].insert(key)
-                {
-                    has_new = true;
-                    self.listed.extend((self.listed.len() < MAX_VALUES).then(|| value.clone()));
-                }
-            }
+    /// Whether each value names a group, as in Qdrant's API, so that a point may be in several.
+    pub fn has_names(&self) -> bool {
+        self.dialect == Dialect::Qdrant
+    }
+
+    /// A stored payload's values. If they are to be names and any cannot be one, it has none.
+    pub fn values(&self, stored: &[u8]) -> Vec<(GroupKey, Value)> {
+        let keyed = |value: &Value| {
+            let as_float = key_as(FieldType::Float, value).map(|key| (FieldType::Float, key));
+            let (kind, key) = as_float.or_else(|| key_of(value))?;
+            Some((GroupKey(kind as u8, key), value.clone()))
+        };
+        let (payload, mut values) = (Document::parse(stored).0, Vec::new());
+        if self.has_names() {
+            return group_names(&payload, &self.path).into_iter().filter_map(keyed).collect();
+        }
+        any_at(&payload, &self.path, &mut |member| {
+            values.extend(items(member).iter().filter_map(keyed));
             false
         });
-        self.spent_ids.extend((self.listed.len() == MAX_VALUES).then_some(id));
-        has_new
+        values
     }
 
-    /// Matches the points that `filter` does and that have a new value, and none that has been added.
-    /// `None` if that filter would be too large.
-    pub fn others(&self, filter: Option<&Filter>) -> Option<Filter> {
-        let mut others = match self.spent_ids.len() {
-            0 => filter.cloned().unwrap_or_default(),
-            1..=MAX_SPENT_IDS => Filter::without(filter, &self.spent_ids),
-            _ => return None,
-        };
-        let has_new = Test::In(self.path.clone(), KeySet::of(&self.listed)?.complement());
-        others.nodes.push(Node { test: has_new, descendants: 0 });
-        Some(others)
+    /// Matches the points that have any of these [`values`](Self::values).
+    pub fn within(&self, values: &[Value]) -> Filter {
+        self.having(KeySet::of(values).unwrap_or_default())
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        BYTES_PER_KEY * self.seen.iter().map(BTreeSet::len).sum::<usize>()
+    /// Matches the points that have any other.
+    pub fn outside(&self, values: &[Value]) -> Filter {
+        self.having(KeySet::of(values).unwrap_or_default().complement())
+    }
+
+    fn having(&self, keys: KeySet) -> Filter {
+        let test = if self.has_names() { Test::InGroups } else { Test::In };
+        Filter { nodes: vec![Node { test: test(self.path.clone(), keys), descendants: 0 }] }
     }
 }
 
@@ -78,7 +73,7 @@ pub(crate) fn is_name(value: &Value) -> bool {
 }
 
 /// The names of a payload's groups in Qdrant's API. It is in none if any value at the path cannot be one.
-pub fn group_names<'v>(payload: &'v Value, path: &str) -> Vec<&'v Value> {
+pub(crate) fn group_names<'v>(payload: &'v Value, path: &str) -> Vec<&'v Value> {
     let mut names = Vec::new();
     let has_other = any_at(payload, path, &mut |member| {
         names.extend(items(member));
@@ -88,21 +83,10 @@ pub fn group_names<'v>(payload: &'v Value, path: &str) -> Vec<&'v Value> {
 }
 
 impl Filter {
-    /// Narrows it to the points of one of Qdrant's groups by `key`.
-    pub fn in_group(self, key: &str, name: &Value) -> Result<Self, BadFilter> {
-        let wanted = KeySet::of(std::slice::from_ref(name)).unwrap_or_default();
-        Ok(Self { nodes: [Self::of_groups(key, wanted)?.nodes, self.nodes].concat() })
-    }
-
-    /// The same for the points that are in a group other than these.
-    pub fn in_other_groups(self, key: &str, names: &[Value]) -> Result<Self, BadFilter> {
-        let wanted = KeySet::of(names).unwrap_or_default().complement();
-        Ok(Self { nodes: [self.nodes, Self::of_groups(key, wanted)?.nodes].concat() })
-    }
-
-    fn of_groups(key: &str, names: KeySet) -> Result<Self, BadFilter> {
-        let test = Test::InGroups(Dialect::Qdrant.path(key)?, names);
-        Ok(Self { nodes: vec![Node { test, descendants: 0 }] })
+    /// Matches the points that both do.
+    pub fn and(mut self, other: Self) -> Self {
+        self.nodes.extend(other.nodes);
+        self
     }
 
     /// Takes out the ids that the outermost `must_not` lists, and returns them with what is left.

@@ -15,7 +15,7 @@ mod text;
 mod tree;
 
 pub use field_types::first_misfit;
-pub use groups::{Groups, MAX_SPENT_IDS, group_names};
+pub use groups::{GroupBy, GroupKey};
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, Dialect, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};

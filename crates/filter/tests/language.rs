@@ -2,8 +2,7 @@
 
 use serde_json::{Number, Value, json};
 use trellis_filter::{
-    BadFilter, Dialect, Document, Filter, Groups, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test,
-    covers,
+    BadFilter, Dialect, Document, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test, covers,
 };
 use trellis_types::FieldType;
 use trellis_types::payload::Payload;
@@ -240,19 +239,4 @@ fn numbers_keep_their_order_over_all_of_i64_u64_and_f64() {
 #[test]
 fn no_name_hides_a_payload_from_filters() {
     assert!(matches(is("a", 2), r#"{"$serde_json::private::RawValue": "x", "a": 1, "a": 2}"#));
-}
-
-#[test]
-fn a_point_with_any_new_value_is_a_group_and_the_filter_for_more_stays_small() {
-    let stored =
-        |tags: Value| Payload { id_text: "", json: &json!({"tags": tags}).to_string() }.encode();
-    let mut groups = Groups::by("tags").unwrap();
-    let lists = [json!([3]), json!([3, "b"]), json!(["b", 3.0]), json!([])];
-    assert_eq!(lists.map(|tags| groups.add(0.into(), &stored(tags))), [true, true, false, false]);
-
-    let long = |id: u64| stored((0..1000).map(|n| 2 * (1000 * id + n)).collect());
-    assert!((1..100).all(|id| groups.add(id.into(), &long(id))));
-    let others = groups.others(None).unwrap();
-    assert!(others.memory_bytes() < 1 << 20);
-    assert!((1..=100).all(|id| others.matches(id.into(), &long(id)) == (id == 100)));
 }

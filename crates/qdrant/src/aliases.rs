@@ -6,12 +6,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use trellis_api::{Alias, Error, ErrorCode, Result};
 
-use crate::Backend;
+use crate::Catalog;
 use crate::values::List;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Actions {
+pub struct Actions {
     actions: List<Action>,
 }
 
@@ -25,8 +25,8 @@ enum Action {
     Rename { old_alias_name: String, new_alias_name: String },
 }
 
-pub async fn list(backend: &impl Backend, of: Option<&str>) -> Result<Value> {
-    let mut aliases = backend.aliases().await?;
+pub async fn list(catalog: &impl Catalog, of: Option<&str>) -> Result<Value> {
+    let mut aliases = catalog.aliases().await?;
     aliases.retain(|alias| of.is_none_or(|name| alias.collection == name));
     let show =
         |Alias { alias, collection }| json!({"alias_name": alias, "collection_name": collection});
@@ -34,9 +34,8 @@ pub async fn list(backend: &impl Backend, of: Option<&str>) -> Result<Value> {
 }
 
 /// Works out where the actions leave each alias, and makes that one switch.
-pub async fn change(backend: &impl Backend) -> Result<Value> {
-    let Actions { actions } = backend.body().await?;
-    let present = backend.aliases().await?;
+pub async fn change(catalog: &impl Catalog, Actions { actions }: Actions) -> Result<Value> {
+    let present = catalog.aliases().await?;
     let (mut changes, mut assumed) = (BTreeMap::new(), Vec::new());
     for action in actions.0 {
         let (alias, target) = match action {
@@ -53,5 +52,5 @@ pub async fn change(backend: &impl Backend) -> Result<Value> {
         };
         changes.insert(alias, target);
     }
-    backend.switch_aliases(changes, assumed).await.map(|()| json!(true))
+    catalog.switch_aliases(changes, assumed).await.map(|()| json!(true))
 }

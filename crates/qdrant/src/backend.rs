@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use trellis_api::{
     Alias, Collection, CollectionSettings, CollectionUpdate, Datatype, GetReply, Id, IdType,
-    Metric, Point, PointPage, Result, SearchReply, SearchRequest, StoredPoint, WriteReply,
+    Metric, Point, PointPage, Result, StoredPoint, WriteReply,
 };
+use trellis_query::{Found, Query, Selection};
 
-use crate::{Filter, Selection};
+use crate::Filter;
 
 /// The collection that a request's name or alias stood for.
 pub struct Target {
     /// As `NAME@ID`, which stands for no later collection.
     pub name: String,
     pub id: u32,
+    pub dim: usize,
     pub metric: Metric,
     pub datatype: Datatype,
     pub id_type: IdType,
@@ -32,19 +33,8 @@ pub trait Pending<T>: Future<Output = Result<T>> + Send {}
 
 impl<T, F: Future<Output = Result<T>> + Send> Pending<T> for F {}
 
-/// One request, and Trellis's own calls on its behalf.
-pub trait Backend: Sync {
-    /// Parses the request's body, which can be done only once unless it [is kept](Self::keeps_body).
-    fn body<T: DeserializeOwned + Send + 'static>(&self) -> impl Pending<T>;
-    fn keeps_body(&self) -> bool;
-    fn elapsed(&self) -> Duration;
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()> + Send;
-    /// Runs a long computation where it holds up no other request.
-    fn compute<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> impl Pending<T>;
-
+/// Trellis's own calls on collections and aliases.
+pub trait Catalog: Sync {
     fn collections(&self) -> impl Pending<Vec<Collection>>;
     fn collection(&self, name: &str) -> impl Pending<Collection>;
     /// Fails if the name is taken, whatever the settings.
@@ -62,11 +52,18 @@ pub trait Backend: Sync {
         changes: BTreeMap<String, Option<String>>,
         assumed: Vec<Alias>,
     ) -> impl Pending<()>;
+}
 
-    /// A target that `may_be_stale` costs no lookup, but may have been deleted long since. Calls on it then fail.
-    fn resolve(&self, name: &str, may_be_stale: bool) -> impl Pending<Target>;
-    /// The distances that a search for `query` would give these points.
-    fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>>;
+/// Trellis's own calls on points, on behalf of one request.
+pub trait Backend: Sync {
+    fn time_left(&self) -> Duration;
+    /// Runs a long computation where it holds up no other request.
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Pending<T>;
+
+    fn search(&self, target: &Target, query: Query) -> impl Pending<Found>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
     /// Skips the points that do not exist.
     fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;
@@ -80,14 +77,8 @@ pub trait Backend: Sync {
     ) -> impl Pending<()>;
     fn delete(&self, target: &Target, ids: Vec<Id>) -> impl Pending<WriteReply>;
     fn count(&self, target: &Target, filter: &Filter, deadline_ms: u32) -> impl Pending<u64>;
-    /// Those of the points that exist and match.
-    fn get(
-        &self,
-        target: &Target,
-        ids: &[Id],
-        filter: &Filter,
-        selection: &Selection,
-    ) -> impl Pending<GetReply>;
+    /// Those of the points that exist.
+    fn get(&self, target: &Target, ids: &[Id], selection: &Selection) -> impl Pending<GetReply>;
     /// The `from` of a page that begins at this id.
     fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id>;
     fn scroll(
@@ -98,16 +89,9 @@ pub trait Backend: Sync {
         deadline_ms: u32,
         selection: &Selection,
     ) -> impl Pending<PointPage>;
-    fn search(
-        &self,
-        target: &Target,
-        search: SearchRequest,
-        filter: &Filter,
-        selection: &Selection,
-    ) -> impl Pending<SearchReply>;
+
     /// Charges for one more copy of a point that has been read.
     fn hold_copy(&self, point: &StoredPoint) -> Result<()>;
-
     /// Charges for a batch's parsed queries, of which so many are `running` at a time.
     fn hold_batch(&self, bytes: usize, running: usize) -> Result<()>;
     /// Says that the points read so far have been dropped, so that their memory no longer counts.

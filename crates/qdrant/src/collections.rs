@@ -17,7 +17,7 @@ use trellis_filter::loose_path;
 use crate::route::CollectionCall;
 use crate::values::{Unnamed, Unsupported, bad_key, by_first_byte};
 use crate::writes::completed;
-use crate::{Backend, aliases, unsupported};
+use crate::{Catalog, JsonBody, aliases, unsupported};
 
 const DISTANCES: [(&str, Metric); 3] =
     [("Euclid", Metric::L2), ("Cosine", Metric::Cosine), ("Dot", Metric::Dot)];
@@ -83,48 +83,73 @@ impl<'de> Deserialize<'de> for IndexSchema {
     }
 }
 
-pub async fn list(backend: &impl Backend) -> Result<Value> {
-    let names = backend.collections().await?.into_iter().map(|one| json!({"name": one.name}));
+pub async fn list(catalog: &impl Catalog) -> Result<Value> {
+    let names = catalog.collections().await?.into_iter().map(|one| json!({"name": one.name}));
     Ok(json!({"collections": Vec::from_iter(names)}))
 }
 
-pub async fn answer(backend: &impl Backend, name: &str, call: CollectionCall<'_>) -> Result<Value> {
-    let (field, kind) = match call {
-        CollectionCall::Describe => return Ok(describe(&backend.collection(name).await?)),
-        CollectionCall::Exists => {
-            return Ok(json!({"exists": was_found(backend.collection(name).await)?}));
+/// A request about one collection.
+pub enum CollectionRequest {
+    Describe,
+    Exists,
+    Aliases,
+    Create(CollectionSettings),
+    /// Changes only settings that Trellis lacks.
+    Tune,
+    Update(CollectionUpdate),
+    Delete,
+}
+
+impl CollectionCall<'_> {
+    pub async fn decode(self, body: &impl JsonBody) -> Result<CollectionRequest> {
+        let declare = |field: &str, kind| {
+            let fields = [(loose_path(field).ok_or_else(bad_key)?, kind)].into();
+            Ok(CollectionRequest::Update(CollectionUpdate { fields, target_recall: None }))
+        };
+        match self {
+            Self::Describe => Ok(CollectionRequest::Describe),
+            Self::Exists => Ok(CollectionRequest::Exists),
+            Self::Aliases => Ok(CollectionRequest::Aliases),
+            Self::Delete => Ok(CollectionRequest::Delete),
+            Self::Update => body.parse::<Config>().await.map(|_| CollectionRequest::Tune),
+            Self::Create => settings(body.parse().await?).map(CollectionRequest::Create),
+            Self::CreateIndex => {
+                let NewIndex { field_name, field_schema } = body.parse().await?;
+                declare(&field_name, Some(field_type(field_schema)?))
+            }
+            Self::DeleteIndex(field) => {
+                declare(&percent_decode_str(field).decode_utf8_lossy(), None)
+            }
         }
-        CollectionCall::Aliases => return aliases::list(backend, Some(name)).await,
-        CollectionCall::Delete => {
-            return Ok(json!(was_found(backend.delete_collection(name).await)?));
+    }
+}
+
+pub async fn answer(
+    catalog: &impl Catalog,
+    name: &str,
+    request: CollectionRequest,
+) -> Result<Value> {
+    match request {
+        CollectionRequest::Describe => Ok(describe(&catalog.collection(name).await?)),
+        CollectionRequest::Exists => {
+            Ok(json!({"exists": was_found(catalog.collection(name).await)?}))
         }
-        CollectionCall::Update => {
-            backend.body::<Config>().await?;
-            return backend.collection(name).await.map(|_| json!(true));
+        CollectionRequest::Aliases => aliases::list(catalog, Some(name)).await,
+        CollectionRequest::Delete => Ok(json!(was_found(catalog.delete_collection(name).await)?)),
+        CollectionRequest::Tune => catalog.collection(name).await.map(|_| json!(true)),
+        CollectionRequest::Update(update) => {
+            catalog.update_collection(name, update).await.map(|_| completed())
         }
-        CollectionCall::Create => {
-            let settings = settings(backend.body().await?)?;
-            return match backend.create_collection(name, settings).await {
+        CollectionRequest::Create(settings) => {
+            match catalog.create_collection(name, settings).await {
                 Err(error) if error.code == ErrorCode::AlreadyExists => {
                     // Programs look for these words.
                     Err(Error { message: format!("Collection `{name}` already exists!"), ..error })
                 }
                 outcome => outcome.map(|_| json!(true)),
-            };
+            }
         }
-        CollectionCall::CreateIndex => {
-            let NewIndex { field_name, field_schema } = backend.body().await?;
-            (field_name, Some(field_type(field_schema)?))
-        }
-        CollectionCall::DeleteIndex(field) => {
-            (percent_decode_str(field).decode_utf8_lossy().into(), None)
-        }
-    };
-    let update = CollectionUpdate {
-        fields: [(loose_path(&field).ok_or_else(bad_key)?, kind)].into(),
-        target_recall: None,
-    };
-    backend.update_collection(name, update).await.map(|_| completed())
+    }
 }
 
 fn was_found(outcome: Result<Collection>) -> Result<bool> {

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer};
-use serde_json::Value;
 use serde_json::value::RawValue;
 use trellis_api::{GivenFilter, Id, IdType, Result};
 use trellis_filter::{Dialect, Filter as Parsed};
@@ -23,14 +22,8 @@ pub struct Filter {
     json: Option<FilterJson>,
     spellings: Arc<Spellings>,
     pub(crate) excluded: Vec<Id>,
-    /// With the key that the groups are by.
-    pub(crate) groups: Option<(String, InGroups)>,
-}
-
-#[derive(Clone)]
-pub(crate) enum InGroups {
-    Named(Value),
-    OtherThan(Vec<Value>),
+    /// What one round of a scroll for groups adds.
+    pub(crate) of_round: Parsed,
 }
 
 impl<'de> Deserialize<'de> for FilterJson {
@@ -54,11 +47,7 @@ impl GivenFilter for Filter {
             Some(json) => json.parse(|id| id.to_own(&self.spellings)?.key(id_type))?,
             None => Parsed::default(),
         };
-        filter = match &self.groups {
-            Some((key, InGroups::Named(name))) => filter.in_group(key, name)?,
-            Some((key, InGroups::OtherThan(names))) => filter.in_other_groups(key, names)?,
-            None => filter,
-        };
+        filter = filter.and(self.of_round.clone());
         if !self.excluded.is_empty() {
             let keys = self.excluded.iter().map(|id| id.key(id_type)).collect::<Result<_>>()?;
             filter = Parsed::without(Some(&filter), &keys);

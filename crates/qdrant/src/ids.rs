@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize, Serializer};
 use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint};
+use trellis_query::Selection;
 use uuid::Uuid;
 
-use crate::{Backend, Filter, Points, Selection};
+use crate::{Backend, Points};
 
 /// Marks a scroll's offset as spelt exactly, so that it keeps its place if its point is deleted.
 const EXACTLY: &str = "exactly:";
@@ -102,8 +103,8 @@ impl<B: Backend> Points<'_, B> {
         if unusual.is_empty() {
             return Ok(Spellings::default());
         }
-        let (any, bare) = (Filter::default(), Selection::whole(false, false));
-        let found = Box::pin(self.backend.get(&self.target, &unusual, &any, &bare)).await?;
+        let bare = Selection::whole(false, false);
+        let found = Box::pin(self.backend.get(self.target, &unusual, &bare)).await?;
         Ok(Spellings(found.points.iter().map(StoredPoint::id).collect()))
     }
 

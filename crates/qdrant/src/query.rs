@@ -4,26 +4,26 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use trellis_api::{Error, Id, Result, SearchRequest, limits};
+use trellis_api::{Error, Id, Metric, Result, StoredPoint, limits};
+use trellis_query::{Found, FoundPoint, Grouping, Near, Query, Selection};
 
-use crate::filter::FilterJson;
-use crate::hits::{Found, Search};
+use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::reads::DEFAULT_LIMIT;
 use crate::route::Form;
-use crate::selection::{Selection, WithPayload, WithVector};
+use crate::selection::{WithPayload, WithVector, selection};
 use crate::values::{List, Unsupported, by_first_byte};
 use crate::{Answer, Backend, Points, scores, unsupported};
 
 /// How many searches of one request run at once.
-pub const AT_ONCE: usize = 16;
+const AT_ONCE: usize = 16;
 const MAX_EXAMPLES: usize = 256;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Request {
+pub struct QueryRequest {
     #[serde(alias = "vector")]
-    query: Option<Query>,
+    query: Option<Sought>,
     filter: Option<FilterJson>,
     params: Option<Params>,
     score_threshold: Option<f32>,
@@ -56,13 +56,13 @@ struct Params {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Batch {
-    searches: List<Request, { limits::MAX_BATCH_SEARCHES }>,
+pub struct Batch {
+    searches: List<QueryRequest, { limits::MAX_BATCH_SEARCHES }>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
-struct Query {
+struct Sought {
     nearest: Option<Example>,
     mmr: Option<Mmr>,
     recommend: Option<Recommend>,
@@ -111,7 +111,7 @@ impl<'de> Deserialize<'de> for Example {
 }
 
 /// A bare vector or id stands for `nearest`.
-impl<'de> Deserialize<'de> for Query {
+impl<'de> Deserialize<'de> for Sought {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let raw = <&RawValue>::deserialize(deserializer)?;
         let query = match raw.get().starts_with('{') {
@@ -124,9 +124,9 @@ impl<'de> Deserialize<'de> for Query {
     }
 }
 
-impl Request {
+impl QueryRequest {
     pub fn take_selection(&mut self) -> Result<Selection> {
-        Selection::new(self.with_payload.take(), false, self.with_vector.take())
+        selection(self.with_payload.take(), false, self.with_vector.take())
     }
 
     pub fn take_mmr(&mut self) -> Option<Mmr> {
@@ -134,15 +134,46 @@ impl Request {
     }
 }
 
+/// A request's query, filter and parameters, once the ids in them have been looked up.
+pub struct Search {
+    /// Without one, the hits are the first matches in the order of a scroll.
+    pub near: Option<Near>,
+    pub filter: Filter,
+    threshold: Option<f32>,
+    is_exact: bool,
+}
+
+#[derive(Default)]
+pub struct Hit {
+    distance: f32,
+    pub score: f32,
+    pub point: StoredPoint,
+}
+
+impl Hit {
+    /// A hit of a request with no query.
+    pub fn unranked(point: StoredPoint) -> Self {
+        Self { distance: 0.0, score: 1.0, point }
+    }
+}
+
+pub fn hits_of(metric: Metric, points: Vec<FoundPoint>) -> Vec<Hit> {
+    let hit = |FoundPoint { hit, vector, .. }| {
+        let trellis_api::Hit { id, string_id, distance, payload } = hit;
+        let point = StoredPoint { id, string_id, payload, vector, ..StoredPoint::default() };
+        Hit { distance, score: scores::score(metric, distance), point }
+    };
+    points.into_iter().map(hit).collect()
+}
+
 impl<B: Backend> Points<'_, B> {
-    pub async fn query_batch(&self, form: Form) -> Result<Answer> {
-        let Batch { searches } = self.backend.body().await?;
+    pub async fn query_batch(&self, Batch { searches }: Batch, form: Form) -> Result<Answer> {
         self.backend.hold_batch(size_of_val(&searches.0[..]), searches.0.len().min(AT_ONCE))?;
         let answers = stream::iter(searches.0).map(|request| self.query(request, form));
         answers.buffered(AT_ONCE).try_collect().await.map(Answer::Each)
     }
 
-    pub async fn query(&self, mut request: Request, form: Form) -> Result<Answer> {
+    pub async fn query(&self, mut request: QueryRequest, form: Form) -> Result<Answer> {
         let (offset, limit) = (request.offset.unwrap_or(0), request.limit.unwrap_or(DEFAULT_LIMIT));
         let (selection, count) = (request.take_selection()?, offset.saturating_add(limit));
         limits::within("limit", limit, 1..=limits::MAX_K)?;
@@ -152,36 +183,77 @@ impl<B: Backend> Points<'_, B> {
         }
         let mmr = request.take_mmr();
         let search = self.search_for(request, form).await?;
-        let mut found = match mmr {
+        let hits = match mmr {
             Some(mmr) => {
-                Box::pin(self.find_diverse(&search, mmr, (limit, count), &selection)).await?
+                Box::pin(self.find_diverse(search, mmr, (limit, count), &selection)).await?
             }
-            None => self.find(&search, count, &selection).await?,
+            None => self.find(search, count, &selection).await?,
         };
-        found.drain(..offset.min(found.len()));
-        let points = self.show_found(&search, found, &selection)?;
+        let show = |hit: Hit| self.show(hit.point, Some(hit.score), &selection);
+        let points = hits.into_iter().skip(offset).map(show).collect::<Result<_>>()?;
         Ok(if form == Form::Query { Answer::Found { points } } else { Answer::Points(points) })
+    }
+
+    async fn find(&self, search: Search, k: usize, selection: &Selection) -> Result<Vec<Hit>> {
+        if search.near.is_none() {
+            let found = Box::pin(self.first_matches(&search.filter, None, k, selection)).await?;
+            return Ok(found.into_iter().map(Hit::unranked).collect());
+        }
+        Ok(hits_of(self.target.metric, self.search(search, k, None, selection).await?.points))
+    }
+
+    /// Runs a search that has a query. A client could not tell a partial reply from a full one.
+    pub async fn search(
+        &self,
+        Search { near, filter, threshold, is_exact }: Search,
+        k: usize,
+        grouping: Option<Grouping>,
+        selection: &Selection,
+    ) -> Result<Found> {
+        let max_distance = threshold.map(|at| scores::max_distance(self.target.metric, at));
+        let query = Query {
+            filter: Some(Box::new(filter)),
+            max_distance: max_distance.unwrap_or(f32::INFINITY),
+            grouping,
+            selection: selection.clone(),
+            is_exact,
+            may_be_partial: false,
+            ..Query::new(near.expect("its callers have checked"), k, self.time_left_ms()?)
+        };
+        self.backend.search(self.target, query).await
     }
 
     /// Chooses `count` hits from so many `candidates`, unless `mmr` says how many.
     pub async fn find_diverse(
         &self,
-        search: &Search,
+        search: Search,
         mmr: Mmr,
         (candidates, count): (usize, usize),
         selection: &Selection,
-    ) -> Result<Vec<Found>> {
-        let k = mmr.candidates_limit.unwrap_or(candidates);
+    ) -> Result<Vec<Hit>> {
+        let (k, diversity) =
+            (mmr.candidates_limit.unwrap_or(candidates), mmr.diversity.unwrap_or(0.5));
         limits::within("candidates_limit", k, 1..=limits::MAX_K)?;
-        let found =
-            self.find(search, k, &Selection { has_vector: true, ..selection.clone() }).await?;
-        self.diversify(found, mmr.diversity.unwrap_or(0.5), count).await
+        limits::within("diversity", diversity, 0.0..=1.0)?;
+        let (mut hits, metric) =
+            (self.find(search, k, &selection.with_vector()).await?, self.target.metric);
+        let choose = move || {
+            for Hit { point, .. } in &mut hits {
+                point.vector = scores::as_stored(metric, std::mem::take(&mut point.vector));
+            }
+            let candidates =
+                Vec::from_iter(hits.iter().map(|hit| (hit.distance, &*hit.point.vector)));
+            let chosen = scores::diversify(metric, &candidates, diversity, count);
+            chosen.into_iter().map(|at| std::mem::take(&mut hits[at])).collect()
+        };
+        self.backend.compute(choose).await
     }
 
-    /// The search that a request's query, filter and parameters call for.
-    pub async fn search_for(&self, request: Request, form: Form) -> Result<Search> {
-        let Request { query, positive, negative, strategy, score_threshold: threshold, .. } =
-            request;
+    pub async fn search_for(&self, request: QueryRequest, form: Form) -> Result<Search> {
+        let QueryRequest {
+            query, positive, negative, strategy, score_threshold: threshold, ..
+        } = request;
+        let is_exact = request.params.and_then(|params| params.exact).unwrap_or(false);
         let mut filter = self.filter(request.filter).await?;
         let query = match (query, positive.is_some() || negative.is_some()) {
             (Some(query), false) => query,
@@ -189,24 +261,23 @@ impl<B: Backend> Points<'_, B> {
             (None, false) if form == Form::Query => {
                 return match threshold {
                     Some(_) => Err(Error::invalid("`score_threshold` needs a query")),
-                    None => Ok(Search { nearest: None, filter, threshold }),
+                    None => Ok(Search { near: None, filter, threshold, is_exact }),
                 };
             }
-            (None, _) => Query {
+            (None, _) => Sought {
                 recommend: Some(Recommend { positive, negative, strategy }),
-                ..Query::default()
+                ..Sought::default()
             },
         };
-        let nearest = match (query.nearest, query.recommend) {
-            (Some(Example::Vector(vector)), None) => SearchRequest::new(vector),
-            (Some(Example::Stored(id)), None) => SearchRequest::like(self.own_id(id).await?),
+        let near = match (query.nearest, query.recommend) {
+            (Some(Example::Vector(vector)), None) => Near::Vector(vector),
+            (Some(Example::Stored(id)), None) => Near::Point(self.own_id(id).await?),
             (None, Some(recommend)) => {
-                SearchRequest::new(Box::pin(self.recommend(recommend, &mut filter.excluded)).await?)
+                Near::Vector(Box::pin(self.recommend(recommend, &mut filter.excluded)).await?)
             }
             _ => return Err(unsupported("this kind of query")),
         };
-        let exact = request.params.and_then(|params| params.exact).unwrap_or(false);
-        Ok(Search { nearest: Some(SearchRequest { exact, ..nearest }), filter, threshold })
+        Ok(Search { near: Some(near), filter, threshold, is_exact })
     }
 
     /// The vector to search for. Adds the stored examples to `ids`.

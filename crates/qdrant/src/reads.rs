@@ -6,12 +6,13 @@ use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint, limits};
+use trellis_query::Selection;
 use trellis_types::json_text::JsonText;
 
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::scores::as_stored;
-use crate::selection::{Selection, WithPayload, WithVector};
+use crate::selection::{WithPayload, WithVector, selection};
 use crate::values::{List, Unsupported};
 use crate::{Answer, Backend, Points};
 
@@ -35,7 +36,7 @@ pub struct Shown {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "unsupported options are only parsed")]
-struct Retrieve {
+pub struct Retrieve {
     ids: List<PointId>,
     with_payload: Option<WithPayload>,
     #[serde(alias = "with_vectors")]
@@ -45,7 +46,7 @@ struct Retrieve {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Scroll {
+pub struct Scroll {
     offset: Option<PointId>,
     limit: Option<usize>,
     filter: Option<FilterJson>,
@@ -58,7 +59,7 @@ struct Scroll {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Count {
+pub struct Count {
     filter: Option<FilterJson>,
     /// Every count is exact.
     exact: Option<bool>,
@@ -86,10 +87,7 @@ impl<B: Backend> Points<'_, B> {
 
     /// Fails if an absent point may have been lost.
     async fn present(&self, ids: &[Id], selection: &Selection) -> Result<Vec<StoredPoint>> {
-        self.backend
-            .get(&self.target, ids, &Filter::default(), selection)
-            .await?
-            .into_whole(ids.len())
+        self.backend.get(self.target, ids, selection).await?.into_whole(ids.len())
     }
 
     /// Fails if any of the points is absent.
@@ -112,11 +110,9 @@ impl<B: Backend> Points<'_, B> {
         self.show(self.existing(&[id], all).await?.remove(0), None, all).map(Answer::Point)
     }
 
-    pub async fn retrieve(&self) -> Result<Answer> {
-        let Retrieve { ids: List(mut ids), with_payload, with_vector, .. } =
-            self.backend.body().await?;
-        let (selection, mut seen) =
-            (Selection::new(with_payload, true, with_vector)?, BTreeSet::new());
+    pub async fn retrieve(&self, request: Retrieve) -> Result<Answer> {
+        let Retrieve { ids: List(mut ids), with_payload, with_vector, .. } = request;
+        let (selection, mut seen) = (selection(with_payload, true, with_vector)?, BTreeSet::new());
         ids.retain(|id| !id.is_quoted_integer());
         let mut ids = self.own_ids(&ids).await?;
         ids.retain(|id| seen.insert(id.clone()));
@@ -127,17 +123,16 @@ impl<B: Backend> Points<'_, B> {
             .map(Answer::Points)
     }
 
-    pub async fn scroll(&self) -> Result<Answer> {
-        let Scroll { offset, limit, filter, with_payload, with_vector, .. } =
-            self.backend.body().await?;
+    pub async fn scroll(&self, request: Scroll) -> Result<Answer> {
+        let Scroll { offset, limit, filter, with_payload, with_vector, .. } = request;
         let (selection, limit) =
-            (Selection::new(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
+            (selection(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         let first = match offset {
             Some(id) if id.marked().is_none() => Some(self.own_id(id).await?),
             _ => offset.and_then(|id| id.marked()),
         };
-        let from = first.map(|id| self.backend.cursor_at(&self.target, &id)).transpose()?;
+        let from = first.map(|id| self.backend.cursor_at(self.target, &id)).transpose()?;
         let filter = &self.filter(filter).await?;
         let mut found = self.first_matches(filter, from, limit + 1, &selection).await?.into_iter();
         let points = found.by_ref().take(limit).map(|point| self.show(point, None, &selection));
@@ -161,7 +156,7 @@ impl<B: Backend> Points<'_, B> {
             let page = (from, (count - points.len()).min(limits::MAX_BATCH) as u32);
             let page = self
                 .backend
-                .scroll(&self.target, filter, page, self.time_left_ms()?, selection)
+                .scroll(self.target, filter, page, self.time_left_ms()?, selection)
                 .await?;
             points.extend(page.points);
             from = page.next.map(Id::String);
@@ -171,10 +166,9 @@ impl<B: Backend> Points<'_, B> {
         }
     }
 
-    pub async fn count(&self) -> Result<Answer> {
-        let Count { filter, .. } = self.backend.body().await?;
+    pub async fn count(&self, Count { filter, .. }: Count) -> Result<Answer> {
         let filter = self.filter(filter).await?;
-        let count = self.backend.count(&self.target, &filter, self.time_left_ms()?).await?;
+        let count = self.backend.count(self.target, &filter, self.time_left_ms()?).await?;
         Ok(Answer::Plain(json!({"count": count})))
     }
 }

@@ -7,20 +7,23 @@ const DEFAULT_TIMEOUT_S: u32 = 60;
 
 /// A call of Qdrant's API, supported or not.
 #[derive(Clone, Copy)]
-pub struct Route<'a>(pub(crate) Call<'a>);
+pub enum Route<'a> {
+    Catalog(CatalogCall<'a>),
+    /// With the name of the collection, or of an alias.
+    Points(&'a str, PointCall<'a>),
+}
 
 #[derive(Clone, Copy)]
-pub(crate) enum Call<'a> {
+pub enum CatalogCall<'a> {
     ListCollections,
     ListAliases,
     ChangeAliases,
     Collection(&'a str, CollectionCall<'a>),
-    Points(&'a str, PointCall<'a>),
     Unsupported,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum CollectionCall<'a> {
+pub enum CollectionCall<'a> {
     Describe,
     Exists,
     Aliases,
@@ -32,7 +35,7 @@ pub(crate) enum CollectionCall<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum PointCall<'a> {
+pub enum PointCall<'a> {
     Get(&'a str),
     Retrieve,
     Scroll,
@@ -45,13 +48,13 @@ pub(crate) enum PointCall<'a> {
 
 /// `search` and `recommend` are older forms of `query`, whose replies are bare lists.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Form {
+pub enum Form {
     Query,
     Older,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum WriteKind {
+pub enum WriteKind {
     Upsert,
     Delete,
     SetPayload,
@@ -62,20 +65,6 @@ pub(crate) enum WriteKind {
 }
 
 impl<'a> Route<'a> {
-    pub fn is_search(self) -> bool {
-        use PointCall::{Groups, Query, QueryBatch};
-        matches!(self.0, Call::Points(_, Query(_) | QueryBatch(_) | Groups(_)))
-    }
-
-    pub fn is_write_of_points(self) -> bool {
-        matches!(self.0, Call::Points(_, PointCall::Write(_)))
-    }
-
-    /// The name or alias in a call on points.
-    pub fn collection(self) -> Option<&'a str> {
-        if let Call::Points(name, _) = self.0 { Some(name) } else { None }
-    }
-
     /// `None` if the path is not of Qdrant's API.
     pub fn of(method: &str, path: &'a str) -> Option<Self> {
         let mut parts = path.trim_end_matches('/').split('/').skip(1);
@@ -84,40 +73,52 @@ impl<'a> Route<'a> {
         if root != "collections" && !others.contains(&root) {
             return None;
         }
-        Some(Self(match (method, root, &Vec::from_iter(parts.take(5))[..]) {
+        let unsupported = Self::Catalog(CatalogCall::Unsupported);
+        Some(match (method, root, &Vec::from_iter(parts.take(5))[..]) {
             // Clients make `/collections/c/` of `/collections/c/index/..`.
-            ("DELETE", ..) if path.ends_with('/') => Call::Unsupported,
-            ("GET", "aliases", []) => Call::ListAliases,
-            ("GET", "collections", []) => Call::ListCollections,
-            ("POST", "collections", ["aliases"]) => Call::ChangeAliases,
+            ("DELETE", ..) if path.ends_with('/') => unsupported,
+            ("GET", "aliases", []) => Self::Catalog(CatalogCall::ListAliases),
+            ("GET", "collections", []) => Self::Catalog(CatalogCall::ListCollections),
+            ("POST", "collections", ["aliases"]) => Self::Catalog(CatalogCall::ChangeAliases),
             (_, "collections", [name, "points", rest @ ..]) => {
-                point_call(method, rest).map_or(Call::Unsupported, |call| Call::Points(name, call))
+                point_call(method, rest).map_or(unsupported, |call| Self::Points(name, call))
             }
             (_, "collections", [name, rest @ ..]) => collection_call(method, rest)
-                .map_or(Call::Unsupported, |call| Call::Collection(name, call)),
-            _ => Call::Unsupported,
-        }))
+                .map_or(unsupported, |call| Self::Catalog(CatalogCall::Collection(name, call))),
+            _ => unsupported,
+        })
     }
 
     pub fn changes_nothing(self) -> bool {
+        use CatalogCall::{ChangeAliases, Collection, ListAliases, ListCollections, Unsupported};
         use CollectionCall::{Aliases, Describe, Exists};
-        match self.0 {
-            Call::ListCollections | Call::ListAliases | Call::Unsupported => true,
-            Call::ChangeAliases => false,
-            Call::Collection(_, call) => matches!(call, Describe | Exists | Aliases),
-            Call::Points(_, call) => !matches!(call, PointCall::Write(_)),
+        match self {
+            Self::Catalog(ListCollections | ListAliases | Unsupported) => true,
+            Self::Catalog(ChangeAliases) => false,
+            Self::Catalog(Collection(_, call)) => matches!(call, Describe | Exists | Aliases),
+            Self::Points(_, call) => !call.is_write(),
         }
     }
 
     /// The last part of the path of Trellis's own call whose limits this one has.
     pub fn limited_like(self) -> &'static str {
-        match self.0 {
-            Call::Points(_, PointCall::Write(WriteKind::Upsert | WriteKind::Batch)) => "upsert",
-            Call::Points(_, PointCall::QueryBatch(_)) => "batch",
-            Call::Points(_, PointCall::Count) => "count",
-            Call::Points(..) => "search",
+        match self {
+            Self::Points(_, PointCall::Write(WriteKind::Upsert | WriteKind::Batch)) => "upsert",
+            Self::Points(_, PointCall::QueryBatch(_)) => "batch",
+            Self::Points(_, PointCall::Count) => "count",
+            Self::Points(..) => "search",
             _ => "",
         }
+    }
+}
+
+impl PointCall<'_> {
+    pub fn is_search(self) -> bool {
+        matches!(self, Self::Query(_) | Self::QueryBatch(_) | Self::Groups(_))
+    }
+
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write(_))
     }
 }
 
@@ -158,8 +159,8 @@ fn point_call<'a>(method: &str, path: &[&'a str]) -> Option<PointCall<'a>> {
     })
 }
 
-/// Reads `timeout`. The other parameters ask for guarantees that Trellis always gives.
-pub(crate) fn deadline_ms(query: &str) -> Result<u32> {
+/// Reads `timeout` from what follows the `?` of a URL. The other parameters ask for guarantees that Trellis always gives.
+pub fn deadline_ms(query: &str) -> Result<u32> {
     let given = query.split('&').find_map(|pair| pair.strip_prefix("timeout="));
     let seconds = given.map_or(Some(DEFAULT_TIMEOUT_S), |text| text.parse().ok());
     let seconds = seconds.filter(|&seconds| seconds > 0);

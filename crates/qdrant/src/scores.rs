@@ -11,8 +11,21 @@ pub fn score(metric: Metric, distance: f32) -> f32 {
     }
 }
 
-pub fn passes(metric: Metric, score: f32, threshold: f32) -> bool {
-    if metric == Metric::L2 { score < threshold } else { score > threshold }
+/// The greatest distance whose score is better than `threshold`. Scores are rounded, so it is found by bisection.
+pub fn max_distance(metric: Metric, threshold: f32) -> f32 {
+    let passes = |distance: f32| match metric {
+        Metric::L2 => distance < 0.0 || score(metric, distance) < threshold,
+        _ => score(metric, distance) > threshold,
+    };
+    // Numbers the floats in their order.
+    let float = |at: i64| f32::from_bits(at.unsigned_abs() as u32).copysign(at as f32);
+    let infinity = i64::from(f32::INFINITY.to_bits());
+    let (mut passing, mut failing) = (-infinity, infinity);
+    while failing - passing > 1 {
+        let middle = passing.midpoint(failing);
+        *(if passes(float(middle)) { &mut passing } else { &mut failing }) = middle;
+    }
+    float(passing)
 }
 
 /// A vector as Qdrant stores it, which under the cosine is at unit length.
@@ -61,4 +74,24 @@ pub fn diversify(
             (0..open.len()).min_by(|&a, &b| cost(&open[a]).total_cmp(&cost(&open[b]))).unwrap_or(0);
     }
     chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_score_that_equals_the_threshold_is_the_first_to_be_left_out() {
+        for threshold in [-3.5, -1e-9, 0.0, 1e-9, 0.1, 0.999_999, 1.0, 2.0, 1e18] {
+            for metric in [Metric::Cosine, Metric::Dot] {
+                let last = max_distance(metric, threshold);
+                assert!(
+                    score(metric, last) > threshold && score(metric, last.next_up()) <= threshold
+                );
+            }
+            let last = max_distance(Metric::L2, threshold);
+            assert!(last < 0.0 || score(Metric::L2, last) < threshold);
+            assert!(score(Metric::L2, last.next_up()) >= threshold);
+        }
+    }
 }

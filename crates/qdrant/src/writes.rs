@@ -6,13 +6,14 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use trellis_api::{Datatype, Error, ErrorCode, Outcome, Point, Result, WriteResult, payload};
+use trellis_query::Selection;
 
 use crate::filter::FilterJson;
 use crate::ids::PointId;
 use crate::route::WriteKind;
 use crate::scores::as_stored;
 use crate::values::{Checked, List, Unnamed, Unsupported};
-use crate::{Backend, PayloadEdit, Points, Selection, unsupported};
+use crate::{Backend, JsonBody, PayloadEdit, Points, unsupported};
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
@@ -77,22 +78,39 @@ pub fn completed() -> Value {
     json!({"operation_id": 0, "status": "completed"})
 }
 
-impl<B: Backend> Points<'_, B> {
-    pub async fn write(&self, kind: WriteKind) -> Result<Value> {
-        let operation = match kind {
-            WriteKind::Batch => return self.write_batch().await,
-            WriteKind::Upsert => Operation::Upsert(self.backend.body().await?),
-            WriteKind::Delete => Operation::Delete(self.backend.body().await?),
-            WriteKind::SetPayload => Operation::SetPayload(self.backend.body().await?),
-            WriteKind::OverwritePayload => Operation::OverwritePayload(self.backend.body().await?),
-            WriteKind::DeletePayload => Operation::DeletePayload(self.backend.body().await?),
-            WriteKind::ClearPayload => Operation::ClearPayload(self.backend.body().await?),
+/// A request that changes points.
+pub struct Write(Writes);
+
+enum Writes {
+    One(Operation),
+    Batch(Operations),
+}
+
+impl WriteKind {
+    pub async fn decode(self, body: &impl JsonBody) -> Result<Write> {
+        let of_selected = match self {
+            Self::Batch => return Ok(Write(Writes::Batch(body.parse().await?))),
+            Self::Upsert => return Ok(Write(Writes::One(Operation::Upsert(body.parse().await?)))),
+            Self::Delete => Operation::Delete,
+            Self::SetPayload => Operation::SetPayload,
+            Self::OverwritePayload => Operation::OverwritePayload,
+            Self::DeletePayload => Operation::DeletePayload,
+            Self::ClearPayload => Operation::ClearPayload,
         };
-        self.carry_out(operation).await.map(|()| completed())
+        Ok(Write(Writes::One(of_selected(body.parse().await?))))
+    }
+}
+
+impl<B: Backend> Points<'_, B> {
+    pub async fn write(&self, Write(writes): Write) -> Result<Value> {
+        match writes {
+            Writes::One(operation) => self.carry_out(operation).await.map(|()| completed()),
+            Writes::Batch(operations) => self.write_batch(operations).await,
+        }
     }
 
-    async fn write_batch(&self) -> Result<Value> {
-        let (Operations { operations }, mut results) = (self.backend.body().await?, Vec::new());
+    async fn write_batch(&self, Operations { operations }: Operations) -> Result<Value> {
+        let mut results = Vec::new();
         for operation in operations.0 {
             let carry_out = async {
                 self.backend.release_points();
@@ -124,7 +142,7 @@ impl<B: Backend> Points<'_, B> {
         if ids.len() != vectors.len() || ids.len() != payloads.len() {
             return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
         }
-        let (target, spellings) = (&self.target, self.spellings(&ids).await?);
+        let (target, spellings) = (self.target, self.spellings(&ids).await?);
         let point = |((id, vector), payload): ((PointId, Box<[f32]>), Option<Json>)| {
             let payload = payload.map(|json| Box::<str>::from(json).into());
             // Rounding a very short or long vector to 16 bits would lose its direction.

@@ -167,7 +167,7 @@ fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
             parse(json!({"key": key, "match": {"value": 1}})),
             parse(json!({"must_not": {"key": key, "match": {"except": [2]}}})),
             parse(json!({"is_empty": {"key": key}})),
-            Filter::default().in_other_groups(key, &[]),
+            Ok(trellis_filter::GroupBy::new(Dialect::Qdrant, key).unwrap().outside(&[])),
         ]
         .map(Result::unwrap)
     };

@@ -13,24 +13,25 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout_at;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, GetReply,
-    GivenFilter, Id, Outcome, Point, PointPage, Result, SearchReply, SearchRequest, StoredPoint,
-    WriteReply, payload, string_key,
+    Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, GetReply, Id,
+    Outcome, Point, PointPage, Result, StoredPoint, WriteReply, payload,
 };
 use trellis_cluster::CollectionMetadata;
-use trellis_qdrant::{ADVICE, Backend, Filter, PayloadEdit, Route, Selection, Target};
+use trellis_qdrant::{
+    ADVICE, Answer, Backend, Catalog, Filter, JsonBody, PayloadEdit, PointCall, Route, Target,
+};
+use trellis_query::{Found, Query, Selection};
 use trellis_replica::Edit;
-use trellis_types::CollectionId;
-use trellis_types::payload::Payload;
+use trellis_types::{CollectionId, Schema};
 
 use super::call::{Call, REPLY_PATIENCE};
 use super::connections::Charge;
 use super::http::json::parse_body;
 use super::pieces::MAX_INLINE_FLOATS;
-use crate::handle::from_node;
 use crate::query::reply_memory::ReplyMemory;
-use crate::query::search::RUNNING_BYTES;
+use crate::query::{STEPS_BYTES, Searches};
 use crate::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, POINTS_PER_READ, cursor_at};
 use crate::reports::counts::Traffic;
 use crate::service::Service;
@@ -39,14 +40,20 @@ use crate::service::Service;
 const POINT_BYTES: usize = 256;
 /// A body up to this size is kept, so that its call can be made again.
 const MAX_KEPT_BYTES: usize = 128 << 10;
+/// How long a call may overrun its `timeout`, so that a step that keeps the deadline can give its own error.
+const GRACE: Duration = Duration::from_millis(100);
+
+struct RequestBody<'a> {
+    call: &'a Call,
+    bytes: Mutex<Bytes>,
+    /// Present if it is kept once it has been parsed.
+    charge: Option<Charge>,
+}
 
 struct OwnCalls<'a> {
-    service: &'a Service,
+    service: &'a Arc<Service>,
     call: &'a Call,
-    body: Mutex<Bytes>,
-    /// Present if the body is kept once it has been parsed.
-    body_charge: Option<Charge>,
-    began: Instant,
+    ends_at: Instant,
     /// Whether one of the server's own calls has failed, and so has counted that in the metrics.
     has_counted_failure: AtomicBool,
     /// For all the points that have been read. One request may make many calls, each of which replaces
@@ -55,31 +62,35 @@ struct OwnCalls<'a> {
 }
 
 pub async fn serve(
-    service: &Service,
+    service: &Arc<Service>,
     call: &Call,
     route: Route<'_>,
     query: &str,
     body: Bytes,
 ) -> Response {
-    let mut charge = call.new_charge();
-    let is_kept = body.len() <= MAX_KEPT_BYTES && charge.resize(body.len()).is_ok();
-    let own = OwnCalls {
-        service,
-        call,
-        body: Mutex::new(if body.is_empty() { "{}".into() } else { body }),
-        body_charge: is_kept.then_some(charge),
-        began: Instant::now(),
-        has_counted_failure: false.into(),
-        points: Mutex::new(ReplyMemory::of(call)),
+    let (began, body) = (Instant::now(), RequestBody::new(call, body));
+    let ends_at = match trellis_qdrant::deadline_ms(query) {
+        Ok(deadline_ms) => began + Duration::from_millis(deadline_ms.into()),
+        Err(error) => return refuse(error),
     };
-    let result = match trellis_qdrant::answer(&own, route, query).await {
-        Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
+    let points = Mutex::new(ReplyMemory::of(call));
+    let own = OwnCalls { service, call, ends_at, has_counted_failure: false.into(), points };
+    let answer = timeout_at((ends_at + GRACE).into(), async {
+        match route {
+            Route::Points(name, it) => own.on_points(name, it, &body).await,
+            Route::Catalog(it) => {
+                Box::pin(async { it.decode(&body).await?.answer(&**service).await }).await
+            }
+        }
+    });
+    let result = match answer.await.unwrap_or_else(|_| Err(trellis_qdrant::late())) {
+        Ok(result) => trellis_qdrant::success(result, began.elapsed().as_secs_f64()),
         Err(error) => {
             own.count_failure(route, &error);
             return refuse(error);
         }
     };
-    drop((own.body, own.body_charge));
+    drop(body);
     let points = own.points.into_inner();
     let bytes = points.bytes();
     if route.changes_nothing()
@@ -104,12 +115,89 @@ pub fn refuse(error: Error) -> Response {
     (status, Json(trellis_qdrant::failure(&error))).into_response()
 }
 
+impl<'a> RequestBody<'a> {
+    fn new(call: &'a Call, bytes: Bytes) -> Self {
+        let mut charge = call.new_charge();
+        let is_kept = bytes.len() <= MAX_KEPT_BYTES && charge.resize(bytes.len()).is_ok();
+        let bytes = Mutex::new(if bytes.is_empty() { "{}".into() } else { bytes });
+        Self { call, bytes, charge: is_kept.then_some(charge) }
+    }
+
+    /// Whether it can be parsed more than once.
+    fn is_kept(&self) -> bool {
+        self.charge.is_some()
+    }
+}
+
+impl JsonBody for RequestBody<'_> {
+    async fn parse<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
+        let bytes = match self.is_kept() {
+            true => self.bytes.lock().clone(),
+            false => std::mem::take(&mut *self.bytes.lock()),
+        };
+        let parsed = parse_body(self.call, bytes, ADVICE).await;
+        parsed.map_err(|error| Error {
+            message: error.message.replacen(": unknown ", ": not supported: ", 1),
+            ..error
+        })
+    }
+}
+
 impl OwnCalls<'_> {
+    /// Makes a call on what this server takes `name` to stand for. All of its steps are on that collection, and
+    /// none looks it up again. If the call is refused, and the name has come to stand for another, it is
+    /// made again on that.
+    async fn on_points(
+        &self,
+        name: &str,
+        call: PointCall<'_>,
+        body: &RequestBody<'_>,
+    ) -> Result<Answer> {
+        let mut target = self.resolve(name, body.is_kept()).await?;
+        loop {
+            let answer = async { call.decode(body).await?.answer(self, &target).await };
+            let refusal = match answer.await {
+                Err(error)
+                    if error.code.blames_request() || error.code == ErrorCode::Unavailable =>
+                {
+                    error
+                }
+                outcome => return outcome,
+            };
+            target = match Box::pin(self.resolve(name, false)).await {
+                Ok(now) if now.id == target.id => return Err(refusal),
+                Ok(now) if body.is_kept() => now,
+                Ok(_) => {
+                    return Err(Error::unavailable(
+                        "the collection was replaced during the call; try again",
+                    ));
+                }
+                Err(error) if refusal.code.blames_request() || error.code.blames_request() => {
+                    return Err(error);
+                }
+                Err(_) => return Err(refusal),
+            };
+            self.release_points();
+        }
+    }
+
+    /// A target that `may_be_stale` costs no lookup, but may have been deleted long since. Calls on it then fail.
+    async fn resolve(&self, name: &str, may_be_stale: bool) -> Result<Target> {
+        let read = |stored: &CollectionMetadata| {
+            ready(Ok((stored.name.clone(), stored.schema, stored.point_schema.id_type)))
+        };
+        let (CollectionId(id), (name, schema, id_type)) =
+            self.service.resolve(name, may_be_stale.into(), read).await?;
+        let Schema { dim, metric, datatype } = schema;
+        Ok(Target { name: format!("{name}@{id}"), id, dim, metric, datatype, id_type })
+    }
+
     /// Counts a search or a write that has failed in another of its steps, such as a lookup or a get.
     fn count_failure(&self, route: Route, error: &Error) {
-        let traffic = (route.is_search().then_some(Traffic::Searches))
-            .or(route.is_write_of_points().then_some(Traffic::Writes));
-        if let Some((name, traffic)) = route.collection().zip(traffic)
+        let Route::Points(name, call) = route else { return };
+        let traffic = (call.is_search().then_some(Traffic::Searches))
+            .or(call.is_write().then_some(Traffic::Writes));
+        if let Some(traffic) = traffic
             && !self.has_counted_failure.load(Ordering::Relaxed)
         {
             self.service.count_failed(name, traffic, 1, error);
@@ -164,29 +252,47 @@ fn is_saved(reply: &WriteReply) -> bool {
     reply.results.iter().all(|one| one.outcome == Outcome::Saved)
 }
 
+impl Catalog for Service {
+    async fn collections(&self) -> Result<Vec<Collection>> {
+        Ok(self.collections().await?.collections)
+    }
+
+    async fn collection(&self, name: &str) -> Result<Collection> {
+        self.collection(name).await
+    }
+
+    async fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection> {
+        self.create_new_collection(name, settings).await
+    }
+
+    async fn update_collection(&self, name: &str, update: CollectionUpdate) -> Result<Collection> {
+        self.update_collection(name, update).await
+    }
+
+    async fn delete_collection(&self, name: &str) -> Result<Collection> {
+        self.delete_collection(name, false).await
+    }
+
+    async fn aliases(&self) -> Result<Vec<Alias>> {
+        Ok(self.aliases().await?.aliases)
+    }
+
+    async fn switch_aliases(
+        &self,
+        changes: BTreeMap<String, Option<String>>,
+        assumed: Vec<Alias>,
+    ) -> Result<()> {
+        self.switch_aliases_if(changes, assumed).await
+    }
+}
+
 impl Backend for OwnCalls<'_> {
-    async fn body<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
-        let bytes = match self.keeps_body() {
-            true => self.body.lock().clone(),
-            false => std::mem::take(&mut *self.body.lock()),
-        };
-        let parsed = parse_body(self.call, bytes, ADVICE).await;
-        parsed.map_err(|error| Error {
-            message: error.message.replacen(": unknown ", ": not supported: ", 1),
-            ..error
-        })
-    }
-
-    fn keeps_body(&self) -> bool {
-        self.body_charge.is_some()
-    }
-
-    fn elapsed(&self) -> Duration {
-        self.began.elapsed()
-    }
-
-    async fn sleep(&self, time: Duration) {
-        tokio::time::sleep(time).await
+    fn time_left(&self) -> Duration {
+        self.ends_at.saturating_duration_since(Instant::now())
     }
 
     async fn compute<T: Send + 'static>(
@@ -196,65 +302,12 @@ impl Backend for OwnCalls<'_> {
         self.call.offload(work).await
     }
 
-    async fn collections(&self) -> Result<Vec<Collection>> {
-        Ok(self.service.collections().await?.collections)
-    }
-
-    async fn collection(&self, name: &str) -> Result<Collection> {
-        self.service.collection(name).await
-    }
-
-    async fn create_collection(
-        &self,
-        name: &str,
-        settings: CollectionSettings,
-    ) -> Result<Collection> {
-        self.service.create_new_collection(name, settings).await
-    }
-
-    async fn update_collection(&self, name: &str, update: CollectionUpdate) -> Result<Collection> {
-        self.service.update_collection(name, update).await
-    }
-
-    async fn delete_collection(&self, name: &str) -> Result<Collection> {
-        self.service.delete_collection(name, false).await
-    }
-
-    async fn aliases(&self) -> Result<Vec<Alias>> {
-        Ok(self.service.aliases().await?.aliases)
-    }
-
-    async fn switch_aliases(
-        &self,
-        changes: BTreeMap<String, Option<String>>,
-        assumed: Vec<Alias>,
-    ) -> Result<()> {
-        self.service.switch_aliases_if(changes, assumed).await
-    }
-
-    async fn resolve(&self, name: &str, may_be_stale: bool) -> Result<Target> {
-        let read = |stored: &CollectionMetadata| {
-            ready(Ok((stored.name.clone(), stored.schema, stored.point_schema.id_type)))
-        };
-        let (CollectionId(id), (name, schema, id_type)) =
-            self.service.resolve(name, may_be_stale.into(), read).await?;
-        Ok(Target {
-            name: format!("{name}@{id}"),
-            id,
-            metric: schema.metric,
-            datatype: schema.datatype,
-            id_type,
-        })
-    }
-
-    fn distances(&self, target: &Target, query: &[f32], to: &[StoredPoint]) -> Result<Vec<f32>> {
-        let view = self.service.handle.view();
-        let open = view.collections.get(&CollectionId(target.id));
-        let space = &open.ok_or_else(|| from_node(trellis_node::Error::not_served()))?.layout.space;
-        let distance = |point: &StoredPoint| {
-            Ok(space.distance(query, &space.restore(&point.vector).map_err(Error::internal)?))
-        };
-        to.iter().map(distance).collect()
+    async fn search(&self, target: &Target, query: Query) -> Result<Found> {
+        let &Target { id, dim, metric, datatype, id_type, .. } = target;
+        let own = self.service.target(CollectionId(id), Schema { dim, metric, datatype }, id_type);
+        let searches = Searches::on(self.service, self.call, &target.name, own);
+        let (found, _charge) = self.counted(searches.run(query).await, |_| true)?;
+        self.hold(found.points.iter().map(|it| (it.vector.len(), it.hit.payload()))).map(|()| found)
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
@@ -294,18 +347,11 @@ impl Backend for OwnCalls<'_> {
             .count)
     }
 
-    async fn get(
-        &self,
-        target: &Target,
-        ids: &[Id],
-        filter: &Filter,
-        selection: &Selection,
-    ) -> Result<GetReply> {
-        let filter = filter.parse(target.id_type)?.map(Arc::new);
+    async fn get(&self, target: &Target, ids: &[Id], selection: &Selection) -> Result<GetReply> {
         let (mut rest, mut at_once, mut all) = (ids, ids.len(), GetReply::default());
         loop {
             let (part, later) = rest.split_at(at_once.min(rest.len()));
-            let GetReply { mut points, partial } =
+            let GetReply { points, partial } =
                 match self.service.get(self.call, &target.name, part.to_vec()).await {
                     // Trellis's own get returns whole points, and limits their size.
                     Err(error)
@@ -316,16 +362,6 @@ impl Backend for OwnCalls<'_> {
                     }
                     reply => reply?,
                 };
-            if let Some(filter) = filter.clone() {
-                let keep_matches = move || {
-                    points.retain(|point| {
-                        let stored = Payload { id_text: "", json: point.payload() }.encode();
-                        filter.matches(string_key::key_of(&point.id().to_string()), &stored)
-                    });
-                    points
-                };
-                points = self.call.offload(keep_matches).await?;
-            }
             all.points.extend(self.hold_stored(points, selection).await?);
             (all.partial, rest) = (all.partial.or(partial), later);
             if rest.is_empty() {
@@ -353,26 +389,12 @@ impl Backend for OwnCalls<'_> {
         Ok(PointPage { points: self.hold_stored(page.points, selection).await?, ..page })
     }
 
-    async fn search(
-        &self,
-        target: &Target,
-        search: SearchRequest,
-        filter: &Filter,
-        selection: &Selection,
-    ) -> Result<SearchReply> {
-        let search = SearchRequest { with_payload: selection.has_payload, ..search };
-        let members = selection.picks_members().then(|| Arc::new(selection.clone()));
-        let found = self.service.search_selecting(self.call, &target.name, search, filter, members);
-        let (reply, _charge) = self.counted(found.await, |(reply, _)| !reply.partial)?;
-        self.hold(reply.hits.iter().map(|hit| (0, hit.payload()))).map(|()| reply)
-    }
-
     fn hold_copy(&self, point: &StoredPoint) -> Result<()> {
         self.hold([(point.vector.len(), point.payload())].into_iter())
     }
 
     fn hold_batch(&self, bytes: usize, running: usize) -> Result<()> {
-        self.points.lock().grow(bytes + running * RUNNING_BYTES)
+        self.points.lock().grow(bytes + running * STEPS_BYTES)
     }
 
     fn release_points(&self) {

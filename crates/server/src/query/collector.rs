@@ -1,115 +1,145 @@
-//! Chooses a search's hits from its candidates, and keeps only what the reply needs of their payloads.
+//! Chooses a search's hits from its candidates, and keeps only the parts of them that are selected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use trellis_api::{Result, limits};
-use trellis_filter::Groups;
-use trellis_qdrant::Selection;
-use trellis_search::{EngineHit, EngineRequest};
+use trellis_api::{Hit, Result, Trace};
+use trellis_query::{Found, FoundPoint, Groups, Query};
+use trellis_search::{Answer, EngineHit};
 use trellis_types::PointKey;
-use trellis_types::payload::{MAX_REPLY_BYTES, Payload, PayloadRef};
+use trellis_types::payload::MAX_REPLY_BYTES;
 
-use super::hits::ReplyShape;
+use super::plan::{Plan, Round};
 use crate::handle::from_node;
-use crate::reads::{PAYLOAD_COPIES, decode};
+use crate::reads::{PAYLOAD_COPIES, unpack};
 
-/// A grouped search asks for this many hits for each group that it lacks.
-const HITS_PER_GROUP: usize = 3;
+/// The memory of a hit with its JSON, apart from its text and its vector.
+pub const HIT_BYTES: usize = 96;
 
-pub struct Collector {
-    k: usize,
-    with_payload: bool,
-    selection: Option<Arc<Selection>>,
-    pub max_distance: f32,
-    pub excluded: BTreeSet<PointKey>,
+pub struct Collector<'a> {
+    query: &'a Query,
+    plan: &'a Plan,
     pub groups: Option<Groups>,
-    pub hits: Vec<EngineHit>,
-    pub payloads: BTreeMap<PointKey, Bytes>,
+    points: Vec<FoundPoint>,
     payload_bytes: usize,
+    /// That of the string ids and the vectors.
+    other_bytes: usize,
 }
 
-impl Collector {
-    pub fn new(k: usize, shape: &ReplyShape) -> Self {
-        Self {
-            k,
-            with_payload: shape.with_payload,
-            selection: shape.selection.clone(),
-            max_distance: f32::INFINITY,
-            excluded: BTreeSet::new(),
-            groups: None,
-            hits: Vec::new(),
-            payloads: BTreeMap::new(),
-            payload_bytes: 0,
-        }
+impl<'a> Collector<'a> {
+    pub fn new(query: &'a Query, plan: &'a Plan) -> Self {
+        let groups = query.grouping.clone().map(|grouping| Groups::new(grouping, query.k));
+        Self { query, plan, groups, points: Vec::new(), payload_bytes: 0, other_bytes: 0 }
     }
 
-    /// The search for the hits that are lacking. `None` if its filter would be too large.
-    pub fn next_round(&mut self, request: &EngineRequest) -> Option<EngineRequest> {
-        let mut round = request.clone();
-        if let Some(groups) = &self.groups {
-            round.filter = Some(Arc::new(groups.others(request.filter.as_deref())?));
-            round.k = HITS_PER_GROUP * (self.k - self.hits.len());
-        } else {
-            (self.hits, self.payloads, self.payload_bytes) = Default::default();
-        }
-        round.k = limits::MAX_K.min(round.k + self.excluded.len());
-        round.carry_payloads(self.needs_json());
-        Some(round)
+    /// Begins a round for the hits that are lacking. `None` if its filter would be too large.
+    pub fn next_round(&mut self) -> Option<Round> {
+        let Some(groups) = &mut self.groups else {
+            *self = Self::new(self.query, self.plan);
+            return Some((self.plan.filter.clone(), self.query.k));
+        };
+        let (filter, k) = groups.next_round(self.plan.filter.as_deref())?;
+        Some((Some(Arc::new(filter)), k))
     }
 
-    fn needs_json(&self) -> bool {
-        self.with_payload || self.groups.is_some()
+    pub fn is_empty(&self) -> bool {
+        self.points.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.hits.len() == self.k
+        self.groups.as_ref().map_or(self.points.len() == self.query.k, Groups::is_done)
     }
 
     /// Whether a candidate may be a hit, as far as can be told without its payload.
     pub fn wants(&self, hit: &EngineHit) -> bool {
-        hit.distance <= self.max_distance
-            && !self.excluded.contains(&hit.id)
-            && !self.payloads.contains_key(&hit.id)
+        hit.distance <= self.query.max_distance && !self.plan.excluded.contains(&hit.id)
     }
 
-    /// A candidate's payload, if it is needed.
-    pub fn to_read(&self, hit: &EngineHit) -> Option<PayloadRef> {
-        hit.payload.filter(|_| self.needs_json() || hit.id.is_hashed())
+    /// As much of a candidate's stored payload as is needed, unless something has yet to be read. The
+    /// answer's payloads must [be sorted](sort_payloads).
+    pub fn at_hand<'p>(&self, hit: &EngineHit, answer: &'p Answer) -> Option<&'p [u8]> {
+        if self.groups.as_ref().is_some_and(|groups| groups.has(hit.id)) {
+            return Some(&[]);
+        }
+        if self.plan.reads_points(self.query) {
+            return None;
+        }
+        let is_needed =
+            hit.payload.is_some() && (self.query.needs_payloads() || hit.id.is_hashed());
+        let carried = answer.payloads.binary_search_by_key(&hit.id, |(id, ..)| *id).ok();
+        carried.map(|at| &answer.payloads[at].2[..]).or((!is_needed).then_some(&[]))
     }
 
-    /// Adds the next nearest candidate, unless its groups are taken.
-    pub fn offer(&mut self, hit: EngineHit, stored: Bytes) -> Result<()> {
-        if self.groups.as_mut().is_some_and(|groups| !groups.add(hit.id, &stored)) {
-            return Ok(());
+    /// Whether an answer has all that the result needs, so that it can be [taken](Self::take).
+    pub fn can_take_as_it_is(&self, answer: &Answer) -> bool {
+        let mut wanted = answer.hits.iter().filter(|hit| self.wants(hit)).take(self.query.k);
+        (self.query.may_be_partial || !answer.partial)
+            && wanted.all(|hit| self.at_hand(hit, answer).is_some())
+    }
+
+    pub fn take(&mut self, answer: &Answer) -> Result<()> {
+        self.points.reserve(answer.hits.len());
+        for hit in &answer.hits {
+            if self.wants(hit) && !self.is_full() {
+                self.offer(hit, self.at_hand(hit, answer).unwrap_or_default(), Vec::new())?;
+            }
         }
-        let shown = self.shown(stored)?;
-        self.payload_bytes += shown.len();
-        if self.payload_bytes > MAX_REPLY_BYTES {
-            return Err(from_node(trellis_node::Error::TooLarge));
-        }
-        self.hits.push(hit);
-        self.payloads.insert(hit.id, shown);
         Ok(())
     }
 
-    /// As much of a stored payload as [`Self::offer`] needs.
-    pub fn needed(&self, stored: Bytes) -> Result<Bytes> {
-        if self.groups.is_some() { Ok(stored) } else { self.shown(stored) }
-    }
-
-    fn shown(&self, stored: Bytes) -> Result<Bytes> {
-        if self.with_payload && self.selection.is_none() {
-            return Ok(stored);
+    /// Adds the next nearest candidate, unless its groups have no place for it.
+    pub fn offer(&mut self, candidate: &EngineHit, stored: &[u8], vector: Vec<f32>) -> Result<()> {
+        let &EngineHit { id: key, distance, .. } = candidate;
+        if self.groups.as_mut().is_some_and(|groups| !groups.offer(key, distance, stored)) {
+            return Ok(());
         }
-        let Payload { id_text, json } = decode(&stored)?;
-        let selected = self.selection.as_ref().and_then(|it| it.of_payload(json.to_owned()));
-        Ok(Payload { id_text, json: selected.as_deref().unwrap_or_default() }.encode().into())
+        let Query { selection, grouping, .. } = self.query;
+        let (id, json) = unpack(key, self.plan.target.id_type, stored)?;
+        let (id, string_id) = id.into_fields();
+        let payload = json.and_then(|json| selection.of_payload(json));
+        let hit = Hit { id, string_id, distance, payload };
+        let vector = if selection.has_vector { vector } else { Vec::new() };
+        self.payload_bytes += hit.payload().len();
+        self.other_bytes += hit.string_id().len() + size_of_val(&vector[..]);
+        // Replies with vectors or named groups are limited only by the memory that the server can spare.
+        let is_limited = || !selection.has_vector && !grouping.iter().any(|it| it.by.has_names());
+        if self.payload_bytes > MAX_REPLY_BYTES && is_limited() {
+            return Err(from_node(trellis_node::Error::TooLarge));
+        }
+        self.points.push(FoundPoint { key, hit, vector });
+        Ok(())
     }
 
     /// What it holds, and what the reply will.
     pub fn memory_bytes(&self) -> usize {
-        PAYLOAD_COPIES * self.payload_bytes + self.groups.as_ref().map_or(0, Groups::memory_bytes)
+        HIT_BYTES * self.points.len()
+            + PAYLOAD_COPIES * (self.payload_bytes + self.other_bytes)
+            + self.groups.as_ref().map_or(0, Groups::memory_bytes)
     }
+
+    /// The result, given the last round's answer.
+    pub fn finish(self, Answer { partial, missing_partitions, trace, .. }: Answer) -> Found {
+        let Self { query, groups, mut points, .. } = self;
+        points.sort_by(|a, b| a.hit.distance.total_cmp(&b.hit.distance));
+        let named = groups.filter(|_| query.grouping.iter().any(|it| it.by.has_names()));
+        let groups = named.map_or_else(Vec::new, |groups| {
+            let places = BTreeMap::from_iter(points.iter().map(|point| point.key).zip(0..));
+            let place = |keys: Vec<PointKey>| keys.iter().map(|key| places[key]).collect();
+            groups.finish().into_iter().map(|(name, keys)| (name, place(keys))).collect()
+        });
+        let trace = query.with_trace.then(|| Trace {
+            handoffs: trace.handoffs() as u32,
+            steps: trace.steps,
+            scanned: trace.scanned,
+            reads: trace.reads,
+            cache_hits: trace.cache_hits,
+            servers: trace.servers.iter().map(|server| server.0).collect(),
+        });
+        let missing_partitions = missing_partitions.iter().map(|partition| partition.0).collect();
+        Found { points, groups, partial, missing_partitions, trace }
+    }
+}
+
+pub fn sort_payloads(answer: &mut Answer) {
+    answer.payloads.sort_unstable_by_key(|(id, ..)| *id);
 }

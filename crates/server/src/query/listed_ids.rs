@@ -5,18 +5,18 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::time::timeout_at;
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_replica::{StoredVector, Wanted};
 use trellis_search::{Answer, EngineHit, EngineRequest};
 use trellis_types::PointKey;
-use trellis_types::payload::MAX_REPLY_BYTES;
-use trellis_vector::{Space, narrowed};
+use trellis_types::payload::{MAX_REPLY_BYTES, Payload};
+use trellis_vector::narrowed;
 
-use super::hits::Finder;
-use crate::reads::POINTS_PER_READ;
+use super::memory::Reservation;
+use super::rounds::Finder;
 use crate::reads::paced_filter::PacedFilter;
 use crate::reads::paid_reads::Read;
+use crate::reads::{POINTS_PER_READ, decode};
 
 /// The reads may take this share of the search's time. The rest is for their replies.
 const READING_SHARE: f64 = 0.9;
@@ -53,13 +53,14 @@ impl Nearest {
 
 impl Finder<'_> {
     /// Also returns whether hits were left out for the size of their payloads.
-    pub(super) async fn find_among(
-        &mut self,
+    pub async fn find_among(
+        &self,
         ids: &[PointKey],
         request: &EngineRequest,
-        space: &Space,
+        memory: &mut Reservation<'_>,
     ) -> Result<(Answer, bool)> {
-        let (handle, ends_at) = (&self.reads.service.handle, self.ends_at);
+        let (handle, ends_at) = (&self.searches.service.handle, self.ends_at);
+        let space = &self.plan.target.space;
         let metadata = handle.metadata()?;
         let lost = metadata.partitions_of(request.collection).filter(|&id| metadata.losses(id) > 0);
         let mut missing = BTreeSet::from_iter(lost);
@@ -79,20 +80,20 @@ impl Finder<'_> {
                 false => time,
             };
         let (mut nearest, mut partial) = (Nearest::default(), !missing.is_empty());
+        let mut held_bytes = 0;
         let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
         while !rest.is_empty() {
             let (part, later) = rest.split_at(at_once.min(rest.len()));
             let patience = patience.min(time.saturating_sub(began.elapsed()));
-            let read = self.reads.read(Wanted::PointsWithin(part.into(), patience), self.charge);
-            let Read { points, unanswered } = match timeout_at(ends_at.into(), read).await {
-                Ok(Err(error))
-                    if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ =>
-                {
+            let wanted = Wanted::PointsWithin(part.into(), patience);
+            let Read { points, unanswered } = match self.read(wanted, held_bytes, memory).await {
+                Err(error) if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ => {
                     at_once = POINTS_PER_READ;
                     continue;
                 }
-                Ok(read) => read?,
-                Err(_) => {
+                Err(error) => return Err(error),
+                Ok(Some(read)) => read,
+                Ok(None) => {
                     partial = true;
                     break;
                 }
@@ -105,14 +106,14 @@ impl Finder<'_> {
                     (partial, rest) = (true, &[]);
                     break;
                 };
-                if matches && !self.collector.excluded.contains(&id) {
+                if matches && !self.plan.excluded.contains(&id) {
                     let stored =
                         space.restore(&vector).map_err(|bad| Error::internal(bad.to_string()))?;
                     let precise = space.precise_distance(&request.vector, &stored);
-                    nearest.points.push(((precise, id), self.collector.needed(payload)?));
+                    nearest.points.push(((precise, id), self.needed(payload)?));
                 }
             }
-            self.charge.resize(self.collector.memory_bytes() + nearest.trim(request.k))?;
+            held_bytes = nearest.trim(request.k);
         }
         let split = |((precise, id), payload)| {
             (EngineHit { id, distance: narrowed(precise), payload: None }, (id, 0, payload))
@@ -121,5 +122,18 @@ impl Finder<'_> {
         let missing_partitions = missing.into_iter().collect();
         let answer = Answer { hits, payloads, partial, missing_partitions, ..Answer::default() };
         Ok((answer, nearest.cut_at.is_some()))
+    }
+
+    /// As much of a stored payload as the collector will need.
+    fn needed(&self, stored: Bytes) -> Result<Bytes> {
+        if self.plan.reads_points(self.query) {
+            return Ok(Bytes::new());
+        }
+        if self.query.grouping.is_some() {
+            return Ok(stored);
+        }
+        let Payload { id_text, json } = decode(&stored)?;
+        let selected = self.query.selection.of_payload(json.to_owned());
+        Ok(Payload { id_text, json: selected.as_deref().unwrap_or_default() }.encode().into())
     }
 }

@@ -23,7 +23,7 @@ use super::paid_reads::PaidReads;
 use super::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
 use crate::gateway::call::Call;
 use crate::gateway::connections::Charge;
-use crate::query::search::late_lookup;
+use crate::query::late_lookup;
 use crate::service::Service;
 
 /// A listing may read this many points, and as many more for each match, before it gives way to a scan.

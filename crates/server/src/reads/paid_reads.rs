@@ -22,7 +22,7 @@ use crate::service::Service;
 
 /// Collections that agree in their ids modulo this share one estimate.
 const ESTIMATES: usize = 256;
-/// A read first pays for half as much again as the usual payloads, and for this much more.
+/// A read first pays for this much more than it [expects](UsualPayloads::expected_bytes).
 const SLACK_BYTES: usize = 4 << 10;
 
 /// The size that one point's payload has lately had, by collection.
@@ -31,6 +31,28 @@ pub struct UsualPayloads([AtomicUsize; ESTIMATES]);
 impl Default for UsualPayloads {
     fn default() -> Self {
         Self([const { AtomicUsize::new(0) }; ESTIMATES])
+    }
+}
+
+impl UsualPayloads {
+    fn of(&self, collection: CollectionId) -> &AtomicUsize {
+        &self.0[collection.0 as usize % ESTIMATES]
+    }
+
+    /// What so many payloads are unlikely to exceed: half as much again as the usual.
+    pub fn expected_bytes(&self, collection: CollectionId, count: usize) -> usize {
+        MAX_REPLY_BYTES.min(count * self.of(collection).load(Relaxed) * 3 / 2)
+    }
+
+    /// Learns from the sizes of some payloads.
+    pub fn note(&self, collection: CollectionId, sizes: impl ExactSizeIterator<Item = usize>) {
+        let (usual, count) = (self.of(collection), sizes.len());
+        let Some(mean) = sizes.sum::<usize>().checked_div(count) else { return };
+        // Every search thread reads this, so it is written only if it is well off.
+        let before = usual.load(Relaxed);
+        if !(before * 7 / 8..=before).contains(&mean) {
+            usual.store(mean.max(before * 7 / 8), Relaxed);
+        }
     }
 }
 
@@ -51,45 +73,72 @@ pub struct Read {
     pub unanswered: Vec<PartitionId>,
 }
 
+/// A read, and the most bytes of payloads that it may bring.
+pub struct Attempt {
+    wanted: Wanted,
+    allowed_bytes: usize,
+}
+
 impl PaidReads<'_> {
-    /// `charge` grows by the memory of the points. It should be the one for all that the caller holds:
-    /// a pool has room for any one charge, but not for any two.
+    /// Waits for memory, and reads. `charge` grows by the memory of the points. It should be the one for
+    /// all that the caller holds: a pool has room for any one charge, but not for any two.
     pub async fn read(&self, wanted: Wanted, charge: &mut Charge) -> Result<Read> {
-        let Self { service, call, collection, bytes_per_point, pay_by } = *self;
-        let (held, count) = (charge.bytes(), wanted.count());
-        let price = |points, payloads| held + points * bytes_per_point + PAYLOAD_COPIES * payloads;
-        let usual = &service.usual_payloads.0[collection.0 as usize % ESTIMATES];
-        let most = MAX_REPLY_BYTES.min(count * MAX_STORED_BYTES);
-        let mut allowed = most.min(SLACK_BYTES + count * usual.load(Relaxed) * 3 / 2);
-        let reply = loop {
-            let patience = pay_by.saturating_duration_since(Instant::now());
-            charge.resize_yielding(price(count, allowed), patience).await?;
-            let read = Operation::Read { wanted: wanted.clone(), most_payload_bytes: allowed };
-            // The gateway goes on if the caller gives up, so the charge must last as long.
-            let (handle, lent) = (service.handle.clone(), replace(charge, call.new_charge()));
-            let reply;
-            (reply, *charge) =
-                call.detach(async move { (handle.operate(collection, read).await, lent) }).await?;
-            match reply {
-                Ok(reply) => break reply,
-                Err(error) => {
-                    charge.resize(held)?;
-                    if error.code != ErrorCode::TooLarge || replace(&mut allowed, most) == most {
-                        return Err(error);
-                    }
-                }
+        let (held, mut attempt) = (charge.bytes(), self.first_attempt(wanted));
+        loop {
+            let patience = self.pay_by.saturating_duration_since(Instant::now());
+            charge.resize_yielding(held + self.price(&attempt), patience).await?;
+            let read = self.try_read(&mut attempt, charge).await;
+            let points = read.iter().flatten().flat_map(|read| &read.points);
+            let bytes = points.map(|it| self.bytes_per_point + PAYLOAD_COPIES * it.payload.len());
+            charge.resize(charge.bytes().min(held + bytes.sum::<usize>()))?;
+            if let Some(read) = read? {
+                return Ok(read);
             }
-        };
-        let (points, unanswered) = match reply {
-            WritePathReply::Found(points) => (points, Vec::new()),
-            WritePathReply::FoundSome(points, unanswered) => (points, unanswered),
-            _ => unreachable!("a read finds points"),
-        };
-        let payload_bytes: usize = points.iter().map(|point| point.payload.len()).sum();
-        if let Some(mean) = payload_bytes.checked_div(points.len()) {
-            usual.store(mean.max(usual.load(Relaxed) * 7 / 8), Relaxed);
         }
-        charge.resize(charge.bytes().min(price(points.len(), payload_bytes)))?;
-        Ok(Read { points, unanswered })
     }
+
+    pub fn first_attempt(&self, wanted: Wanted) -> Attempt {
+        let usual = self.service.usual_payloads.expected_bytes(self.collection, wanted.count());
+        Attempt { allowed_bytes: most_bytes(&wanted).min(SLACK_BYTES + usual), wanted }
+    }
+
+    /// The memory that has to be charged for an attempt.
+    pub fn price(&self, Attempt { wanted, allowed_bytes }: &Attempt) -> usize {
+        wanted.count() * self.bytes_per_point + PAYLOAD_COPIES * allowed_bytes
+    }
+
+    /// Makes an attempt that `charge` has paid for. `None` if its payloads were larger than it allowed, in
+    /// which case it now allows the most.
+    pub async fn try_read(
+        &self,
+        attempt: &mut Attempt,
+        charge: &mut Charge,
+    ) -> Result<Option<Read>> {
+        let Self { service, call, collection, .. } = *self;
+        let Attempt { wanted, allowed_bytes } = attempt;
+        let read = Operation::Read { wanted: wanted.clone(), most_payload_bytes: *allowed_bytes };
+        // The gateway goes on if the caller gives up, so the charge must last as long.
+        let (handle, lent) = (service.handle.clone(), replace(charge, call.new_charge()));
+        let reply;
+        (reply, *charge) =
+            call.detach(async move { (handle.operate(collection, read).await, lent) }).await?;
+        let (points, unanswered) = match reply {
+            Ok(WritePathReply::Found(points)) => (points, Vec::new()),
+            Ok(WritePathReply::FoundSome(points, unanswered)) => (points, unanswered),
+            Ok(_) => unreachable!("a read finds points"),
+            Err(error)
+                if error.code == ErrorCode::TooLarge && *allowed_bytes < most_bytes(wanted) =>
+            {
+                *allowed_bytes = most_bytes(wanted);
+                return Ok(None);
+            }
+            Err(error) => return Err(error),
+        };
+        service.usual_payloads.note(collection, points.iter().map(|point| point.payload.len()));
+        Ok(Some(Read { points, unanswered }))
+    }
+}
+
+fn most_bytes(wanted: &Wanted) -> usize {
+    MAX_REPLY_BYTES.min(wanted.count() * MAX_STORED_BYTES)
 }

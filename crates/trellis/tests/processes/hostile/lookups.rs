@@ -11,8 +11,8 @@ use super::status_of;
 use crate::harness::{BINARY, Cluster, PATIENCE};
 use crate::import_memory::peak_mib;
 
-/// A batch of one search in `x`, with a vector of one float and ten minutes left.
-const BATCH: &[u8] = b"\x0a\x01x\x12\x0c\x12\x04\0\0\0\0\x20\x80\x8c\x8d\x9e\x02";
+/// A batch of one search in `x`, with a vector of one float, a `k` of 1 and ten minutes left.
+const BATCH: &[u8] = b"\x0a\x01x\x12\x0e\x12\x04\0\0\0\0\x18\x01\x20\x80\x8c\x8d\x9e\x02";
 
 /// A collection's name of nearly 1 MiB, which a later one in its message replaces.
 fn replaced_name() -> Vec<u8> {

@@ -1,0 +1,118 @@
+//! The one form of a search that every protocol is decoded into, and of its result.
+//!
+//! A protocol makes a [`Query`], and encodes what was [`Found`]. All that lies between is in the server's
+//! `query` folder, which knows of no protocol.
+
+mod groups;
+mod selection;
+
+use std::time::Duration;
+
+use serde_json::Value;
+use trellis_api::{Error, GivenFilter, Hit, Id, Result, SearchReply, SearchRequest, Trace, limits};
+use trellis_filter::{Dialect, GroupBy};
+use trellis_types::PointKey;
+
+pub use self::groups::{Grouping, Groups};
+pub use self::selection::Selection;
+
+/// A search, before it has been checked against a collection.
+pub struct Query {
+    pub near: Near,
+    /// How many hits are wanted, or how many groups if there is a `grouping`.
+    pub k: usize,
+    pub filter: Option<Box<dyn GivenFilter + Send>>,
+    /// Points that are farther are left out.
+    pub max_distance: f32,
+    pub grouping: Option<Grouping>,
+    pub selection: Selection,
+    /// Fixes how many candidates the walk keeps.
+    pub beam: Option<u32>,
+    pub is_exact: bool,
+    pub with_trace: bool,
+    /// Whether the protocol can mark a reply as partial. If not, such a search is repeated, and then fails.
+    pub may_be_partial: bool,
+    /// The time that it may take, from the arrival of its call.
+    pub time: Duration,
+}
+
+/// What the hits are to be nearest to.
+pub enum Near {
+    Vector(Vec<f32>),
+    /// A stored point, which is itself left out.
+    Point(Id),
+}
+
+impl Query {
+    /// A search at the collection's own settings, for only the ids and distances.
+    pub fn new(near: Near, k: usize, deadline_ms: u32) -> Self {
+        Self {
+            near,
+            k,
+            filter: None,
+            max_distance: f32::INFINITY,
+            grouping: None,
+            selection: Selection::whole(false, false),
+            beam: None,
+            is_exact: false,
+            with_trace: false,
+            may_be_partial: true,
+            time: limits::search_time(Duration::from_millis(deadline_ms.into())),
+        }
+    }
+
+    /// Whether the JSON of its candidates' payloads has to be read.
+    pub fn needs_payloads(&self) -> bool {
+        self.selection.has_payload || self.grouping.is_some()
+    }
+}
+
+/// Decodes a search of Trellis's own API.
+impl TryFrom<SearchRequest> for Query {
+    type Error = Error;
+
+    fn try_from(search: SearchRequest) -> Result<Self> {
+        search.validate()?;
+        let grouping = |key: String| match GroupBy::new(Dialect::Own, &key) {
+            Some(by) => Ok(Grouping { by, size: 1 }),
+            None => Err(Error::invalid("give `group_by` a field such as `a` or `a.b`")),
+        };
+        let near = search.id.map_or(Near::Vector(search.vector), Near::Point);
+        Ok(Self {
+            filter: search.filter.map(|json| Box::new(Some(json)) as _),
+            max_distance: search.max_distance.unwrap_or(f32::INFINITY),
+            grouping: search.group_by.map(grouping).transpose()?,
+            selection: Selection::whole(search.with_payload, false),
+            beam: search.beam,
+            is_exact: search.exact,
+            with_trace: search.trace,
+            ..Self::new(near, search.k as usize, search.deadline_ms)
+        })
+    }
+}
+
+/// The result of a [`Query`].
+pub struct Found {
+    /// Nearest first.
+    pub points: Vec<FoundPoint>,
+    /// Each group's name, and the positions of its `points`. Only [named](GroupBy::has_names) groups are listed.
+    pub groups: Vec<(Value, Vec<usize>)>,
+    pub partial: bool,
+    pub missing_partitions: Vec<u32>,
+    pub trace: Option<Trace>,
+}
+
+/// A hit, with the [selected](Selection) parts of its point. They are all of one version.
+pub struct FoundPoint {
+    pub key: PointKey,
+    pub hit: Hit,
+    pub vector: Vec<f32>,
+}
+
+/// Encodes a result for Trellis's own API.
+impl From<Found> for SearchReply {
+    fn from(Found { points, partial, missing_partitions, trace, .. }: Found) -> Self {
+        let hits = points.into_iter().map(|point| point.hit).collect();
+        Self { hits, partial, missing_partitions, trace }
+    }
+}

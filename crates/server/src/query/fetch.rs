@@ -1,0 +1,185 @@
+//! Reads what an answer did not carry: the largest payloads, and vectors.
+//!
+//! They are read once the walk has ended, a few at a time, and only for the candidates that may be hits. A
+//! hit's distance, vector and payload are always of one version, which matches the filter.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use tokio::task::coop::consume_budget;
+use tokio::time::timeout_at;
+use trellis_api::{Error, ErrorCode, Id, Result};
+use trellis_filter::Filter;
+use trellis_replica::{StoredVector, Wanted};
+use trellis_search::{Answer, EngineHit};
+use trellis_types::PointKey;
+
+use super::memory::Reservation;
+use super::rounds::Finder;
+use crate::reads::paced_filter::PacedFilter;
+use crate::reads::paid_reads::{PaidReads, Read};
+use crate::reads::{BYTES_PER_ID, POINTS_PER_READ, bytes_to_read};
+
+/// How many of a round's candidates were offered to the collector.
+pub enum Offered {
+    /// All that it needed.
+    All,
+    /// One had changed, so the round is to be repeated.
+    UntilOneChanged,
+    /// Some had changed and were left out, or time ran out.
+    Some,
+}
+
+/// The candidates that have been read and not yet offered. One that has gone is `None`.
+type Fetched = BTreeMap<PointKey, Option<StoredVector>>;
+
+impl Finder<'_> {
+    /// Offers an answer's candidates, nearest first. It has every match of `filter` up to the distance
+    /// that it was `cut_at`, if any.
+    pub async fn offer_all(
+        &mut self,
+        answer: &Answer,
+        vector: &[f32],
+        filter: Option<&Filter>,
+        cut_at: Option<f32>,
+        may_repeat: impl Fn() -> bool,
+        memory: &mut Reservation<'_>,
+    ) -> Result<Offered> {
+        let wanted = answer.hits.iter().filter(|hit| self.collector.wants(hit));
+        let mut candidates = VecDeque::from_iter(wanted.copied());
+        let (mut filter, mut fetched) = (PacedFilter::new(filter, self.ends_at), Fetched::new());
+        let mut offered = Offered::All;
+        while !self.collector.is_full()
+            && let Some(&hit) = candidates.front()
+        {
+            if let Some(stored) = self.collector.at_hand(&hit, answer) {
+                // The engine has put the filter to it, so only its groups cost any time.
+                if self.collector.groups.is_some() && filter.pay_for(stored).await.is_none() {
+                    return Ok(Offered::Some);
+                }
+                candidates.pop_front();
+                self.collector.offer(&hit, stored, Vec::new())?;
+            } else {
+                if !fetched.contains_key(&hit.id) {
+                    self.fetch_next(&candidates, answer, &mut fetched, memory).await?;
+                }
+                candidates.pop_front();
+                let now = match fetched.remove(&hit.id).flatten() {
+                    Some(point) if filter.matches(hit.id, &point.payload).await == Some(true) => {
+                        Some((self.distance_now(&hit, &point, vector)?, point))
+                    }
+                    _ => None,
+                };
+                match now {
+                    Some((distance, point)) if distance <= hit.distance => {
+                        let hit = EngineHit { distance, ..hit };
+                        self.collector.offer(&hit, &point.payload, point.vector)?;
+                    }
+                    // It has moved away, but is still among the candidates, so it takes its new place.
+                    Some((distance, point))
+                        if distance <= cut_at.unwrap_or(self.query.max_distance) =>
+                    {
+                        let place = candidates.partition_point(|other| other.distance <= distance);
+                        candidates.insert(place, EngineHit { distance, ..hit });
+                        fetched.insert(hit.id, Some(point));
+                    }
+                    _ if may_repeat() => return Ok(Offered::UntilOneChanged),
+                    _ => offered = Offered::Some,
+                }
+            }
+            memory.hold(self.collector.memory_bytes(), 0)?;
+            if self.query.selection.picks_members() {
+                consume_budget().await;
+            }
+        }
+        Ok(offered)
+    }
+
+    /// Reads the next few of the candidates that are not at hand.
+    async fn fetch_next(
+        &self,
+        candidates: &VecDeque<EngineHit>,
+        answer: &Answer,
+        fetched: &mut Fetched,
+        memory: &mut Reservation<'_>,
+    ) -> Result<()> {
+        let lacks = |hit: &&EngineHit| {
+            !fetched.contains_key(&hit.id) && self.collector.at_hand(hit, answer).is_none()
+        };
+        let next = Vec::from_iter(candidates.iter().filter(lacks).take(POINTS_PER_READ));
+        fetched.extend(next.iter().map(|hit| (hit.id, None)));
+        let wanted = match self.plan.reads_points(self.query) {
+            true => Wanted::Points(next.iter().map(|hit| hit.id).collect()),
+            false => {
+                Wanted::Payloads(next.iter().filter_map(|it| Some((it.id, it.payload?))).collect())
+            }
+        };
+        let found = self.read(wanted, 0, memory).await?.ok_or_else(late_read)?;
+        fetched.extend(found.points.into_iter().map(|point| (point.id, Some(point))));
+        Ok(())
+    }
+
+    /// The distance of the version of a candidate that was read. A payload is read by its revision, so
+    /// only a whole point can be of a later version.
+    fn distance_now(&self, hit: &EngineHit, point: &StoredVector, vector: &[f32]) -> Result<f32> {
+        if !self.plan.reads_points(self.query) {
+            return Ok(hit.distance);
+        }
+        let space = &self.plan.target.space;
+        let now = space.distance(vector, &space.restore(&point.vector).map_err(Error::internal)?);
+        // Another processor may round the last digit differently.
+        let is_unmoved = (hit.distance.next_down()..=hit.distance.next_up()).contains(&now);
+        Ok(if is_unmoved { hit.distance } else { now })
+    }
+
+    /// The vector of the point that a search is to be near.
+    pub async fn vector_of(&self, id: &Id, memory: &mut Reservation<'_>) -> Result<Vec<f32>> {
+        let key = id.key(self.plan.target.id_type)?;
+        let patience = self.ends_at.saturating_duration_since(Instant::now());
+        // Only the second can show that a point is absent, and only if no partition has been lost.
+        for wanted in [Wanted::PointsWithin(vec![key], patience), Wanted::Points(vec![key])] {
+            if let Some(point) =
+                self.read(wanted, 0, memory).await?.ok_or_else(late_read)?.points.pop()
+            {
+                return Ok(point.vector);
+            }
+        }
+        let metadata = self.searches.service.handle.metadata()?;
+        if metadata.partitions_of(self.plan.target.id).any(|id| metadata.losses(id) > 0) {
+            return Err(Error::unavailable(
+                "the collection has lost a partition, which may have had that `id`; give a `vector`",
+            ));
+        }
+        Err(Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`"))
+    }
+
+    /// Reads within the search's memory, of which the caller holds `held_bytes` beside the collector's.
+    /// `None` if time runs out.
+    pub async fn read(
+        &self,
+        wanted: Wanted,
+        held_bytes: usize,
+        memory: &mut Reservation<'_>,
+    ) -> Result<Option<Read>> {
+        let bytes_per_point = match wanted {
+            Wanted::Payloads(_) => BYTES_PER_ID,
+            _ => bytes_to_read(self.plan.target.space.schema().dim),
+        };
+        let (service, call) = (&*self.searches.service, &self.searches.call);
+        let (collection, pay_by) = (self.plan.target.id, self.ends_at);
+        let reads = PaidReads { service, call, collection, bytes_per_point, pay_by };
+        let mut attempt = reads.first_attempt(wanted);
+        loop {
+            memory.hold(self.collector.memory_bytes(), held_bytes + reads.price(&attempt))?;
+            match timeout_at(pay_by.into(), reads.try_read(&mut attempt, memory.charge)).await {
+                Ok(Ok(None)) => {}
+                Ok(read) => return read,
+                Err(_) => return Ok(None),
+            }
+        }
+    }
+}
+
+fn late_read() -> Error {
+    Error::timed_out("points or payloads were not read within the deadline; raise `deadline_ms`")
+}

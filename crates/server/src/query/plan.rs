@@ -1,0 +1,91 @@
+//! Checks a query against a collection, and works out what to ask the engine for.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_api::{Error, Result, limits};
+use trellis_filter::{Filter, Test};
+use trellis_query::{Near, Query};
+use trellis_search::EngineRequest;
+use trellis_types::{IdType, PointKey};
+
+use super::Target;
+
+/// This share of a search's time is kept for reading its hits' records, if it may have to.
+const READING_SHARE: f64 = 0.2;
+
+/// One round's filter, and how many hits it is for.
+pub type Round = (Option<Arc<Filter>>, usize);
+
+/// The parts of a query that depend on its collection.
+pub struct Plan {
+    pub target: Arc<Target>,
+    pub filter: Option<Arc<Filter>>,
+    /// Ids to leave out, which are not in `filter`. They are usually the nearest, as those of earlier pages
+    /// are. Asking for so many more hits is far cheaper than a filter that the best vertices keep failing.
+    pub excluded: BTreeSet<PointKey>,
+    /// The only ids that `filter` can match, if it lists them.
+    pub listed: Option<Vec<PointKey>>,
+}
+
+impl Plan {
+    pub fn new(query: &Query, target: &Arc<Target>) -> Result<Self> {
+        if let Near::Vector(vector) = &query.near {
+            let or_id = if vector.is_empty() { "; give either `vector` or `id`" } else { "" };
+            let checked = target.space.check_query(vector);
+            checked.map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
+        }
+        let mut filter = query.filter.as_ref().map_or(Ok(None), |it| it.parse(target.id_type))?;
+        if let Near::Point(id) = &query.near {
+            filter = Some(Filter::without(filter.as_ref(), &[id.key(target.id_type)?].into()));
+        }
+        let (mut excluded, mut listed) = (BTreeSet::new(), None);
+        let has_ids = |it: &&Filter| it.tests().any(|test| matches!(test, Test::HasId(_)));
+        if let Some(with_ids) = filter.as_ref().filter(has_ids) {
+            listed = with_ids.listed_ids();
+            let (ids, rest) = with_ids.split_off_excluded_ids();
+            let group_size = query.grouping.as_ref().map_or(1, |grouping| grouping.size);
+            if query.k * group_size + ids.len() <= limits::MAX_K {
+                (excluded, filter) = (ids.into_iter().collect(), rest);
+            }
+        }
+        if listed.is_some() && target.needs_fence() {
+            // Its caller now makes a lookup.
+            return Err(Error::internal("getting listed ids brings no fence"));
+        }
+        Ok(Self { target: target.clone(), filter: filter.map(Arc::new), excluded, listed })
+    }
+
+    /// Whether candidates are read whole after they have been found, so that they need carry nothing.
+    /// Those among listed ids carry no more than one reply can, and a group may need more.
+    pub fn reads_points(&self, query: &Query) -> bool {
+        let has_named_groups = query.grouping.as_ref().is_some_and(|it| it.by.has_names());
+        query.selection.has_vector || self.listed.is_some() && has_named_groups
+    }
+
+    /// The engine's request for one round.
+    pub fn request(
+        &self,
+        query: &Query,
+        vector: &[f32],
+        (filter, k): Round,
+        time_left: Duration,
+    ) -> EngineRequest {
+        let k = limits::MAX_K.min(k + self.excluded.len());
+        let mut request = EngineRequest {
+            beam: query.beam,
+            is_exact: query.is_exact,
+            filter,
+            ..EngineRequest::new(self.target.id, vector.to_vec(), k, time_left)
+        };
+        let needs_records = query.needs_payloads() || self.target.id_type == IdType::String;
+        if needs_records && !self.reads_points(query) {
+            request.carry_payloads(query.needs_payloads());
+        }
+        if needs_records || self.reads_points(query) {
+            request.deadline = time_left.mul_f64(1.0 - READING_SHARE);
+        }
+        request
+    }
+}

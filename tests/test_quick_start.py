@@ -2,7 +2,9 @@
 
 import os
 import re
+import shlex
 import subprocess
+import warnings
 
 import pytest
 
@@ -32,6 +34,8 @@ def follow(tmp_path):
 
     def follow(blocks):
         environment = os.environ | {"PATH": f"{binaries}:{os.environ['PATH']}"}
+        # The guides install the client themselves.
+        environment.pop("PYTHONPATH", None)
         environment["PIP_CONSTRAINT"] = str(ROOT / "tests/constraints.txt")
         command = ["bash", "-c", as_script(blocks)]
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
@@ -42,7 +46,15 @@ def follow(tmp_path):
 
 def test_the_readme_and_the_python_guide_do_what_they_say(follow):
     *start, finish = blocks("README.md")
+    [(at, model)] = [
+        (at, model)
+        for at, block in enumerate(start)
+        for model in re.findall(r'from_pretrained\("(.*)"\)', block)
+    ]
+    start.insert(at, f"python {shlex.quote(str(ROOT / 'tests/stand_in_model.py'))} {model}")
     printed = follow([*start, *blocks("clients/python/README.md"), finish])
+    for notice in re.findall(r"^The hub does not serve .*", printed, re.M):
+        warnings.warn(notice, stacklevel=1)
     assert re.search(r"^\[ *42 .*\n\[1000000 ", printed, re.M | re.S), printed
     assert re.search(r"^\[\{.*Wool winter coat.*Knitted scarf.*\}\]$", printed, re.M), printed
     assert "CollectionInfo(name='words', dim=16" in printed

@@ -4,14 +4,13 @@ import contextlib
 import itertools
 import json
 import pathlib
-import socket
 import subprocess
 
 import numpy as np
 import pytest
 
 import trellis
-from harness import PATIENCE_S, TRELLIS, eventually, fetch, random_vectors
+from harness import PATIENCE_S, TRELLIS, claim_ports, eventually, fetch, random_vectors
 
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
 MOUNT = 'mount -t tmpfs -o size=256m,nr_inodes=20000 none "$0"'
@@ -21,8 +20,7 @@ MOUNT = 'mount -t tmpfs -o size=256m,nr_inodes=20000 none "$0"'
 def server(data, first, note_pid=lambda _: None):
     """A server whose disk counts as full after 24 MiB."""
     data.mkdir()
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{claim_ports(1)}"
     init = "true" if first else '"$1" init --data "$0"'
     command = [TRELLIS, "serve", "--exit-with-stdin", "--data", data, "--listen", address]
     command += ["--threads=1", "--memory=512MiB", "--reserve-disk=232MiB"]

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import PATIENCE_S, ROOT, TRELLIS, eventually
+from harness import PATIENCE_S, ROOT, TRELLIS, eventually, is_listening
 
 FS_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
 
@@ -105,6 +105,9 @@ class Lab:
         with self.log(server).open("a") as log:
             # `cut` knows a server's packets by its group.
             self.processes[server] = self.spawn(*command, stderr=log, group=25_000 + server)
+        # Some tests expect the server to refuse to start.
+        process = self.processes[server]
+        eventually(lambda: is_listening(self.address(server)) or process.poll() is not None)
 
     def kill(self, *servers, number=signal.SIGKILL):
         for server in servers:

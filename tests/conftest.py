@@ -13,6 +13,12 @@ for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
     del os.environ[name]
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the slowest files first, so that no worker is left with one at the end."""
+    slowest = ["test_hard_data.py", "test_quick_start.py", "test_openapi.py", "test_s3.py"]
+    items.sort(key=lambda item: item.path.name not in slowest)
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("plain"), 3) as cluster:

@@ -122,7 +122,9 @@ class Lab:
     def waive(self, order, servers, without=()):
         """Gives each server `revive` or `end-wait`, as soon as it is a member."""
         for via in servers:
-            eventually(lambda via=via: self.call("GET", "/healthz", via=via)[1].get("server") is not None)
+            eventually(
+                lambda via=via: self.call("GET", "/healthz", via=via)[1].get("server") is not None
+            )
             server = self.ok("GET", "/healthz", via=via)["server"]
             self.ok("POST", f"/v1/servers/{server}/{order}", {"without": list(without)}, via=via)
 

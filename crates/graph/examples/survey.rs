@@ -41,12 +41,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut survey = GroupSurvey::default();
     survey.advance(&graph, &router, usize::MAX);
     for writes in [1, 10, 100] {
-        let mut total = Duration::ZERO;
+        let (mut total, mut at_inserts) = (Duration::ZERO, Duration::ZERO);
         for _ in 0..PASSES {
             for _ in 0..writes {
                 let cell = CellId(rng.random_range(0..cells));
                 let vertex = graph.insert(cell, &near(router.centroid(cell), 1.0, rng), 0);
-                survey.look_at_vertex(&graph, vertex);
+                let started = Instant::now();
+                survey.look_at_vertex(&graph, &router, vertex);
+                if survey.has_new_outliers() {
+                    black_box(survey.list(&graph, &router));
+                }
+                at_inserts += started.elapsed();
                 let deleted = rng.random_range(0..live.len());
                 graph.tombstone(std::mem::replace(&mut live[deleted], vertex));
             }
@@ -54,7 +59,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             black_box(survey.advance(&graph, &router, usize::MAX));
             total += started.elapsed();
         }
-        println!("{writes} inserts and as many deletes: {:.1?} a pass", total / PASSES);
+        let (pass, insert) = (total / PASSES, at_inserts / (PASSES * writes));
+        println!("{writes} inserts and as many deletes: {pass:.1?} a pass, {insert:.1?} an insert");
     }
     Ok(())
 }

@@ -1,10 +1,10 @@
 //! Keeps a replica's [summary](PartitionSummary) up to date: its longest vectors and its far groups.
 //!
-//! The summary is not replicated. Every replica works out its own, and revises the longest vectors as it
-//! applies each entry, so a replica with a read lease lists every long vector that has been saved.
+//! The summary is not replicated. Every replica works out its own, and revises it as it applies each
+//! entry, so a replica with a read lease lists every long vector and outlier that has been saved.
 //!
-//! An entry that changes the longest vectors is *held*: the leader acks neither it nor a later one while
-//! another server may have a lease on an older summary. Followers note the holds too, in case they lead.
+//! An entry that changes the longest vectors, or lists an outlier, is *held*: the leader acks neither it nor
+//! a later one while another server may be using an older summary. Followers note the holds too, in case they lead.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 /// What every server is told of a partition, so that a search can tell whether to go there.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PartitionSummary {
-    /// A log index that has settled. The longest vectors include those of every entry up to it.
+    /// A log index that has settled. The list covers the inserts of every entry up to it.
     pub version: u64,
     pub list: Arc<LongVectors>,
 }
@@ -112,7 +112,7 @@ impl LongVectorTracker {
 
     pub fn handle_inserted(&mut self, state: &PartitionState, vertex: Address) {
         let graph = &state.index.read().graph;
-        self.survey.look_at_vertex(graph, vertex);
+        self.survey.look_at_vertex(graph, &state.layout.router, vertex);
         for longest in self.longest.iter_mut().chain(&mut self.pass) {
             longest.look_at_vertex(graph, vertex);
         }
@@ -123,11 +123,27 @@ impl LongVectorTracker {
     }
 
     /// Call this after each entry, once its inserts have been handled.
-    pub fn handle_applied(&mut self, state: &PartitionState) {
-        let has_changed = std::mem::replace(&mut self.changes, changes(state)) != self.changes;
-        if has_changed && self.is_by_dot() && self.revise(&state.index.read().graph) {
+    pub fn handle_applied(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        if std::mem::replace(&mut self.changes, changes(state)) == self.changes {
+            return;
+        }
+        let has_long_vectors = self.is_by_dot() && self.revise(&state.index.read().graph);
+        if self.list_outliers(cx, state) || has_long_vectors {
             self.held.push_back((state.applied, Moment::NEVER));
         }
+    }
+
+    /// Lists the outliers that have just been inserted. Returns `false` if the list is sure to be as it was.
+    fn list_outliers(&mut self, cx: &mut WriteContext, state: &PartitionState) -> bool {
+        if !self.survey.has_new_outliers() {
+            return false;
+        }
+        // The first pass, which is under way, will list them.
+        if !self.has_surveyed {
+            return true;
+        }
+        let groups = self.survey.list(&state.index.read().graph, &state.layout.router);
+        self.set_groups(cx, groups)
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
@@ -198,11 +214,14 @@ impl LongVectorTracker {
         }
     }
 
-    fn set_groups(&mut self, cx: &mut WriteContext, groups: FarGroups) {
-        if self.list.as_ref().is_none_or(|list| list.far_groups != groups) {
+    /// Returns whether they differ from the last.
+    fn set_groups(&mut self, cx: &mut WriteContext, groups: FarGroups) -> bool {
+        let differs = self.list.as_ref().is_none_or(|list| list.far_groups != groups);
+        if differs {
             Arc::make_mut(self.list.get_or_insert_default()).far_groups = groups;
             cx.has_summary_news = true;
         }
+        differs
     }
 }
 

@@ -150,7 +150,7 @@ impl Replica {
             }
         }
         self.state.events.clear();
-        self.long_vectors.handle_applied(&self.state);
+        self.long_vectors.handle_applied(cx, &self.state);
         if self.custodian.take_if(|custodian| custodian.handle_applied(&self.state)).is_some() {
             self.leader = Some(Leader::new(cx, &self.state));
         }

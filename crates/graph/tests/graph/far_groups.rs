@@ -25,7 +25,7 @@ fn each_far_group_is_listed_once_from_its_first_vertex_until_its_last_is_deleted
         let centre = near(&[0.0; DIM], 6.0, &mut rng);
         let insert = |_| graph.insert(CELL, &near(&centre, 0.1, &mut rng), 0);
         let group = Vec::from_iter((0..size).map(insert));
-        group.iter().for_each(|&vertex| survey.look_at_vertex(&graph, vertex));
+        group.iter().for_each(|&vertex| survey.look_at_vertex(&graph, &router, vertex));
         let listed = pass(&mut survey, &graph);
         assert_eq!(listed, FarGroups::of(&graph, &router));
         assert_eq!(listed.better_than(Scoring::L2, &centre, (100.0, 0.0)).len(), 1, "{size}");
@@ -123,7 +123,7 @@ fn a_twin_that_comes_after_a_pass_is_listed_by_the_next() {
     let centre = near(&[0.0; DIM], 1.7, &mut rng);
     for is_empty in [true, false] {
         let vertex = graph.insert(CELL, &near(&centre, 0.01, &mut rng), 0);
-        survey.look_at_vertex(&graph, vertex);
+        survey.look_at_vertex(&graph, &router, vertex);
         let listed = survey.advance(&graph, &router, usize::MAX).unwrap();
         let strays = listed.strays_better_than(Scoring::L2, &centre, (15.0, 0.0));
         assert_eq!(strays.len(), usize::from(is_empty));
@@ -156,7 +156,7 @@ fn a_survey_after_each_write_agrees_with_a_whole_one_as_the_list_overflows_and_e
         let cell = CellId(step % 50);
         if step < 600 {
             far.push(graph.insert(cell, &near(router.centroid(cell), 8.0, &mut rng), 0));
-            survey.look_at_vertex(&graph, far[step as usize]);
+            survey.look_at_vertex(&graph, &router, far[step as usize]);
         } else {
             graph.tombstone(far.pop().unwrap());
         }

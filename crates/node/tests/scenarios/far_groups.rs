@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use trellis_node::{Operation, Request, Write, WriteOutcome};
+use trellis_search::CollectionView;
 use trellis_types::CollectionId;
+use trellis_vector::{Scoring, dot};
 
 use crate::cluster::{Cluster, config};
 
@@ -18,9 +20,12 @@ fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
         .count()
 }
 
+fn vector(id: u64, length: f32) -> Vec<f32> {
+    (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect()
+}
+
 fn upsert(id: u64, length: f32) -> Write {
-    let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
-    Write::upsert(id.into(), vector)
+    Write::upsert(id.into(), vector(id, length).into_iter().collect())
 }
 
 fn save_ordinary_vectors(cluster: &mut Cluster, collection: CollectionId) {
@@ -29,7 +34,7 @@ fn save_ordinary_vectors(cluster: &mut Cluster, collection: CollectionId) {
 }
 
 #[test]
-fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() {
+fn a_far_group_is_known_everywhere_once_it_is_saved_and_after_a_restart() {
     let mut cluster = Cluster::of(&ALL);
     let collection = cluster.create();
     save_ordinary_vectors(&mut cluster, collection);
@@ -37,7 +42,6 @@ fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() 
     assert_eq!(informed(&cluster, collection), 0);
 
     assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
-    (0..20).for_each(|_| cluster.step());
     assert_eq!(informed(&cluster, collection), ALL.len());
 
     for (address, disk) in ALL.map(|address| (address, cluster.kill(address))) {
@@ -195,4 +199,75 @@ fn after_a_power_cut_searches_know_that_a_lost_partitions_saved_list_may_be_old(
         cluster.run_for(5);
         assert_eq!(wary(&cluster), expected);
     }
+}
+
+/// How many servers would lead a search for this write's vector to its cell.
+fn servers_that_list(cluster: &Cluster, collection: CollectionId, vector: &[f32]) -> usize {
+    let views = cluster.hosts.values().map(|host| &host.view.collections[&collection]);
+    let lists_it = |view: &&CollectionView| {
+        let point = view.layout.space.point(vector);
+        let bound = (0.1 * dot(&point, &point), 0.0);
+        view.long.iter().any(|it| !it.far_groups.better_than(Scoring::L2, &point, bound).is_empty())
+    };
+    views.filter(lists_it).count()
+}
+
+/// Saves an outlier, and returns how long that took and how many servers list it at that moment.
+fn save_outlier(cluster: &mut Cluster, collection: CollectionId, id: u64) -> (Duration, usize) {
+    let began = cluster.now;
+    assert_eq!(cluster.write("a", collection, upsert(id, 6.0)), WriteOutcome::Saved);
+    (cluster.now - began, servers_that_list(cluster, collection, &vector(id, 6.0)))
+}
+
+const SEVEN: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
+
+/// Seven servers, and one of them, other than the first, that has no replica of the collection.
+fn cluster_with_a_bystander() -> (Cluster, CollectionId, &'static str) {
+    let mut cluster = Cluster::of(&SEVEN);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    cluster.run_for(1);
+    let has_none =
+        |name: &&str| cluster.hosts[*name].view.collections[&collection].local.is_empty();
+    let bystander = SEVEN.into_iter().skip(1).rfind(has_none).unwrap();
+    (cluster, collection, bystander)
+}
+
+#[test]
+fn every_server_lists_each_outlier_when_it_is_acknowledged_though_one_is_some_way_off() {
+    let (mut cluster, collection, bystander) = cluster_with_a_bystander();
+    cluster.slow = Some((bystander, Duration::from_millis(20)));
+    for id in 1000..1020 {
+        assert_eq!(save_outlier(&mut cluster, collection, id).1, SEVEN.len(), "{id}");
+    }
+}
+
+#[test]
+fn a_server_that_hears_nothing_holds_up_one_outlier_and_is_waited_for_again_once_it_hears() {
+    let (mut cluster, collection, bystander) = cluster_with_a_bystander();
+    let (usual, _) = save_outlier(&mut cluster, collection, 1000);
+    cluster.cuts = Vec::from_iter(SEVEN.map(|from| (from, bystander)));
+    let (first, _) = save_outlier(&mut cluster, collection, 1001);
+    assert!(first <= usual + Duration::from_millis(250), "{first:?}");
+    let (second, informed) = save_outlier(&mut cluster, collection, 1002);
+    assert!(second <= usual + Duration::from_millis(20), "{second:?}");
+    assert_eq!(informed, SEVEN.len() - 1);
+
+    cluster.cuts.clear();
+    cluster.run_for(12);
+    cluster.slow = Some((bystander, Duration::from_millis(20)));
+    assert_eq!(save_outlier(&mut cluster, collection, 1003).1, SEVEN.len());
+}
+
+#[test]
+fn an_ordinary_insert_waits_for_no_list() {
+    let (mut cluster, collection, bystander) = cluster_with_a_bystander();
+    let time_insert = |cluster: &mut Cluster, id| {
+        let began = cluster.now;
+        assert_eq!(cluster.write("a", collection, upsert(id, 0.9)), WriteOutcome::Saved);
+        cluster.now - began
+    };
+    let usual = time_insert(&mut cluster, 1000);
+    cluster.slow = Some((bystander, Duration::from_millis(40)));
+    assert!(time_insert(&mut cluster, 1001) <= usual + Duration::from_millis(20));
 }

@@ -265,19 +265,25 @@ impl Partitions {
         Some(self.replicas.get(&partition)?.leader.as_ref()?.epoch)
     }
 
-    /// The leaders here that rank by dot product, each with its epoch and its last settled index.
-    pub fn leaders_by_dot(&self) -> impl Iterator<Item = (PartitionId, u64, u64)> {
-        let by_dot = self.replicas.iter().filter(|(_, replica)| replica.long_vectors.is_by_dot());
-        by_dot.filter_map(|(&id, r)| Some((id, r.leader.as_ref()?.epoch, r.state.index.settled())))
+    /// The leaders here, each with its epoch, its last settled index, and whether it ranks by dot product.
+    pub fn leaders(&self) -> impl Iterator<Item = (PartitionId, u64, u64, bool)> {
+        self.replicas.iter().filter_map(|(&id, r)| {
+            Some((
+                id,
+                r.leader.as_ref()?.epoch,
+                r.state.index.settled(),
+                r.long_vectors.is_by_dot(),
+            ))
+        })
     }
 
-    /// The last entry that the summary covers, and whose ack waits for the leases on older summaries.
+    /// The last entry that the summary covers, and whose ack waits until no older summary is in use.
     pub fn last_held(&self, partition: PartitionId) -> Option<u64> {
         let replica = self.replicas.get(&partition)?;
         replica.long_vectors.last_held(&replica.state)
     }
 
-    /// Says that no server has a lease on a summary whose version is below `index`.
+    /// Says that no server uses a summary whose version is below `index`.
     pub fn release_acks(&mut self, partition: PartitionId, index: u64) {
         if self.replicas.get_mut(&partition).is_some_and(|r| r.long_vectors.release(index)) {
             self.cx.resume_soon();

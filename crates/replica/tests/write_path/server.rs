@@ -144,8 +144,18 @@ impl Server {
                 }
             }));
             self.drain_groups(now, &mut items);
+            self.release_held_acks();
         }
         items
+    }
+
+    /// A node does this once the other servers have a partition's summary. Here none needs it.
+    fn release_held_acks(&mut self) {
+        for (partition, ..) in Vec::from_iter(self.partitions.leaders()) {
+            if let Some(index) = self.partitions.last_held(partition) {
+                self.partitions.release_acks(partition, index);
+            }
+        }
     }
 
     fn drain_groups(&mut self, now: Moment, items: &mut Vec<Item>) {

@@ -5,6 +5,9 @@
 //! request, which rests on no clock. So by then no lease on an older summary is left. That alone is safe.
 //! This file ends a hold sooner, once every holder of a
 //! lease has sent a receipt for a summary that covers the entry.
+//!
+//! An entry that lists an outlier is held too. Where summaries are hints, there are no leases, and the
+//! holders are the servers that are up and prompt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +27,8 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// no lease for this long, while it is much slower to reach than the others. It is then no worse than a dead one.
 const SHUN_SLOW_FOR: Duration = Duration::from_secs(10);
 const LATE_AFTER: Duration = Duration::from_millis(100);
+/// A server that has owed a receipt for a hint this long is not waited for, until it sends one.
+const HINT_OVERDUE_AFTER: Duration = LATE_AFTER.saturating_mul(2);
 
 #[derive(Default)]
 pub struct SummaryGrants {
@@ -50,6 +55,7 @@ struct Resignation {
 }
 
 struct Leadership {
+    is_leased: bool,
     epoch: u64,
     term: u64,
     /// The last read that has confirmed this leader.
@@ -158,8 +164,9 @@ impl SummaryGrants {
             led.resign(cx, id);
         }
         self.resignations.retain(|_, last| cx.now - last.received < SUMMARY_GRANT);
-        for (id, epoch, settled) in cx.partitions.leaders_by_dot() {
+        for (id, epoch, settled, is_leased) in cx.partitions.leaders() {
             let led = self.led.entry(id).or_insert_with(|| Leadership {
+                is_leased,
                 epoch,
                 confirmed: None,
                 began: cx.groups.status(id).map_or(u64::MAX, |status| status.applied),
@@ -174,7 +181,7 @@ impl SummaryGrants {
             if let Some(last) = last.filter(|last| Some(last.term) == led.term.checked_sub(1)) {
                 led.inherited = Some(last.holders);
             }
-            if led.began <= trellis_consensus::FIRST_ENTRY {
+            if !is_leased || led.began <= trellis_consensus::FIRST_ENTRY {
                 led.sure_at = Moment::ZERO;
             } else if settled >= led.began {
                 led.sure_at = led.sure_at.min(cx.now + SUMMARY_GRANT);
@@ -190,14 +197,7 @@ impl SummaryGrants {
         known: Option<SummaryTag>,
     ) -> Option<SummaryAnswer> {
         let to = asked.server;
-        let led = self.led.get_mut(&id).filter(|_| cx.has_lease(id))?;
-        let was_late = led.late_at.get(&to).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
-        // A server that loses packets is seldom delayed, but its receipts keep stalling. If it has
-        // replicas, their groups are about to do without it, so no write need be late first.
-        let is_lossy = cx.groups.keeps_spiking(to) && (was_late || cx.metadata.replicas_on(to) > 0);
-        if is_lossy || was_late && cx.messenger.relay_routes.delayed.contains(&to) {
-            return None;
-        }
+        let led = self.led.get_mut(&id).filter(|led| cx.has_lease(id) && !led.shuns(cx, to))?;
         let summary = cx.partitions.summary(id)?;
         let holder = led.holders.entry(to).or_default();
         (holder.asked, holder.until) = (Some(asked), cx.now + SUMMARY_GRANT);
@@ -206,11 +206,21 @@ impl SummaryGrants {
 }
 
 impl Leadership {
+    /// Whether a server is too slow for writes to wait for it.
+    fn shuns(&self, cx: &MemberContext, server: ServerId) -> bool {
+        let was_late = self.late_at.get(&server).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
+        // A server that loses packets is seldom delayed, but its receipts keep stalling. If it has
+        // replicas, their groups are about to do without it, so no write need be late first.
+        cx.groups.keeps_spiking(server) && (was_late || cx.metadata.replicas_on(server) > 0)
+            || was_late && cx.messenger.relay_routes.delayed.contains(&server)
+    }
+
     /// Tells the next leader, which is one of the voters, whom it must wait for.
     fn resign(mut self, cx: &mut MemberContext, id: PartitionId) {
         self.review_holders(cx);
         // A replica may stop taking writes and begin again within one term.
-        if cx.groups.leading_term(id) == Some(self.term) || !self.knows_every_holder(cx) {
+        let still_leads = cx.groups.leading_term(id) == Some(self.term);
+        if !self.is_leased || still_leads || !self.knows_every_holder(cx) {
             return;
         }
         for voter in cx.metadata.voters(id).to_vec() {
@@ -228,6 +238,12 @@ impl Leadership {
     }
 
     fn review_holders(&mut self, cx: &MemberContext) {
+        if !self.is_leased {
+            let mut old = std::mem::take(&mut self.holders);
+            let prompt = cx.liveness.live_peers().filter(|&server| !self.shuns(cx, server));
+            self.holders = prompt.map(|id| (id, old.remove(&id).unwrap_or_default())).collect();
+            return;
+        }
         if cx.now >= self.sure_at {
             return self.holders.retain(|_, holder| cx.now < holder.until);
         }
@@ -243,7 +259,9 @@ impl Leadership {
         let (held, summary) = (cx.partitions.last_held(id)?, cx.partitions.summary(id)?);
         self.review_holders(cx);
         if self.knows_every_holder(cx) {
-            let known = self.holders.values().map(|holder| holder.version).fold(held, u64::min);
+            let is_awaited = |holder: &&Holder| self.is_leased || !holder.is_overdue(cx.now);
+            let awaited = self.holders.values().filter(is_awaited);
+            let known = awaited.map(|holder| holder.version).fold(held, u64::min);
             cx.partitions.release_acks(id, known);
         }
         let tell = |(&server, holder): (&ServerId, &mut Holder)| {
@@ -255,6 +273,7 @@ impl Leadership {
                 let answer = SummaryAnswer::new(id, &summary, None);
                 let answers = vec![SummaryAnswer { wants_receipt: true, ..answer }];
                 let news = match holder.asked {
+                    _ if !self.is_leased => SummaryMessage::Changed(id),
                     Some(asked) => SummaryMessage::Answer { asked, answers },
                     None => SummaryMessage::Revoke(id, SummaryTag::of(&summary)),
                 };
@@ -267,6 +286,10 @@ impl Leadership {
 }
 
 impl Holder {
+    fn is_overdue(&self, now: Moment) -> bool {
+        self.owes_since.is_some_and(|since| now - since >= HINT_OVERDUE_AFTER)
+    }
+
     fn tell_at(&self) -> Moment {
         self.told_at + if self.owes_since.is_some() { TELL_AGAIN_AFTER } else { TELL_EVERY }
     }

@@ -7,7 +7,8 @@
 //! neither is *unlisted*: a search must go to a server that has one, or be partial.
 //!
 //! Under other metrics a summary is a **hint**, and an old one is better than none. Hints are
-//! [saved](saved), and are asked for only when a leader's heartbeat shows that they differ.
+//! [saved](saved), and are asked for only when the leader says, or its heartbeat shows, that they differ.
+//! A write that adds to one waits for the other servers' receipts.
 
 mod grants;
 mod lease_ends;
@@ -278,7 +279,10 @@ impl Summaries {
             let summary = fetched.or_else(|| cx.partitions.summary(id).filter(|_| is_loaded))?;
             known.is_none_or(|known| known.version < summary.version).then_some(summary)
         };
-        Some(SummaryAnswer::new(id, &cx.partitions.led_summary(id).or_else(second_hand)?, known))
+        let led = cx.partitions.led_summary(id);
+        let wants_receipt = led.is_some();
+        let answer = SummaryAnswer::new(id, &led.or_else(second_hand)?, known);
+        Some(SummaryAnswer { wants_receipt, ..answer })
     }
 
     fn accept(

@@ -63,7 +63,8 @@ impl Replicas {
         }
         // Files that were set aside take their room a little longer, and linked ones need none.
         let awaits_room = self.emptied.contains(&id) && cx.config.shared_dir.is_none();
-        if awaits_room && lacking_bytes >= free_bytes {
+        let for_the_log_bytes = free_bytes.min(cx.config.reserved_disk_bytes) / 4;
+        if awaits_room && lacking_bytes >= free_bytes - for_the_log_bytes {
             if self.retry_at.get(&id).is_none_or(|&at| cx.now >= at) {
                 self.try_again_later(cx, id, &"the disk has no room for it");
             }

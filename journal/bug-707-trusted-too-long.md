@@ -15,7 +15,11 @@ The cached gRPC channels are dropped at each revocation. Those of a backup or an
 **The Helm chart's pods shared one certificate.** No server can revoke that for one holder: it is all that a joiner needs, so the drained machine cannot be told from a new one.
 With the value `certificates`, which the guide now sets, each pod has its own, and mounts no other's key.
 
-*Left:* certificates that an operator still shares; those of servers drained before format 8; and a server's earlier ones. A server that was drained while it was down cannot be told so.
+**A joiner with a member's key is refused,** and the chart requires `certificates`. A join request may never gain a field, so the certificate follows it, where older builds do not look. The joiner is
+taken at its word, since one that would lie has a server's rights already. Servers on one host may share a key, and a member that has lost its disk is always taken back, so that a cluster which shares one can still heal.
+Stopping members that share a key was not chosen: an upgrade would then take such a cluster down. The test is `a_joiner_on_another_host_is_refused_until_it_has_a_key_of_its_own`.
+
+*Left:* keys that members shared before, or were given later, or with which two joined at once; those of servers drained before format 8; and a server's earlier ones. A server that was drained while it was down cannot be told so.
 
 **`LocalClient`** now starts its servers with `--tls`, which makes a private key and certificates in their directory. A key alone would not do: without TLS, anyone may speak as a server.
 A directory from before is secured at its next start, and each start renews the certificate. *Cost:* other programs need the key and `ca.pem`.

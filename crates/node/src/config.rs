@@ -18,6 +18,8 @@ pub struct Config {
     pub volume_in_format_8: Option<u64>,
     /// What the metadata is to record. It is not in `server`, which older builds must be able to read.
     pub certificate: Option<Arc<[u8]>>,
+    /// Whether two servers on different hosts have one private key. Only the host can read certificates.
+    pub share_a_key: fn(&ServerMetadata, &ServerMetadata) -> bool,
     /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
     /// Whether this is its cluster's only server. It then restarts without waiting for any other, and
@@ -86,6 +88,7 @@ impl Config {
             volume: 0,
             volume_in_format_8: None,
             certificate: None,
+            share_a_key: |_, _| false,
             join: Vec::new(),
             alone: false,
             cluster: None,

@@ -279,7 +279,10 @@ impl Joiner {
             self.join_request_at = now + JOIN_REQUEST_EVERY;
             let server = &self.config.server;
             let request = |cookie| Envelope::JoinRequest { server: server.clone(), cookie };
-            outputs.extend(self.listed.iter().map(|to| request(cookie).send_to(to.clone())));
+            let certificate = self.config.certificate.as_deref().unwrap_or_default();
+            outputs.extend(
+                self.listed.iter().map(|to| request(cookie).send_with(certificate, to.clone())),
+            );
             self.is_probing |= now >= self.found_at;
             if self.is_probing && self.found_at != Moment::NEVER {
                 let probe = |name: &Endpoint| {

@@ -26,7 +26,7 @@ use crate::{Channel, Config, Output};
 
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
-    /// From a server that belongs to no cluster, or has forgotten which.
+    /// From a server that belongs to no cluster, or has forgotten which. Its certificate follows, if it has one.
     JoinRequest { server: ServerMetadata, cookie: Option<u64> },
     /// The answer to a new server's first join request. By asking again with the cookie, the server
     /// shows that it can be reached, so a wrong address or stray bytes never become a member.
@@ -84,7 +84,13 @@ impl Format for Envelope {
 
 impl Envelope {
     pub fn send_to(&self, to: Endpoint) -> Output {
-        Output::Send { to, channel: Channel::Control, message: encode(self), is_urgent: false }
+        self.send_with(&[], to)
+    }
+
+    /// Sends the envelope with bytes after it, which a build that expects none ignores.
+    pub fn send_with(&self, rest: &[u8], to: Endpoint) -> Output {
+        let message = [&encode(self), rest].concat().into();
+        Output::Send { to, channel: Channel::Control, message, is_urgent: false }
     }
 }
 

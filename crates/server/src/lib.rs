@@ -123,6 +123,7 @@ fn start(
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),
         certificate: transport.certificate(),
+        share_a_key: revocation::share_a_key,
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();

@@ -45,12 +45,25 @@ pub fn handle_join_request(
             Some(id) => Envelope::WelcomeAs(id, cx.metadata.clone()),
             None => return,
         },
+        None if let Some(holder) = holder_of_key(cx, &server) => Envelope::Refused(format!(
+            "it has the private key of {holder}, so no drain could revoke that; give it its own, by `trellis certs`"
+        )),
         None if cookie == Some(right_cookie) => {
             return changes.propose_unasked(cx, MetadataCommand::Admit(server));
         }
         None => Envelope::Cookie(right_cookie),
     };
     cx.outputs.push(answer.send_to(server.endpoint));
+}
+
+/// The address of a member that has the joiner's key. This server may not have recorded its own yet.
+fn holder_of_key(cx: &MemberContext, joiner: &ServerMetadata) -> Option<Endpoint> {
+    let own =
+        ServerMetadata { certificate: cx.config.certificate.clone(), ..cx.config.server.clone() };
+    let mut members = cx.metadata.servers.values().chain([&own]);
+    members
+        .find(|member| (cx.config.share_a_key)(member, joiner))
+        .map(|member| member.endpoint.clone())
 }
 
 /// The id for an empty server at the address that the metadata has for `listed`. If that server has

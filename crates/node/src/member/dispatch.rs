@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use trellis_cluster::memory::Room;
-use trellis_cluster::{METADATA_GROUP, Metadata};
+use trellis_cluster::{METADATA_GROUP, Metadata, ServerMetadata};
 use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Moment, ServerId};
@@ -82,6 +82,8 @@ impl Member {
                 if self.cx.lone_wait.hear_joiner(&server.endpoint) {
                     self.witnesses.require(&mut self.cx);
                 }
+                let certificate = (!bytes.is_empty()).then(|| bytes.into());
+                let server = ServerMetadata { certificate, ..server };
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
             Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, is_direct),

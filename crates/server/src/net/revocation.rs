@@ -59,6 +59,13 @@ async fn keys_to_revoke(
     metadata.removed.iter().filter_map(unshared_key).collect()
 }
 
+/// Whether a joiner must be refused for having a member's key. Whoever has a host has all of its keys anyway.
+pub fn share_a_key(one: &ServerMetadata, other: &ServerMetadata) -> bool {
+    let both = certificate_of(one).zip(certificate_of(other));
+    host_of(&one.endpoint) != host_of(&other.endpoint)
+        && both.is_some_and(|(one, other)| one.key() == other.key())
+}
+
 fn certificate_of(server: &ServerMetadata) -> Option<Certificate> {
     Certificate::parse(server.certificate.as_ref()?)
 }

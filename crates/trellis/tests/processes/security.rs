@@ -237,6 +237,32 @@ fn a_drained_servers_certificate_is_revoked_unless_others_have_it() {
     eventually("it is revoked after a restart", || status(&cluster, &own) == 401);
 }
 
+#[test]
+fn a_joiner_on_another_host_is_refused_until_it_has_a_key_of_its_own() {
+    let cluster = Cluster::up_secured(1);
+    let mut ports = trellis_local::Ports::default();
+    let port = ports.consecutive(None, 1).unwrap()[0];
+    let join = |identity: &str| {
+        let mut command = trellis(["serve", "--memory=256MiB", "--threads=1", "--data=joiner"]);
+        command.args(["--keys=keys", "--tls", identity, "--join", cluster.servers()[0].address()]);
+        command
+            .args([format!("--listen=127.0.0.1:{port}"), format!("--advertise=localhost:{port}")]);
+        let log = fs::File::create(cluster.path("joiner.log")).unwrap();
+        KillOnDrop(command.current_dir(cluster.path("")).stderr(log).spawn().unwrap())
+    };
+    let is_member =
+        || http(tls(&cluster, None), "GET /v1/cluster", own_key(&cluster)).contains("localhost");
+    let joiner = join("certs/127.0.0.1");
+    eventually("it is told why it cannot join", || {
+        assert!(!is_member());
+        fs::read_to_string(cluster.path("joiner.log")).unwrap().contains("has the private key of")
+    });
+    drop(joiner);
+    succeed(trellis(["certs", "localhost", "--dir"]).arg(cluster.path("certs")));
+    let _joiner = join("certs/localhost");
+    eventually("it has joined", is_member);
+}
+
 #[tokio::test]
 async fn a_running_client_follows_a_change_of_authority() {
     let mut cluster = Cluster::up_secured(1);

@@ -171,6 +171,15 @@ impl Drop for SetOnDrop<'_> {
     }
 }
 
+/// A process that ends even if the test panics.
+pub struct KillOnDrop(pub std::process::Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 /// Polls until `what` has happened.
 #[track_caller]
 pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {

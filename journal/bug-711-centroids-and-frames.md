@@ -30,3 +30,10 @@ The first two have many rows that the rotation rounds to one point, and which pr
 | Random noise | The same input must give the same plan, so its seed would be known. |
 
 So the bug has not been shown to be unavoidable. `known_issue_711_no_centroid_is_a_point_that_was_imported_twice` is expected to fail.
+
+## A second look, by reading only
+
+A generation after deletes is the one sound way that is known, and it is not small. A centroid decides homes, so it changes only by retiring its cell and writing the cell's vectors again.
+A plan samples 64 rows for each cell of about 1,750, and does not record which. If it did, deleting 1% of the rows would still taint about half of the cells (1 − 0.99^64), and so rewrite half of the
+collection within `--erase-within-s`. Generations also wait for every server, whereas erasure must not. A whole fix must besides blank the centroids of retired cells, which routers keep, and renew
+those of the groups above them. A part of that would cost the rewrites and still leave the leak, so nothing was changed.

@@ -116,3 +116,5 @@ def test_an_import_takes_another_collections_settings_and_names_its_metric(
     assert "metric: l2" in run("unlike")
     assert "metric: cosine" in run("alike", "--like=model", "--datatype=f16")
     assert settings("alike") == [8, "cosine", "f16", "string", {"price": "float"}]
+    for name in ["model", "unlike", "alike"]:
+        client.collection(name).drop()

@@ -47,3 +47,10 @@ def test_so_do_rows_with_only_some_of_the_columns(load, target, ids, rows):
 def test_a_null_in_a_column_removes_its_member_with_no_flag(load, target, ids, rows):
     load(rows(price=[None, 3], seller=[{"id": 8}, None]), "--append", "--payload")
     assert target.get(ids).payloads == [{"seller": {"id": 8}}, {"price": 3}]
+
+
+def test_payloads_that_no_one_reply_holds_are_checked(client, load, target, tmp_path):
+    points = client.create(target.name, dim=1)
+    points.upsert(range(200), np.zeros((200, 1)), [{"text": "x" * 60_000}] * 200)
+    np.save(tmp_path / "rows.npy", np.ones((200, 1)))
+    assert "would lose `text`" in load(tmp_path / "rows.npy", "--append", "--first-id=0", status=1)

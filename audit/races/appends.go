@@ -36,8 +36,9 @@ func (t track) raceAppend(firstID int) (contested int) {
 	}
 	ended := make(chan error, 1)
 	go func() {
+		// Without --drop-payloads it would first get every id, and the relay might go deaf before any row.
 		_, err := t.Binary.Run(time.Minute, "import", "--url", scheme+"://"+link.Addr().String(), "--behind-proxy",
-			"--collection", t.name, "--append", "--first-id", fmt.Sprint(firstID), file)
+			"--collection", t.name, "--append", "--drop-payloads", "--first-id", fmt.Sprint(firstID), file)
 		ended <- err
 	}()
 

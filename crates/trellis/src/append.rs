@@ -25,7 +25,7 @@ const PACE_INTERVAL: Duration = Duration::from_millis(500);
 /// A search is slow from this bucket of a server's `latency_counts` on, which is over 8 ms.
 const FIRST_SLOW_BUCKET: usize = 13;
 /// How long a batch may go without any of its points being saved.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// With `merges`, a point keeps the members of its payload that its row lacks.
 pub async fn append(

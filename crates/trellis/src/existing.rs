@@ -11,7 +11,7 @@ use trellis_client::{
 use trellis_vector::Space;
 
 /// Few enough that the largest payloads fit in one reply.
-pub const IDS_PER_GET: usize = 100;
+const IDS_PER_GET: usize = 100;
 
 pub async fn check_fillable(
     client: &Client,

@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, TryStreamExt, stream};
@@ -15,17 +15,15 @@ use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
 use trellis_api::proto::ExportRun;
-use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, Part, StoredPoint};
+use trellis_client::{Access, Client, Collection, Error, Id, IdPage, Part};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::interruption::interruption;
 use crate::output::print;
+use crate::reads::{get, insist};
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
-/// After a get as quick as this, one of twice the size is still well within its time limit.
-const QUICK_GET: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing. \
     If some were rescued from a damaged replica, deleted or overwritten points may be back.";
 const MAY_LACK_WRITES: &str =
@@ -60,7 +58,7 @@ pub struct Args {
 pub async fn run(mut args: Args) -> Result<()> {
     let client = Client::connect(&args.access).await?;
     let began = Instant::now();
-    let collection = insist(&args, || client.collection(&args.collection))
+    let collection = insist(args.patience_s, || client.collection(&args.collection))
         .await
         .context("nothing was exported")?;
     // An alias might be switched away and back, which the check at the end would miss.
@@ -129,7 +127,7 @@ async fn copy(
     list(client, args, Id::Integer(0), &is_partial).await?;
     // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
     // rows came from the new one.
-    let id_now = insist(args, || client.collection(&args.collection)).await?.id;
+    let id_now = insist(args.patience_s, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
     let cluster = client.cluster_id().unwrap_or_default();
     let (source, name) =
@@ -154,7 +152,7 @@ async fn copy_points(
     let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
     // The listing at the export's end tells whether a partition has been lost.
     let read = async |ids| Ok(client.get_surviving(&args.collection, ids).await?.points);
-    let batches = batches.map_ok(|ids| get(&read, args, ids, &ids_per_get));
+    let batches = batches.map_ok(|ids| get(&read, args.patience_s, ids, &ids_per_get));
     let mut batches = pin!(batches.try_buffered(args.parallel as usize));
     let progress = ProgressBar::new(collection.count);
     while let Some(points) = batches.try_next().await? {
@@ -165,43 +163,6 @@ async fn copy_points(
         points.into_iter().try_for_each(|point| export.push(point))?;
     }
     Ok(Some(progress.position()))
-}
-
-/// Gets points, fewer at a time from now on if their payloads make a reply too large. Any other
-/// failure may be due to a slow link, so it too makes the gets smaller, until they prove quick.
-async fn get(
-    read: &impl AsyncFn(Vec<Id>) -> Result<Vec<StoredPoint>, Error>,
-    args: &Args,
-    ids: Vec<Id>,
-    ids_per_get: &Cell<usize>,
-) -> Result<Vec<StoredPoint>, Error> {
-    let (mut points, mut rest, link_carries) = (Vec::new(), &ids[..], Cell::new(ids.len()));
-    while !rest.is_empty() {
-        let get_some = async || {
-            let part = &rest[..rest.len().min(ids_per_get.get()).min(link_carries.get())];
-            let began = Instant::now();
-            match read(part.to_vec()).await {
-                Ok(found) => {
-                    if began.elapsed() < QUICK_GET {
-                        link_carries.set(2 * part.len());
-                    }
-                    Ok((found, part.len()))
-                }
-                Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
-                    ids_per_get.set(ids_per_get.get().min(part.len() / 2));
-                    Ok((Vec::new(), 0))
-                }
-                Err(error) => {
-                    link_carries.set(part.len().div_ceil(4));
-                    Err(error)
-                }
-            }
-        };
-        let (found, asked) = insist(args, get_some).await?;
-        points.extend(found);
-        rest = &rest[asked..];
-    }
-    Ok(points)
 }
 
 fn ids(
@@ -232,49 +193,14 @@ async fn list(
     is_partial: &Cell<bool>,
 ) -> Result<IdPage, Error> {
     let page = match args.allow_partial {
-        true => insist(args, || client.list_surviving_ids(&args.collection, from.clone())).await?,
-        false => insist(args, || client.list_ids(&args.collection, from.clone())).await?,
+        true => {
+            insist(args.patience_s, || client.list_surviving_ids(&args.collection, from.clone()))
+                .await?
+        }
+        false => {
+            insist(args.patience_s, || client.list_ids(&args.collection, from.clone())).await?
+        }
     };
     is_partial.set(is_partial.get() || page.partial());
     Ok(page)
-}
-
-/// Retries a read for up to `--patience-s` seconds, unless the request itself is at fault.
-async fn insist<T, F>(args: &Args, read: impl Fn() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let began = Instant::now();
-    loop {
-        match read().await {
-            Err(e) if !e.code.blames_request() && began.elapsed().as_secs() < args.patience_s => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            result => return result,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use clap::{Args as _, Command, FromArgMatches};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn gets_grow_again_after_an_outage() {
-        let words = ["export", "--collection", "c", "out.parquet"];
-        let matches = Args::augment_args(Command::new("export")).get_matches_from(words);
-        let args = Args::from_arg_matches(&matches).unwrap();
-        let sizes = RefCell::new(Vec::new());
-        let read = async |ids: Vec<Id>| {
-            sizes.borrow_mut().push(ids.len());
-            let is_down = sizes.borrow().len() <= 2;
-            if is_down { Err(Error::new(ErrorCode::Unavailable, "down")) } else { Ok(Vec::new()) }
-        };
-        get(&read, &args, (0..16).map(Id::Integer).collect(), &Cell::new(16)).await.unwrap();
-        assert_eq!(sizes.into_inner(), [16, 4, 1, 2, 4, 8, 1]);
-    }
 }

@@ -13,6 +13,7 @@ mod init;
 mod interruption;
 mod old_payloads;
 mod output;
+mod reads;
 mod secrets;
 mod serve;
 mod settings;

@@ -1,5 +1,6 @@
 //! What an import into a collection that exists does to the payloads of the points that it overwrites.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,12 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use trellis::files::GoodRows;
+use trellis_api::limits::MAX_BATCH;
 use trellis_client::{Client, Collection, Id, Point, RowSource};
 use trellis_types::format::FormatVersion;
 use trellis_types::json_text;
 
-use crate::append::batches;
-use crate::existing::IDS_PER_GET;
+use crate::append::{PATIENCE, batches};
+use crate::reads::get;
 
 const GETS_AT_ONCE: usize = 4;
 const ADVICE: &str = "give --keep-payloads or --drop-payloads";
@@ -55,21 +57,20 @@ impl OldPayloads {
         };
         let progress = progress();
         progress.set_length(rows.len());
+        let ids_per_get = Cell::new(MAX_BATCH);
+        let read = async |ids| client.get_ids(&collection.name, ids).await;
         let check = async |batch: Vec<Point>| {
             let given =
                 BTreeMap::from_iter(batch.iter().map(|row| (row.id().to_string(), row.payload())));
-            for some in batch.chunks(IDS_PER_GET) {
-                let stored = client.get_ids(&collection.name, some.iter().map(Point::id)).await;
-                for point in
-                    stored.with_context(|| format!("cannot look for payloads; {ADVICE}"))?
-                {
-                    let id = Id::of(point.id, point.string_id.clone()).to_string();
-                    let row = given.get(&id).copied().unwrap_or_default();
-                    if let Some(member) = first_lost(point.payload(), row, "", &columns) {
-                        bail!(
-                            "nothing was imported, since id {id:.80} would lose `{member}` of its payload; {ADVICE}"
-                        );
-                    }
+            let ids = batch.iter().map(Point::id).collect();
+            let stored = get(&read, PATIENCE.as_secs(), ids, &ids_per_get).await;
+            for point in stored.with_context(|| format!("cannot look for payloads; {ADVICE}"))? {
+                let id = Id::of(point.id, point.string_id.clone()).to_string();
+                let row = given.get(&id).copied().unwrap_or_default();
+                if let Some(member) = first_lost(point.payload(), row, "", &columns) {
+                    bail!(
+                        "nothing was imported, since id {id:.80} would lose `{member}` of its payload; {ADVICE}"
+                    );
                 }
             }
             progress.inc(batch.len() as u64);

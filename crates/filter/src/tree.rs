@@ -125,10 +125,55 @@ impl<'a> Iterator for Conditions<'a> {
     }
 }
 
+const MAX_SHAPE_BYTES: usize = 200;
+
+fn write_shape(conditions: Conditions, shape: &mut String) {
+    for (at, (test, beneath)) in conditions.enumerate() {
+        if shape.len() > MAX_SHAPE_BYTES {
+            return;
+        }
+        let (kind, path) = match test {
+            Test::All => ("all", ""),
+            Test::AtLeast(_) => ("some", ""),
+            Test::NoneOf => ("none", ""),
+            Test::HasId(_) | Test::KeyWithin(..) => ("has_id", ""),
+            Test::Nested(path) => ("nested", &**path),
+            Test::In(path, _) | Test::InOrCompound(path, _) => ("value", &**path),
+            Test::InGroups(path, _) => ("group", &**path),
+            Test::Count(path, _) => ("count", &**path),
+            Test::HasValue(path) => ("has_value", &**path),
+            Test::IsNull(path) => ("is_null", &**path),
+            Test::Text(path, _) => ("text", &**path),
+        };
+        shape.extend([if at > 0 { ", " } else { "" }, kind]);
+        if !path.is_empty() {
+            // A field's name may have characters that would command a terminal.
+            let name = path.trim_start_matches('.').escape_debug().take(MAX_SHAPE_BYTES);
+            shape.extend(['('].into_iter().chain(name).chain([')']));
+        }
+        if !beneath.0.is_empty() {
+            shape.push('(');
+            write_shape(beneath, shape);
+            shape.push(')');
+        }
+    }
+}
+
 impl Filter {
     #[inline]
     pub fn root(&self) -> Condition<'_> {
         (&Test::All, Conditions(&self.nodes))
+    }
+
+    /// Its conditions' kinds and fields, with no values or ids, for a log. A long one is cut short.
+    pub fn shape(&self) -> String {
+        let mut shape = String::new();
+        write_shape(self.root().1, &mut shape);
+        if shape.len() > MAX_SHAPE_BYTES {
+            shape.truncate(shape.floor_char_boundary(MAX_SHAPE_BYTES));
+            shape.push_str("...");
+        }
+        shape
     }
 
     pub fn tests(&self) -> impl ExactSizeIterator<Item = &Test> {

@@ -9,9 +9,9 @@ use trellis_client::{Access, Client, SearchParts, SlowLog, SlowSearch, Stall};
 
 use crate::output::{print, table};
 
-const SEARCH_HEADER: &str = "ENDED SERVER OUTCOME MOSTLY MS QUEUE GATE WALK DISK HANDOFF";
+const SEARCH_HEADER: &str =
+    "ENDED SERVER COLLECTION FILTER OUTCOME MOSTLY K MS QUEUE GATE WALK DISK HANDOFF";
 const STALL_HEADER: &str = "ENDED SERVER THREAD CAUSE MS";
-const TEXT_COLUMNS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,7 +68,8 @@ fn section(
     rows.truncate(limit);
     rows.sort_by_key(|&(end_us, ..)| end_us);
     let shown = rows.len();
-    let table = table(header, TEXT_COLUMNS, rows.into_iter().map(|(.., row)| row));
+    let text_columns = header.split(' ').take_while(|&name| name != "K" && name != "MS").count();
+    let table = table(header, text_columns, rows.into_iter().map(|(.., row)| row));
     format!("{title}: the longest {shown} of {logged}. Times of day are UTC.\n{table}")
 }
 
@@ -78,8 +79,9 @@ fn search_row(search: &SlowSearch) -> Vec<String> {
         Some((part, Some(server), _)) => format!("{part} on {server}"),
         _ => "handoff".to_owned(),
     };
-    let mut row =
-        vec![time_of_day(span.end_us), span.server.to_string(), span.outcome.clone(), mostly];
+    let mut row = vec![time_of_day(span.end_us), span.server.to_string()];
+    row.extend([&span.collection, &span.filter, &span.outcome].map(String::clone));
+    row.extend([mostly, span.k.to_string()]);
     let sum = |name| parts.iter().filter(|(part, ..)| *part == name).map(|(.., ms)| ms).sum();
     let sums = SearchParts::default().named().map(|(name, _)| sum(name));
     row.extend([span.ms()].into_iter().chain(sums).map(|ms| format!("{ms:.1}")));

@@ -218,13 +218,13 @@ impl Driver {
         let joined = self.joined.as_mut().filter(|(_, links, _)| !links.are_closed());
         match (event, joined.map(|(engine, _, spans)| (engine, spans))) {
             (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
-                let is_for_client = !request.is_shadow;
+                let asked = (!request.is_shadow).then(|| (&request).into());
                 let handle = &self.shared.handle;
                 let reply = handle.observe_recall(&mut request, reply, (view, now), &self.searcher);
                 let ticket = engine.search(request, arrived);
                 self.answers.insert(ticket, reply);
-                if is_for_client {
-                    spans.begin_search(ticket, mark);
+                if let Some(asked) = asked {
+                    spans.begin_search(ticket, asked, mark);
                 }
             }
             (SearcherEvent::Message(message), Some((engine, spans))) => {
@@ -310,7 +310,10 @@ impl Driver {
                     self.reader.request(record, since, (id, first));
                 }
                 Output::Answer { ticket, result } => {
-                    spans.answer(ticket, &result, mark());
+                    let name_of = |id| {
+                        Some(self.shared.handle.metadata().ok()?.collections.get(&id)?.name.clone())
+                    };
+                    spans.answer(ticket, &result, mark(), name_of);
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
             }

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trellis_api::{SearchParts, Span};
-use trellis_search::{Answer, SearchError, SearchTicket, ThreadId};
-use trellis_types::Moment;
+use trellis_filter::Filter;
+use trellis_search::{Answer, EngineRequest, SearchError, SearchTicket, ThreadId};
+use trellis_types::{CollectionId, Moment};
 
 use crate::reports::slow_log::SlowLogger;
 
@@ -56,8 +57,22 @@ pub struct Mark {
     pub gated: Duration,
 }
 
+/// What the log shows of a search's request.
+pub struct Asked {
+    collection: CollectionId,
+    k: usize,
+    filter: Option<Arc<Filter>>,
+}
+
+impl From<&EngineRequest> for Asked {
+    fn from(request: &EngineRequest) -> Self {
+        Self { collection: request.collection, k: request.k, filter: request.filter.clone() }
+    }
+}
+
 struct OpenSpan {
-    is_coordinator: bool,
+    /// Only the coordinator has this.
+    asked: Option<Asked>,
     part: Part,
     since: Mark,
     times: PartTimes,
@@ -96,23 +111,24 @@ impl Spans {
     }
 
     /// Begins the span of a search that this thread coordinates, as it is queued.
-    pub fn begin_search(&mut self, ticket: SearchTicket, arrived: Mark) {
-        self.begin(ticket, true, arrived);
+    pub fn begin_search(&mut self, ticket: SearchTicket, asked: Asked, arrived: Mark) {
+        self.begin(ticket, Some(asked), arrived);
     }
 
     /// The same for a baton's visit. On the baton's coordinator, that is part of the search's span.
     pub fn begin_visit(&mut self, ticket: SearchTicket, of: ThreadId, arrived: Mark) {
         if of != self.me || self.open.contains_key(&ticket) {
-            self.begin(ticket, false, arrived).switch(Part::Queue, arrived);
+            self.begin(ticket, None, arrived).switch(Part::Queue, arrived);
         }
     }
 
-    fn begin(&mut self, ticket: SearchTicket, is_coordinator: bool, since: Mark) -> &mut OpenSpan {
+    fn begin(&mut self, ticket: SearchTicket, asked: Option<Asked>, since: Mark) -> &mut OpenSpan {
         if since.at >= self.forget_at {
             self.forget_at = since.at + FORGET_AFTER;
-            self.open.retain(|_, old| old.is_coordinator || since.at - old.since.at < FORGET_AFTER);
+            self.open
+                .retain(|_, old| old.asked.is_some() || since.at - old.since.at < FORGET_AFTER);
         }
-        let span = OpenSpan { is_coordinator, part: Part::Queue, since, times: Default::default() };
+        let span = OpenSpan { asked, part: Part::Queue, since, times: Default::default() };
         self.open.entry(ticket).or_insert(span)
     }
 
@@ -126,9 +142,9 @@ impl Spans {
 
     /// Records that a search's baton, or its results, have left for another thread.
     pub fn depart(&mut self, ticket: SearchTicket, now: Mark) {
-        if self.open.get(&ticket).is_some_and(|span| span.is_coordinator) {
+        if self.open.get(&ticket).is_some_and(|span| span.asked.is_some()) {
             self.switch(ticket, Part::HandOff, || now);
-        } else if let Some((took, times)) = self.end(ticket, now)
+        } else if let Some((took, OpenSpan { times, .. })) = self.end(ticket, now)
             && took >= SLOW_VISIT
         {
             self.log.log_visit(took, |end_us| self.entry(ticket, times, "", end_us));
@@ -140,8 +156,11 @@ impl Spans {
         ticket: SearchTicket,
         result: &Result<Answer, SearchError>,
         now: Mark,
+        name_of: impl FnOnce(CollectionId) -> Option<String>,
     ) {
-        let Some((took, times)) = self.end(ticket, now) else { return };
+        let Some((took, OpenSpan { times, asked: Some(asked), .. })) = self.end(ticket, now) else {
+            return;
+        };
         let failure = match result {
             Ok(answer) => answer.partial.then_some("partial"),
             Err(SearchError::Overloaded) => Some("overloaded"),
@@ -149,16 +168,22 @@ impl Spans {
             Err(SearchError::UnknownCollection) => Some("unknown_collection"),
         };
         if took >= SLOW_SEARCH || failure.is_some() {
-            let entry = |end_us| self.entry(ticket, times, failure.unwrap_or("full"), end_us);
+            let entry = |end_us| Span {
+                collection: name_of(asked.collection)
+                    .unwrap_or_else(|| format!("@{}", asked.collection.0)),
+                k: asked.k as u32,
+                filter: asked.filter.map(|filter| filter.shape()).unwrap_or_default(),
+                ..self.entry(ticket, times, failure.unwrap_or("full"), end_us)
+            };
             self.log.log_search(took, failure.is_some(), entry);
         }
     }
 
-    fn end(&mut self, ticket: SearchTicket, now: Mark) -> Option<(Duration, PartTimes)> {
+    fn end(&mut self, ticket: SearchTicket, now: Mark) -> Option<(Duration, OpenSpan)> {
         let mut span = self.open.remove(&ticket)?;
         span.switch(span.part, now);
         self.totals = self.totals.plus(span.times);
-        Some((span.times.0.iter().sum(), span.times))
+        Some((span.times.0.iter().sum(), span))
     }
 
     fn entry(&self, ticket: SearchTicket, times: PartTimes, outcome: &str, end_us: u64) -> Span {
@@ -169,6 +194,7 @@ impl Spans {
             end_us,
             outcome: outcome.to_owned(),
             parts: Some(times.in_ms()),
+            ..Span::default()
         }
     }
 }
@@ -186,6 +212,10 @@ mod tests {
     fn mark(at_ms: u64, gated_ms: u64) -> Mark {
         let [at, gated] = [at_ms, gated_ms].map(Duration::from_millis);
         Mark { at: Moment::ZERO + at, gated }
+    }
+
+    fn asked() -> Asked {
+        Asked { collection: CollectionId(1), k: 10, filter: None }
     }
 
     fn full() -> Result<Answer, SearchError> {
@@ -209,13 +239,13 @@ mod tests {
     #[test]
     fn a_search_is_charged_for_its_threads_waits_at_the_gate_except_while_its_baton_is_away() {
         let log = logged(|spans, ticket| {
-            spans.begin_search(ticket, mark(100, 50));
+            spans.begin_search(ticket, asked(), mark(100, 50));
             spans.switch(ticket, Part::Walk, || mark(107, 54));
             spans.switch(ticket, Part::Disk, || mark(108, 54));
             spans.depart(ticket, mark(118, 56));
             spans.begin_visit(ticket, ME, mark(138, 66));
             spans.switch(ticket, Part::Walk, || mark(140, 66));
-            spans.answer(ticket, &full(), mark(141, 66));
+            spans.answer(ticket, &full(), mark(141, 66), |_| None);
         });
         assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
         assert!(log.visits.is_empty());
@@ -225,9 +255,9 @@ mod tests {
     fn a_quick_search_is_logged_only_if_it_fails() {
         let log = logged(|spans, ticket| {
             for result in [full(), Err(SearchError::Overloaded)] {
-                spans.begin_search(ticket, mark(0, 0));
+                spans.begin_search(ticket, asked(), mark(0, 0));
                 spans.switch(ticket, Part::Walk, || mark(1, 0));
-                spans.answer(ticket, &result, mark(9, 0));
+                spans.answer(ticket, &result, mark(9, 0), |_| None);
             }
         });
         assert_eq!(Vec::from_iter(log.searches.iter().map(|span| &span.outcome)), ["overloaded"]);

@@ -33,6 +33,17 @@ fn a_slow_search_is_logged_by_its_coordinator_and_its_later_holders_under_one_ti
     let table = slow_log(&[]);
     assert!(table.contains("HANDOFF") && table.contains(" full "), "{table}");
 
+    let secret = json!({"key": "pin\u{1b}", "match": {"value": "secret"}});
+    let mut filtered = search.clone();
+    filtered["filter"] = json!({"must_not": secret});
+    eventually("a filtered search is logged, without its values", || {
+        http.post("c", "search", filtered.clone()).ok();
+        let logs = json(&slow_log(&["--json"]));
+        let asked = |span: &Value| json!([span["collection"], span["k"], span["filter"]]);
+        entries(&logs, "searches")
+            .any(|it| asked(it) == json!(["c", 1000, r"none(value(pin\u{1b}))"]))
+    });
+
     let log = http.get("/v1/slow-log").ok();
     assert_ne!(log["searches"], json!([]));
     assert_eq!(

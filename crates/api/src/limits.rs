@@ -234,10 +234,11 @@ mod tests {
             id: Some("1".into()),
             max_distance: Some(1.0),
             group_by: Some("a".into()),
+            exclude_groups: true,
             route: vec![0].into(),
         };
         let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
-        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 14 * MAX_BATCH);
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 15 * MAX_BATCH);
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());

@@ -43,6 +43,10 @@ pub struct SearchRequest {
     pub max_distance: Option<f32>,
     /// A field of the payloads. Only the nearest point with each of its values is returned.
     pub group_by: Option<String>,
+    /// For a next page of groups: the ids that the filter's outermost `must_not` lists also leave out their groups.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(value_type = Option<bool>, default = false)]
+    pub exclude_groups: bool,
 }
 
 impl SearchRequest {
@@ -70,11 +74,11 @@ impl SearchRequest {
         Self { id: Some(id.into()), ..Self::new(Vec::new()) }
     }
 
-    /// This search, with a filter that also leaves out these ids.
+    /// This search, with a filter that also leaves out these ids, and their groups if it has `group_by`.
     pub fn without(&self, ids: &[Id]) -> Self {
         let (own, ids) = (self.filter.as_deref().unwrap_or(""), serde_json::json!(ids));
         let filter = format!(r#"{{"must":[{own}],"must_not":[{{"has_id":{ids}}}]}}"#);
-        Self { filter: Some(filter), ..self.clone() }
+        Self { filter: Some(filter), exclude_groups: self.group_by.is_some(), ..self.clone() }
     }
 }
 
@@ -113,6 +117,7 @@ impl From<proto::SearchRequest> for SearchRequest {
             id: request.id.map(Id::String),
             max_distance: request.max_distance,
             group_by: request.group_by,
+            exclude_groups: request.exclude_groups,
         }
     }
 }

@@ -58,7 +58,7 @@ impl Client {
 }
 
 impl SearchPages {
-    /// The nearest points that no earlier page had. A full reply with fewer than `k` is the last.
+    /// The nearest points, or groups, that no earlier page had. A full reply with fewer than `k` is the last.
     pub async fn next(&mut self) -> Result<SearchReply> {
         let reply = self.client.search(&self.collection, self.search.without(&self.seen)).await?;
         self.seen.extend(reply.hits.iter().map(|hit| hit.id()));

@@ -94,6 +94,7 @@ impl Client {
             id: request.id.map(|id| id.to_string()),
             max_distance: request.max_distance,
             group_by: request.group_by,
+            exclude_groups: request.exclude_groups,
             ..Default::default()
         };
         // A message that is too large would end the stream, and with it other searches.

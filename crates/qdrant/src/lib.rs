@@ -11,6 +11,7 @@ mod collections;
 mod filter;
 mod groups;
 mod ids;
+mod pages;
 mod query;
 mod reads;
 mod request;

@@ -135,17 +135,18 @@ impl QueryRequest {
 }
 
 /// A request's query, filter and parameters, once the ids in them have been looked up.
+#[derive(Clone)]
 pub struct Search {
     /// Without one, the hits are the first matches in the order of a scroll.
     pub near: Option<Near>,
     pub filter: Filter,
     threshold: Option<f32>,
-    is_exact: bool,
+    pub is_exact: bool,
 }
 
 #[derive(Default)]
 pub struct Hit {
-    distance: f32,
+    pub distance: f32,
     pub score: f32,
     pub point: StoredPoint,
 }
@@ -185,16 +186,18 @@ impl<B: Backend> Points<'_, B> {
         let search = self.search_for(request, form).await?;
         let hits = match mmr {
             Some(mmr) => {
-                Box::pin(self.find_diverse(search, mmr, (limit, count), &selection)).await?
+                let hits = Box::pin(self.find_diverse(search, mmr, (limit, count), &selection));
+                hits.await?.into_iter().skip(offset).collect()
             }
-            None => self.find(search, count, &selection).await?,
+            None if offset == 0 => self.find(search, limit, &selection).await?,
+            None => Box::pin(self.find_later_page(search, offset, limit, &selection)).await?,
         };
         let show = |hit: Hit| self.show(hit.point, Some(hit.score), &selection);
-        let points = hits.into_iter().skip(offset).map(show).collect::<Result<_>>()?;
+        let points = hits.into_iter().map(show).collect::<Result<_>>()?;
         Ok(if form == Form::Query { Answer::Found { points } } else { Answer::Points(points) })
     }
 
-    async fn find(&self, search: Search, k: usize, selection: &Selection) -> Result<Vec<Hit>> {
+    pub async fn find(&self, search: Search, k: usize, selection: &Selection) -> Result<Vec<Hit>> {
         if search.near.is_none() {
             let found = Box::pin(self.first_matches(&search.filter, None, k, selection)).await?;
             return Ok(found.into_iter().map(Hit::unranked).collect());

@@ -33,7 +33,8 @@ pub struct Groups {
     grouping: Grouping,
     limit: usize,
     groups: Vec<Group>,
-    group_of: BTreeMap<GroupKey, usize>,
+    /// Each value that has been seen, and its group unless that is left out.
+    group_of: BTreeMap<GroupKey, Option<u32>>,
     /// As many of those values as a filter may list.
     listed: Vec<Value>,
     members: BTreeMap<PointKey, Member>,
@@ -157,15 +158,27 @@ impl Groups {
                     }
                     self.groups.push(Group { name: value.clone(), state: State::Sought(0) });
                 }
-                self.group_of.insert(key, self.groups.len() - 1);
-                self.listed.extend((self.listed.len() < MAX_VALUES).then_some(value));
+                self.note_value(key, value, Some(self.groups.len() as u32 - 1));
             }
-            own.push(self.group_of[&key]);
+            own.extend(self.group_of[&key].map(|group| group as usize));
         }
         own.sort_unstable();
         own.dedup();
         own.shrink_to_fit();
         own
+    }
+
+    /// Leaves out the groups of a point, such as a hit of an earlier page. It must come before any round.
+    pub fn leave_out(&mut self, stored: &[u8]) {
+        for (key, value) in self.grouping.by.values(stored) {
+            self.note_value(key, value, None);
+        }
+    }
+
+    fn note_value(&mut self, key: GroupKey, value: Value, group: Option<u32>) {
+        if self.group_of.insert(key, group).is_none() && self.listed.len() < MAX_VALUES {
+            self.listed.push(value);
+        }
     }
 
     /// Says that the round has offered every point that its filter admits.

@@ -25,6 +25,8 @@ pub struct Query {
     /// Points that are farther are left out.
     pub max_distance: f32,
     pub grouping: Option<Grouping>,
+    /// Whether the ids that the filter's outermost `must_not` lists also leave out their groups.
+    pub excludes_groups: bool,
     pub selection: Selection,
     /// Fixes how many candidates the walk keeps.
     pub beam: Option<u32>,
@@ -37,6 +39,7 @@ pub struct Query {
 }
 
 /// What the hits are to be nearest to.
+#[derive(Clone)]
 pub enum Near {
     Vector(Vec<f32>),
     /// A stored point, which is itself left out.
@@ -52,6 +55,7 @@ impl Query {
             filter: None,
             max_distance: f32::INFINITY,
             grouping: None,
+            excludes_groups: false,
             selection: Selection::whole(false, false),
             beam: None,
             is_exact: false,
@@ -82,6 +86,7 @@ impl TryFrom<SearchRequest> for Query {
             filter: search.filter.map(|json| Box::new(Some(json)) as _),
             max_distance: search.max_distance.unwrap_or(f32::INFINITY),
             grouping: search.group_by.map(grouping).transpose()?,
+            excludes_groups: search.exclude_groups,
             selection: Selection::whole(search.with_payload, false),
             beam: search.beam,
             is_exact: search.exact,

@@ -339,7 +339,8 @@ class AsyncCollection:
         """The `k` nearest points, of those that match `filter`.
 
         A stored point's `id` may take the place of `vector`. With `group_by`, only the nearest
-        point with each value of that field counts. For a next page, `exclude` the ids so far.
+        point with each value of that field counts. For a next page, `exclude` the ids so far,
+        which also leaves out their groups.
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
         `exact` scores every vector, for which a large collection needs a long deadline.
@@ -355,6 +356,8 @@ class AsyncCollection:
         request |= {"with_payload": with_payload, "id": None if id is None else str(as_id(id))}
         if exclude is not None:
             filter = {"must": filter, "must_not": {"has_id": as_ids(exclude)}}
+            if group_by is not None:
+                request["exclude_groups"] = True
         request |= narrowing(filter, max_distance, group_by)
         reply = await self._client._servers.read(
             f"{self._path}/search",

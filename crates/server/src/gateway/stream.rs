@@ -216,6 +216,7 @@ fn decode(search: &TaggedSearch) -> Result<Query> {
         id: search.id.clone().map(Id::String),
         max_distance,
         group_by: search.group_by.clone(),
+        exclude_groups: search.exclude_groups,
         with_payload,
         trace,
         ..SearchRequest::new(unpack_vector(&search.vector)?)

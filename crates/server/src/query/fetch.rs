@@ -153,6 +153,20 @@ impl Finder<'_> {
         Err(Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`"))
     }
 
+    /// Reads the hits of earlier pages, so as to leave out their groups. One that has been deleted has none.
+    pub async fn leave_out_earlier_groups(&mut self, memory: &mut Reservation<'_>) -> Result<()> {
+        let grouped = self.query.grouping.as_ref().map(|it| it.by.outside(&[]));
+        let mut pace = PacedFilter::new(grouped.as_ref(), self.ends_at);
+        for ids in self.plan.earlier_hits.chunks(POINTS_PER_READ) {
+            let read = self.read(Wanted::Points(ids.into()), 0, memory).await?;
+            for point in read.ok_or_else(late_read)?.points {
+                pace.pay_for(&point.payload).await.ok_or_else(late_read)?;
+                self.collector.groups.iter_mut().for_each(|it| it.leave_out(&point.payload));
+            }
+        }
+        Ok(())
+    }
+
     /// Reads within the search's memory, of which the caller holds `held_bytes` beside the collector's.
     /// `None` if time runs out.
     pub async fn read(

@@ -27,6 +27,8 @@ pub struct Plan {
     pub excluded: BTreeSet<PointKey>,
     /// The only ids that `filter` can match, if it lists them.
     pub listed: Option<Vec<PointKey>>,
+    /// The points whose groups are left out.
+    pub earlier_hits: Vec<PointKey>,
 }
 
 impl Plan {
@@ -37,6 +39,8 @@ impl Plan {
             checked.map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
         let mut filter = query.filter.as_ref().map_or(Ok(None), |it| it.parse(target.id_type))?;
+        let paged = filter.as_ref().filter(|_| query.excludes_groups && query.grouping.is_some());
+        let earlier_hits = paged.map_or_else(Vec::new, |it| it.split_off_excluded_ids().0);
         if let Near::Point(id) = &query.near {
             filter = Some(Filter::without(filter.as_ref(), &[id.key(target.id_type)?].into()));
         }
@@ -54,7 +58,13 @@ impl Plan {
             // Its caller now makes a lookup.
             return Err(Error::internal("getting listed ids brings no fence"));
         }
-        Ok(Self { target: target.clone(), filter: filter.map(Arc::new), excluded, listed })
+        Ok(Self {
+            target: target.clone(),
+            filter: filter.map(Arc::new),
+            excluded,
+            listed,
+            earlier_hits,
+        })
     }
 
     /// Whether candidates are read whole after they have been found, so that they need carry nothing.

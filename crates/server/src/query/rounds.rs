@@ -78,6 +78,9 @@ impl Finder<'_> {
             Near::Vector(vector) => Cow::from(vector),
             Near::Point(id) => Box::pin(self.vector_of(id, memory)).await?.into(),
         };
+        if !self.plan.earlier_hits.is_empty() {
+            Box::pin(self.leave_out_earlier_groups(memory)).await?;
+        }
         let mut tries = Tries::default();
         while let Some(round) = self.collector.next_round() {
             let has_hits_to_show = query.may_be_partial && !self.collector.is_empty();

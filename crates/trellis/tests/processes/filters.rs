@@ -67,6 +67,32 @@ fn each_option_narrows_a_search_and_a_bad_one_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pages_of_groups_have_each_group_once() {
+    let cluster = Cluster::up(1);
+    let http = cluster.http(0);
+    http.create("c", json!({"dim": 1})).ok();
+    // Point 1 is the nearest with the value `x`, although its other value has been seen.
+    let shops = |id| if id == 1 { json!([0, "x"]) } else { json!(id / 10) };
+    let point = |id: u64| json!({"id": id, "vector": [id], "payload": {"shop": shops(id)}});
+    http.post("c", "upsert", json!({"points": Vec::from_iter((0..40).map(point))})).ok();
+
+    let (group_by, near) = (Some("shop".into()), SearchRequest::new(vec![0.0]));
+    let search = SearchRequest { k: 1, group_by, deadline_ms: PATIENT_MS, ..near };
+    let mut pages = Client::connect(cluster.url(0)).await.unwrap().search_pages("c", search);
+    for expected in [&[0][..], &[1], &[10], &[20], &[30], &[]] {
+        let page = pages.next().await.unwrap();
+        assert_eq!(Vec::from_iter(page.hits.iter().map(|hit| hit.id)), expected);
+    }
+
+    let filter = json!({"must_not": {"has_id": [0, 1, 10, 999]}});
+    for (exclude_groups, expected) in [(false, [2, 11]), (true, [20, 30])] {
+        let search = json!({"vector": [0], "k": 2, "group_by": "shop", "filter": filter,
+                            "exclude_groups": exclude_groups, "deadline_ms": PATIENT_MS});
+        assert_eq!(hit_ids(&http.post("c", "search", search).ok()), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn filters_of_every_share_keep_their_recall_once_a_collection_has_spread() {
     const ROWS: u64 = 24_000;
     let (cluster, vectors, queries) =

@@ -90,6 +90,9 @@ impl Scan<'_> {
 mod x86 {
     use std::arch::x86_64::*;
 
+    #[cfg(miri)]
+    use crate::missing_in_miri::_mm512_cmplt_ps_mask;
+
     use zerocopy::transmute;
 
     use super::{OnHits, Scan};
@@ -144,7 +147,7 @@ mod x86 {
             for half in 0..2 {
                 let dot = _mm512_mul_ps(_mm512_cvtepi32_ps(dots[at][half]), scale[half]);
                 scores[at][half] = _mm512_add_ps(_mm512_mul_ps(dot, weight), norm[half]);
-                let below = _mm512_cmp_ps_mask::<_CMP_LT_OQ>(scores[at][half], limit);
+                let below = _mm512_cmplt_ps_mask(scores[at][half], limit);
                 hits[at] |= u32::from(below) << (16 * half);
             }
             hitting |= u32::from(hits[at] != 0) << at;

@@ -134,7 +134,7 @@ impl Kernel {
     #[inline(always)]
     pub fn list(self, bits: u16, first: u32, positions: &mut [u32; LANES]) -> usize {
         #[cfg(target_arch = "x86_64")]
-        if matches!(self.instructions, Instructions::Avx512) && !cfg!(miri) {
+        if matches!(self.instructions, Instructions::Avx512) {
             // SAFETY: the CPU has the instructions.
             *positions = unsafe { x86::list_avx512(bits, first) };
             return bits.count_ones() as usize;
@@ -282,6 +282,9 @@ fn weigh_lanes_neon(lines: &[Words], low: &[[i8; 4]], high: &[[i8; 4]]) -> [i32;
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
+
+    #[cfg(miri)]
+    use crate::missing_in_miri::{_mm512_cmplt_ps_mask, _mm512_mask_compress_epi32};
 
     use zerocopy::transmute;
 
@@ -597,6 +600,21 @@ mod tests {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             assert_eq!(by(Instructions::Avx2), by(Instructions::Portable));
+        }
+    }
+
+    #[test]
+    fn every_kernel_lists_the_set_bits() {
+        for bits in [0, 1, 0x8000, 0x5a3c, 0xffff] {
+            let expected =
+                Vec::from_iter((0..16).filter(|at| bits >> at & 1 == 1).map(|at| at + 32));
+            let check = |kernel: Kernel| {
+                let mut positions = [0; LANES];
+                let count = kernel.list(bits, 32, &mut positions);
+                assert_eq!(positions[..count], expected);
+            };
+            check(Kernel { instructions: Instructions::Portable, bytes: 16 });
+            with_kernel(16, check);
         }
     }
 

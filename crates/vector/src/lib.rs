@@ -20,6 +20,8 @@ mod frame;
 mod kernel;
 mod kmeans;
 mod lowest;
+#[cfg(all(miri, target_arch = "x86_64"))]
+mod missing_in_miri;
 mod one_to_many;
 mod rotation;
 mod scorer;

@@ -25,6 +25,9 @@ pub(super) fn prepare_l2(query: &[f32], anchor: &[f32], weights: &mut [i8]) -> O
 mod x86 {
     use std::arch::x86_64::*;
 
+    #[cfg(miri)]
+    use crate::missing_in_miri::_mm512_cvtps_epi32;
+
     use zerocopy::transmute;
 
     use super::AnchorTerms;

@@ -1,0 +1,6 @@
+//! The bulk builder's tests. They share one binary so that it is linked once.
+
+mod build;
+mod messages;
+mod resume;
+mod revise;

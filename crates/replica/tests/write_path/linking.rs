@@ -94,6 +94,33 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
     assert_eq!(vertices_without_edges(&cluster), 0);
 }
 
+/// In the test above the two vertices may find each other. Here the second comes after the first one's
+/// search, and is not searched for until that has ended, so it cannot give the first an edge.
+#[test]
+fn a_vertex_whose_neighbours_were_deleted_during_its_search_is_not_left_without_edges() {
+    let mut cluster = Cluster::new(12);
+    let upsert = |cluster: &mut Cluster, id: u64| Write::upsert(id.into(), vector_in(cluster, 1));
+    let mut writes = Vec::from_iter((0..52).map(|id| upsert(&mut cluster, id)));
+    let (second, first) = (writes.split_off(51), writes.split_off(50));
+    save(&mut cluster, writes);
+    assert_sound(&mut cluster, 50);
+    cluster.search_cost = Some(Duration::from_millis(300));
+    cluster.walks.clear();
+    save(&mut cluster, first);
+    while cluster.walks.is_empty() {
+        cluster.step();
+    }
+    cluster.searches_stall = true;
+    save(&mut cluster, deletes(0..50));
+    save(&mut cluster, second);
+    cluster.run_for(Duration::from_secs(1));
+    let fresh = cluster.searchable(PartitionId(1)).next().unwrap().read().graph.counts().fresh;
+    assert_eq!((fresh, vertices_without_edges(&cluster)), (2, 0));
+    cluster.searches_stall = false;
+    assert_sound(&mut cluster, 2);
+    assert_eq!(vertices_without_edges(&cluster), 0);
+}
+
 #[test]
 fn a_search_that_found_only_vertices_which_have_since_been_deleted_is_made_once_more() {
     let mut cluster = Cluster::new(12);

@@ -5,6 +5,7 @@ use serde_json::json;
 use trellis_local::ClusterOptions;
 
 use crate::harness::{BINARY, Cluster, Vectors, eventually, fail, scratch_dir, trellis};
+use crate::peaks::{assert_within, peak_mib_of};
 use crate::recovery::Manual;
 
 fn cluster(servers: usize, memory_mib: u64) -> Cluster {
@@ -14,12 +15,6 @@ fn cluster(servers: usize, memory_mib: u64) -> Cluster {
 
 pub fn peak_mib(cluster: &Cluster) -> u64 {
     peak_mib_of(cluster.servers()[0].pid)
-}
-
-fn peak_mib_of(pid: u32) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
 #[test]
@@ -39,9 +34,7 @@ fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
     let mut vectors = Vectors::base(2000, 96);
     vectors.values.resize(300_000 * 96, 0.0);
     cluster.import("c", &vectors, &[]);
-    let peak_mib = peak_mib(&cluster);
-    println!("the server took at most {peak_mib} MiB");
-    assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
+    assert_within(peak_mib(&cluster), MEMORY_MIB);
     assert_eq!(cluster.check("c")["live"], 300_000);
 }
 
@@ -50,9 +43,7 @@ fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
 fn building_long_vectors_keeps_within_the_smallest_memory() {
     let cluster = cluster(1, 128);
     cluster.import("c", &Vectors { dim: 4096, values: vec![1.0; 6000 * 4096] }, &[]);
-    let peak_mib = peak_mib(&cluster);
-    println!("the server took at most {peak_mib} MiB");
-    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
+    assert_within(peak_mib(&cluster), 128);
 }
 
 /// These rows take 76 MiB, and a busy server needs over 50 beside them.
@@ -151,8 +142,7 @@ fn ordinary_upserts_keep_the_smallest_server_within_its_memory() {
     for points in Vec::from_iter(points).chunks(1000) {
         http.post("more", "upsert", json!({"points": points}));
     }
-    let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
+    assert_within(peak_mib(&cluster), 128);
 }
 
 /// These rows fit only if the work on them takes no room.

@@ -26,6 +26,7 @@ mod magnitudes;
 mod monitoring;
 mod operate;
 mod payloads;
+mod peaks;
 mod recovery;
 mod resize;
 mod restart;

@@ -10,6 +10,7 @@ use trellis_local::ClusterOptions;
 use super::status_of;
 use crate::harness::{BINARY, Cluster, PATIENCE};
 use crate::import_memory::peak_mib;
+use crate::peaks::assert_within;
 
 /// A batch of one search in `x`, with a vector of one float, a `k` of 1 and ten minutes left.
 const BATCH: &[u8] = b"\x0a\x01x\x12\x0e\x12\x04\0\0\0\0\x18\x01\x20\x80\x8c\x8d\x9e\x02";
@@ -53,8 +54,7 @@ fn call(cluster: &Cluster, method: &str, messages: &[&[u8]]) -> TcpStream {
 #[test]
 fn a_batch_that_waits_for_a_lookup_is_charged_for_the_room_that_its_name_keeps() {
     let (cluster, _socket) = stream(&[&[&replaced_name(), BATCH].concat()[..]; 300]);
-    let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib < 150, "the server took {peak_mib} MiB");
+    assert_within(peak_mib(&cluster), 149);
 }
 
 #[test]
@@ -73,8 +73,7 @@ fn a_batch_that_waits_for_a_lookup_does_not_keep_its_padding() {
     // An unknown field of 1 MiB.
     let padded = [BATCH, b"\x4a\x80\x80\x40", &vec![1; 1 << 20]].concat();
     let (cluster, _socket) = stream(&[&padded[..]; 300]);
-    let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib < 150, "the server took {peak_mib} MiB");
+    assert_within(peak_mib(&cluster), 149);
 }
 
 #[test]

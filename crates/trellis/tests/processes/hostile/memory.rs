@@ -13,6 +13,7 @@ use trellis_api::{Error, ErrorCode, proto};
 
 use super::{MEMORY_MIB, Target, post, status_of};
 use crate::harness::{PATIENCE, PATIENT_MS, Vectors, eventually, succeed, trellis};
+use crate::peaks::assert_within;
 
 const CLIENTS: usize = 48;
 const BODY_BYTES: usize = 30 << 20;
@@ -20,9 +21,7 @@ const BODY_BYTES: usize = 30 << 20;
 impl Target {
     #[track_caller]
     fn has_kept_its_budget(&self) {
-        let peak_mib = self.peak_mib();
-        println!("the server took at most {peak_mib} MiB");
-        assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
+        assert_within(self.peak_mib(), MEMORY_MIB);
         self.serves_a_newcomer();
     }
 
@@ -77,7 +76,7 @@ impl Target {
         let url = format!("http://{}", self.address);
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
         let target = self.restart(&["--memory=128MiB"]);
-        assert!(target.peak_mib() <= 128, "it took {} MiB to start", target.peak_mib());
+        assert_within(target.peak_mib(), 128);
         let budget_mib = (target.peak_mib() + 20).max(128);
         let target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
         println!("crowded: {} of {budget_mib} MiB", target.peak_mib());
@@ -149,7 +148,7 @@ fn the_largest_get_stays_within_the_budget_though_its_json_is_four_times_as_larg
     let head = format!("POST /v1/collections/wide/get HTTP/1.0\r\nContent-Length: {}", body.len());
     let mut reply = String::new();
     target.send(format!("{head}\r\n\r\n{body}").as_bytes()).read_to_string(&mut reply).unwrap();
-    assert!(target.peak_mib() <= 160, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), 160);
 
     let one = target.http().post("wide", "get", json!({"ids": [1]})).ok();
     let one: proto::GetReply = serde_json::from_value(one).unwrap();
@@ -178,7 +177,7 @@ async fn the_largest_get_holds_its_vectors_only_once() {
     };
     let ids = [&[7], &[1; 2047][..]].concat();
     let all = target.grpc_answer(async || get(&ids).await).await.unwrap();
-    assert!(target.peak_mib() <= 84, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), 84);
     let one = get(&[1]).await.unwrap().points.remove(0);
     assert!(all == proto::GetReply { points: vec![one; 2047], partial: None });
 }
@@ -205,7 +204,7 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
         let Error { code, message, .. } = refusal.unwrap_err();
         assert!(code == ErrorCode::Overloaded && message.contains("smaller batches"), "{message}");
     }
-    assert!(target.peak_mib() <= budget_mib, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), budget_mib);
     eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
 }
 
@@ -337,7 +336,7 @@ fn a_false_content_type_or_a_second_message_does_not_escape_the_count_of_fields(
         grpc_upsert("application/grpc", &[b"\x0a\x01c", &empty_points]),
     ] {
         status_of(&target.send(&request));
-        assert!(target.peak_mib() <= 256, "the server took {} MiB", target.peak_mib());
+        assert_within(target.peak_mib(), 256);
     }
 }
 
@@ -355,7 +354,7 @@ fn bursts_of_calls_whose_clients_hang_up_or_fall_idle_stay_within_the_budget() {
     eventually("it has room again", || {
         status_of(&target.send(b"GET /v1/cluster HTTP/1.1\r\n\r\n")) == 200
     });
-    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), 128);
 }
 
 #[test]
@@ -368,7 +367,7 @@ fn headers_that_are_far_larger_in_memory_stay_within_the_budget() {
     let burst = [PREFACE, &no_window, &Vec::from_iter(calls)].concat();
     let sockets: Vec<_> = (0..250).map(|_| target.send(&burst)).collect();
     sockets.iter().for_each(|socket| await_http2_replies(socket, 1));
-    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), 128);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

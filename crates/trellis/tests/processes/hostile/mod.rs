@@ -21,6 +21,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::harness::{BINARY, Http, PATIENCE, eventually, hit_ids, scratch_dir, succeed, trellis};
+use crate::peaks::peak_mib_of;
 
 const MEMORY_MIB: u64 = 600;
 
@@ -78,9 +79,7 @@ impl Target {
     }
 
     fn peak_mib(&self) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
-        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
-        peak.parse::<u64>().unwrap() >> 10
+        peak_mib_of(self.process.id())
     }
 
     /// A client with no connection yet.

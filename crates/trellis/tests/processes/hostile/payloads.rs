@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use super::{Target, post, status_of};
 use crate::harness::{Http, PATIENT_MS, eventually, hit_ids};
+use crate::peaks::assert_within;
 
 const MEMORY_MIB: u64 = 256;
 
@@ -54,8 +55,7 @@ impl Target {
 
     #[track_caller]
     fn has_stayed_small(&self) {
-        let peak_mib = self.peak_mib();
-        assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
+        assert_within(self.peak_mib(), MEMORY_MIB);
         self.serves_a_newcomer();
     }
 }
@@ -181,7 +181,7 @@ fn fields_that_do_not_fit_in_memory_are_filtered_by_their_payloads() {
         let search =
             json!({"vector": [1200, 0], "k": 2, "filter": filter, "deadline_ms": PATIENT_MS});
         assert_eq!(hit_ids(&target.http().post("p", "search", search).ok()), [1197, 1196]);
-        assert!(target.peak_mib() <= MEMORY_MIB, "the server took {} MiB", target.peak_mib());
+        assert_within(target.peak_mib(), MEMORY_MIB);
     };
     is_within_bounds(&target);
     is_within_bounds(&target.restart(&[&format!("--memory={MEMORY_MIB}MiB")]));
@@ -204,7 +204,7 @@ fn no_search_of_a_lone_batch_is_refused_while_the_server_has_room_for_the_reply(
             assert_eq!(count(&result["hits"]), hits);
         }
     }
-    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+    assert_within(target.peak_mib(), 128);
 }
 
 /// Each reads its payloads in several parts, and the first parts of all are more than the pool for reads.

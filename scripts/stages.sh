@@ -4,7 +4,7 @@
 # as `SCRIPT --stage NAME`, so that it stops at its first error and can be ended if it hangs.
 . scripts/cache.sh
 
-stage_names() { declare -F | sed -n 's/^declare -f stage_//p'; }
+all_stages() { declare -F | sed -n 's/^declare -f stage_//p'; }
 
 minutes() { printf '%d:%02d' $(($1 / 60)) $(($1 % 60)); }
 

@@ -21,6 +21,7 @@ use trellis_types::{Moment, ServerId};
 
 use self::load::Load;
 use crate::baton::message::{MessageBody, News, SearchTicket, ThreadId};
+use crate::baton::wire::WireBaton;
 use crate::baton::{Baton, Visit};
 use crate::consistency::lease_checks::{LeaseChecks, Waiter};
 use crate::consistency::provisional::{self, BatonStep};
@@ -165,7 +166,7 @@ impl Engine {
         // A hedge that has been accepted is an ordinary baton from now on.
         baton.progress.is_spare = false;
 
-        let allowance = self.allowance(&baton, now + baton.progress.time_left, now);
+        let allowance = self.allowance(view, &baton, now + baton.progress.time_left, now);
         let number = self.scheduler.new_number();
         self.work_on(view, number, Task::Begin(baton, allowance), now);
     }
@@ -174,7 +175,7 @@ impl Engine {
     /// deadline. One that had no turn even then is dropped, because its coordinator has answered.
     fn resume(&mut self, view: &View, number: u64, walk: SlicedWalk, now: Moment) {
         if now < walk.deadline() {
-            let allowance = self.allowance(walk.baton(), walk.deadline(), now);
+            let allowance = self.allowance(view, walk.baton(), walk.deadline(), now);
             self.work_on(view, number, Task::Resume(walk, allowance), now);
         }
     }
@@ -195,6 +196,7 @@ impl Engine {
         let FinishedJob { label, outcome, work, began, took, .. } = finished;
         self.work += work;
         self.scheduler.end_job(label, took);
+        self.load.busy.add(took, now);
         match outcome {
             Outcome::Reranked(mut reranking, need) => {
                 let baton = reranking.baton_mut();
@@ -373,7 +375,8 @@ impl Engine {
         baton.progress.read.leave_server();
         baton.visit = Visit::default();
         self.report_hand_off(view, &baton, server, now);
-        self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
+        let body = MessageBody::Baton(Box::new(WireBaton::pack(*baton, view.format)));
+        self.send(view, ThreadId { server, thread: self.me.thread }, body);
     }
 
     /// Sends the results to the coordinator, once this server's leases are confirmed.

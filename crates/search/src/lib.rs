@@ -13,7 +13,7 @@
 //! | A search is admitted or shed, waits for its thread, and ends in time to reply. | `schedule` |
 //! | The router says where to begin, and the search's state is made. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `graph` |
-//! | The target recall sets how far it goes. | `ladder` |
+//! | The collection's audits, and the search's own evidence, set how far it goes. | `ladder` |
 //! | The holder reads its best vertices' records. | `rerank` |
 //! | It makes sure of its leases, and follows vectors that have moved. | `consistency` |
 //! | The baton is handed off, or the results go to the coordinator. | `handoff` |
@@ -39,6 +39,8 @@ pub use baton::message::{SearchMessage, SearchTicket, ThreadId};
 pub use consistency::probes::Probes;
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
+pub use ladder::rung::Rung;
+pub use ladder::signs::Signs;
 pub use linking::{LinkBaton, LinkMap, LinkScratch};
 pub use recall::monitor::{RecallMonitor, ShadowPace, recall};
 pub use request::{Answer, EngineHit, EngineRequest, Reason, SearchError, Trace};

@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::Route;
 use trellis_store::PayloadWish;
-use trellis_types::{CollectionId, Fence, PartitionId, PointKey, ServerId};
+use trellis_types::format::Since;
+use trellis_types::{Address, CollectionId, Fence, PartitionId, PointKey, ServerId};
 
+use crate::ladder::rung::Rung;
+use crate::ladder::signs::Signs;
 use crate::rerank::payloads::CarriedPayload;
 use crate::schedule::shares::KeyTag;
 
@@ -28,8 +31,14 @@ pub struct EngineRequest {
     /// Divides the share of misses that the collection's target recall allows. Above 1 the search
     /// works harder.
     pub strictness: f32,
-    /// Whether this is a shadow search: a slow and nearly exact repeat of another search, by which
-    /// that search's recall is measured.
+    /// Pins the rung to which the search climbs, whatever the audits say and however idle the servers are.
+    /// Its own evidence may still take it higher. Before format 9 only its first server knows this.
+    pub rung: Option<Rung>,
+    /// A vertex that the search treats as absent, so that a stored vector can stand for a new query.
+    /// Before format 9 only its first server knows this.
+    pub hidden: Option<Address>,
+    /// Whether this is a shadow search, which has no client and yields to those that have. Unless its
+    /// rung is pinned, it scans widely and is nearly exact.
     pub is_shadow: bool,
     /// Whether to score every vector, and so miss none. The beam and the strictness are then ignored.
     pub is_exact: bool,
@@ -52,6 +61,8 @@ impl EngineRequest {
             deadline,
             beam: None,
             strictness: 1.0,
+            rung: None,
+            hidden: None,
             is_shadow: false,
             is_exact: false,
             filter: None,
@@ -100,6 +111,12 @@ pub struct Trace {
     pub busy: Duration,
     /// Why the reply is partial, if it is.
     pub partial: Option<Reason>,
+    /// The rung at which it ended, and the signs of its lean walk. A search has neither if it was
+    /// exact from the start, fixed its beam or only scanned its matches, or was sent in format 8.
+    #[serde(with = "Since::<9>")]
+    pub rung: Option<Rung>,
+    #[serde(with = "Since::<9>")]
+    pub signs: Option<Signs>,
 }
 
 /// Why a reply is partial.

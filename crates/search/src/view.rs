@@ -10,6 +10,9 @@ use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, ClockReading, CollectionId, Metric, Moment, PartitionId, ServerId};
 
+use crate::ladder::rung::Rung;
+use crate::ladder::signs::Signs;
+
 /// The cluster as one server sees it.
 ///
 /// A stale view costs time but never a right answer, because a replica is searched only while its
@@ -49,6 +52,17 @@ pub struct CollectionView {
 }
 
 impl CollectionView {
+    /// The rung that a search for `k` results needs, given its signs. Nothing has been measured, so all get the same.
+    pub(crate) fn earned_rung(
+        &self,
+        _k: usize,
+        _is_filtered: bool,
+        _signs: &Signs,
+        _is_saturated: bool,
+    ) -> Rung {
+        Rung::USUAL
+    }
+
     /// Whether `long` has all that a search must know of a partition's longest vectors.
     pub fn is_listed(&self, partition: PartitionId, now: Moment) -> bool {
         self.listed_until.get(&partition).is_none_or(|&until| now < until)

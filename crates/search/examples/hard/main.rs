@@ -3,7 +3,7 @@
 //!     python -m hard export CASES
 //!     cargo run --release -p trellis-search --example hard -- CASES/*
 //!
-//! For each kind of query it prints recall and work at default settings, beside the steps of the
+//! For each kind of query it prints recall and work at each rung of effort, beside the steps of the
 //! narrowest fixed beam that reaches the target.
 
 mod case;
@@ -16,10 +16,10 @@ mod world;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_search::{Answer, EngineRequest};
+use trellis_search::{Answer, EngineRequest, Rung};
 use trellis_standin::ExactNeighbour;
 
 use self::case::{Case, Kind};
@@ -49,6 +49,9 @@ struct Args {
     /// Also search with each of these filters, such as `random:0.1`. filters.rs describes the fields.
     #[arg(long, value_delimiter = ',')]
     filters: Vec<Below>,
+    /// The rungs of effort to search at.
+    #[arg(long, value_delimiter = ',', default_value = "3,4,6", value_parser = rung)]
+    rungs: Vec<Rung>,
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
@@ -69,13 +72,17 @@ struct Args {
     target: f32,
 }
 
+fn rung(index: &str) -> Result<Rung> {
+    Rung::at(index.parse()?).with_context(|| format!("the rungs are 0 to {}", Rung::COUNT - 1))
+}
+
 fn main() -> Result<()> {
     trellis_allocator::tune();
     let threads = rayon::ThreadPoolBuilder::new();
     threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
-        "{:38}   k recall  tenth  poor% steps scanned     p99 reads hand-offs p99    us away% partial%  fixed",
+        "{:38}   k rung recall  tenth  poor% steps scanned     p99 reads hand-offs p99    us away% partial%  fixed",
         "kind"
     );
     for folder in &args.cases {
@@ -104,12 +111,13 @@ fn main() -> Result<()> {
             };
             let name = format!("{folder}{way}{} {}", args.servers, kind.name);
             for &k in args.k.iter().filter(|&&k| k <= kind.truth[0].len()) {
-                let rounds = (0..args.rounds.max(1)).map(|_| Score::of(&world, &kind, k, None));
-                let mut rounds = Vec::from_iter(rounds);
-                rounds.sort_by(|a, b| a.micros.total_cmp(&b.micros));
-                let score = rounds[rounds.len() / 2];
                 let fixed = args.fixed.then(|| narrowest_fixed(&world, &kind, k)).flatten();
-                score.print(&name, k, fixed);
+                for &rung in &args.rungs {
+                    let round = |_| Score::of(&world, &kind, k, (Some(rung), None));
+                    let mut rounds = Vec::from_iter((0..args.rounds.max(1)).map(round));
+                    rounds.sort_by(|a, b| a.micros.total_cmp(&b.micros));
+                    rounds[rounds.len() / 2].print(&name, k, rung, fixed);
+                }
             }
         }
     }
@@ -136,12 +144,12 @@ struct Score {
 }
 
 impl Score {
-    fn of(world: &World, kind: &Kind, k: usize, beam: Option<u32>) -> Self {
+    fn of(world: &World, kind: &Kind, k: usize, (rung, beam): (Option<Rung>, Option<u32>)) -> Self {
         let filter = kind.filter.map(Below::filter);
         let search = |rig: &mut rig::Rig, query| {
             // Choosing the first server is the client's work.
             let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
-            let request = EngineRequest { beam, filter: filter.clone(), ..request(query, k) };
+            let request = EngineRequest { rung, beam, filter: filter.clone(), ..request(query, k) };
             let began = thread_micros();
             (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
         };
@@ -186,13 +194,14 @@ impl Score {
         }
     }
 
-    fn print(self, name: &str, k: usize, fixed: Option<f64>) {
+    fn print(self, name: &str, k: usize, rung: Rung, fixed: Option<f64>) {
         let Score { recall, poor, steps, scanned, reads, handoffs, handoffs_p99, micros, .. } =
             self;
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
-            "{name:38} {k:3} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
+            "{name:38} {k:3} {:4} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
+            rung.index(),
             self.worst_tenth,
             100.0 * poor,
             self.scanned_p99,
@@ -217,7 +226,7 @@ fn is_within(distance: f32, limit: f32) -> bool {
 /// The steps of the narrowest beam that suffices, to within a tenth, if one up to 4,096 does.
 fn narrowest_fixed(world: &World, kind: &Kind, k: usize) -> Option<f64> {
     let steps_if_enough = |beam: f64| {
-        let score = Score::of(world, kind, k, Some(beam.round() as u32));
+        let score = Score::of(world, kind, k, (None, Some(beam.round() as u32)));
         score.suffices().then_some(score.steps)
     };
     let mut widths = (0..).map(|doublings| (k << doublings) as f64).take_while(|&w| w <= 4096.0);

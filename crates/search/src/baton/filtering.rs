@@ -118,6 +118,9 @@ impl Baton {
     /// What the columns say of a live vertex that is about to be listed.
     #[inline]
     pub fn judge(&mut self, index: &VectorIndex, vertex: Address) -> Verdict {
+        if self.hidden == Some(vertex) {
+            return Verdict::No;
+        }
         let Some(filter) = &self.query.filter else { return Verdict::Yes };
         let verdict = index.columns.verdict(filter, vertex);
         self.progress.walk.filtering.has_doubts |= verdict == Verdict::Maybe;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{ClockReading, ServerId};
 
-use crate::baton::Baton;
 use crate::baton::result_set::ResultSet;
+use crate::baton::wire::WireBaton;
 use crate::consistency::lease_checks::CheckId;
 use crate::request::SearchError;
 use crate::schedule::shares::NUMBER_MASK;
@@ -55,7 +55,7 @@ impl Format for SearchMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a box would cost each result an allocation")]
 pub(crate) enum MessageBody {
-    Baton(Box<Baton>),
+    Baton(Box<WireBaton>),
     News {
         ticket: SearchTicket,
         news: News,
@@ -92,7 +92,7 @@ impl SearchMessage {
     /// The ticket and the coordinator of the client's search, if any, whose baton this message
     /// brings for a visit.
     pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
-        let baton = self.baton_to_walk().filter(|baton| baton.is_for_client())?;
+        let baton = self.baton_to_walk().filter(|baton| !baton.query.is_shadow)?;
         Some((baton.query.ticket, baton.query.coordinator))
     }
 
@@ -109,7 +109,7 @@ impl SearchMessage {
         }
     }
 
-    fn baton_to_walk(&self) -> Option<&Baton> {
+    fn baton_to_walk(&self) -> Option<&WireBaton> {
         match &self.body {
             MessageBody::Baton(baton) if self.forward_to.is_none() => Some(baton),
             _ => None,

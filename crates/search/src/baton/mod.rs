@@ -1,12 +1,14 @@
 //! The baton: the whole state of a search between two servers. Whoever holds a copy can carry on.
 //!
-//! It has three parts: the [`Query`], its [`Progress`], and the notes of the present [`Visit`].
+//! Its parts are the [`Query`], its [`Progress`], its place on the ladder, and the notes of the present [`Visit`].
+//! It travels as a [`WireBaton`](wire::WireBaton).
 
 pub(crate) mod filtering;
 pub(crate) mod message;
 pub(crate) mod query_points;
 pub(crate) mod raw;
 pub(crate) mod result_set;
+pub(crate) mod wire;
 
 use std::cell::OnceCell;
 use std::sync::{Arc, Weak};
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{InlineGrantors, PayloadWish, PointerCursor, SharedIndex, VectorIndex};
-use trellis_types::{ClockReading, CollectionId, Fence, MAX_K, PartitionId, PointKey};
+use trellis_types::{Address, ClockReading, CollectionId, Fence, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::baton::message::{SearchTicket, ThreadId};
@@ -28,20 +30,23 @@ use crate::consistency::lease_checks::CheckHandle;
 use crate::consistency::provisional::{PendingHit, Resolution};
 use crate::consistency::read_positions::{ReadPositions, ReplicaRead};
 use crate::handoff::route::Detours;
+use crate::ladder::climb::Climb;
 use crate::ladder::effort::Effort;
 use crate::request::{EngineRequest, Reason};
 use crate::view::CollectionView;
 use crate::walk::state::WalkState;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Baton {
     pub query: Query,
     pub progress: Progress,
-    #[serde(skip)]
+    pub climb: Climb,
+    /// A vertex that the search treats as absent.
+    pub hidden: Option<Address>,
     pub visit: Visit,
 }
 
-/// What is sought. No holder changes it, except that a filtered search may become exact.
+/// What is sought. No holder changes it, except that a search may become exact.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Query {
     pub ticket: SearchTicket,
@@ -144,7 +149,8 @@ impl Baton {
             lifetime: deadline + deadline / 8,
         };
         let progress = Progress { time_left: deadline, ..Progress::default() };
-        let mut baton = Self { query, progress, visit: Visit::default() };
+        let (climb, hidden) = (Climb::pinned_at(request.rung), request.hidden);
+        let mut baton = Self { query, progress, climb, hidden, visit: Visit::default() };
         baton.plan_walk(effort, &request.route, collection);
         baton
     }
@@ -184,6 +190,11 @@ impl Baton {
     /// Whether each visit now reads one batch of records, of what may be hundreds.
     pub fn is_sifting(&self) -> bool {
         self.progress.walk.sifting.is_some()
+    }
+
+    /// Whether this is a shadow search that scans a thousand cells, and does not walk.
+    pub fn is_wide_scan(&self) -> bool {
+        self.query.is_shadow && self.climb.pinned.is_none()
     }
 
     pub fn is_for_client(&self) -> bool {

@@ -93,7 +93,8 @@ impl Engine {
             self.coordinator.detector.hear(message.sender, message.backlog, now);
         }
         match message.body {
-            MessageBody::Baton(mut baton) => {
+            MessageBody::Baton(sent) => {
+                let mut baton = Box::new(sent.unpack());
                 if !self.scheduler.has_room_for_baton(self.client_of(&baton)) {
                     return false;
                 }

@@ -9,6 +9,7 @@ use trellis_types::{Moment, ServerId};
 use super::Engine;
 use crate::baton::Baton;
 use crate::handoff::route::divert;
+use crate::ladder::climb::Headroom;
 use crate::request::EngineRequest;
 use crate::rerank::Reranking;
 use crate::schedule::coordinator::MIN_HEDGE_DELAY;
@@ -40,14 +41,38 @@ const SIFTS_FOR: Duration = Duration::from_millis(5);
 const TURNS_COUNT_FOR: Duration = Duration::from_millis(250);
 /// A walk leaves time for the last slices of at most this many others.
 const MOST_RIVALS: usize = 8;
+/// A thread is idle while its jobs take less than this share of its time, over about this span. Work that
+/// searches do only because it is idle counts too, so that work never takes more.
+const IDLE_SHARE: f32 = 0.2;
+const BUSY_SPAN: Duration = Duration::from_millis(100);
+/// A server is saturated from this load on. It includes the time that messages take.
+const SATURATED_LOAD: f32 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Load {
     pub pace: Pace,
+    pub busy: BusyShare,
     shedders: BTreeMap<KeyTag, Shedder>,
     behind_until: Moment,
     /// Until when the thread counts as taken by a search that sifts with a tight deadline.
     sifts_until: Moment,
+}
+
+/// A moving mean of how many jobs are running.
+#[derive(Default)]
+pub(super) struct BusyShare {
+    mean: f32,
+    at: Moment,
+}
+
+impl BusyShare {
+    pub fn add(&mut self, worked: Duration, now: Moment) {
+        (self.mean, self.at) = (self.get(now) + worked.div_duration_f32(BUSY_SPAN), now);
+    }
+
+    fn get(&self, now: Moment) -> f32 {
+        self.mean * (-(now - self.at).div_duration_f32(BUSY_SPAN)).exp()
+    }
 }
 
 /// Measures *turns*. A turn is a slice of a long walk, and whatever else is served before the next.
@@ -220,9 +245,26 @@ impl Engine {
         divert(baton, &collection.layout, load_score, self.me.server)
     }
 
+    fn headroom(&self, view: &View, now: Moment) -> Headroom {
+        let busy_share = self.load.busy.get(now) / (1 + self.workers) as f32;
+        if view.loads.get(&self.me.server).is_some_and(|&load| load >= SATURATED_LOAD) {
+            Headroom::Saturated
+        } else if busy_share < IDLE_SHARE && self.backlog() == 0 {
+            Headroom::Idle
+        } else {
+            Headroom::Busy
+        }
+    }
+
     /// What the next slice of a walk that must end by `deadline` may do. It is the last unless there
     /// is time for it, and then for the last one of this walk and of each that ends at about that time.
-    pub(super) fn allowance(&self, baton: &Baton, deadline: Moment, now: Moment) -> Allowance {
+    pub(super) fn allowance(
+        &self,
+        view: &View,
+        baton: &Baton,
+        deadline: Moment,
+        now: Moment,
+    ) -> Allowance {
         let key = self.key_of(baton.query.ticket);
         let other_keys = self.scheduler.next_long_walks().filter(|&(other, _)| other != key);
         let turn = self.load.pace.turn(now) * (1 + other_keys.count() as u32);
@@ -230,6 +272,8 @@ impl Engine {
         let rivals =
             walks.take_while(|(place, other)| other.deadline() <= deadline + turn * *place);
         let is_last = baton.must_end_walk(deadline - now, turn * (2 + rivals.count() as u32));
-        Allowance { is_last, shortlist_room: self.scheduler.shortlist_room() }
+        let (shortlist_room, headroom) =
+            (self.scheduler.shortlist_room(), self.headroom(view, now));
+        Allowance { is_last, shortlist_room, headroom }
     }
 }

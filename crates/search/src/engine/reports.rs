@@ -84,14 +84,16 @@ impl Engine {
         view: &View,
         coordinator: ThreadId,
         ticket: SearchTicket,
-        news: News,
+        mut news: News,
         now: Moment,
     ) {
         if coordinator == self.me {
-            self.handle_news(ticket, news, now);
-        } else {
-            self.send(view, coordinator, MessageBody::News { ticket, news });
+            return self.handle_news(ticket, news, now);
         }
+        if let News::Finished(Ok(results)) | News::FoundSoFar(results) = &mut news {
+            results.fit_to(view.format);
+        }
+        self.send(view, coordinator, MessageBody::News { ticket, news });
     }
 
     /// Handles a holder's report about a search that this thread coordinates.

@@ -7,7 +7,7 @@
 use std::mem::take;
 
 use trellis_routing::{RoutingLayout, add};
-use trellis_types::CellId;
+use trellis_types::{CellId, PartitionId};
 use trellis_vector::prefetch;
 
 use crate::baton::Baton;
@@ -41,7 +41,7 @@ const USUAL_STEPS: f32 = 64.0;
 const CELLS_REMEMBERED: usize = 1024;
 
 /// Where a search stands after a walk.
-pub(crate) struct Standing {
+pub(crate) struct Standing<'a> {
     /// The score of the last judged vertex, and the walk's scale. They are infinite if there is none.
     pub last: f32,
     pub scale: f32,
@@ -49,8 +49,10 @@ pub(crate) struct Standing {
     pub ceiling: f32,
     /// A thin walk meets few candidates, each of which is far likelier to be a result. This is at least 1.
     pub thinness: f32,
-    /// How many cells the fallback must cover.
-    pub fallback_length: usize,
+    /// How many cells the ranked scan must cover.
+    pub ranked_length: usize,
+    /// The partitions that no server can search. They get the gains of the lowest rung.
+    pub lost: &'a [PartitionId],
     pub rules: Rules,
 }
 
@@ -71,11 +73,12 @@ pub(crate) fn estimate(
     baton: &mut Baton,
     layout: &RoutingLayout,
     point: &[f32],
-    Standing { last, scale, ceiling, thinness, fallback_length, rules }: Standing,
+    Standing { last, scale, ceiling, thinness, ranked_length, lost, rules }: Standing,
     (remote, visited): (&[Candidate], &Visited),
     Ballot { centroids, votes, voted }: &mut Ballot,
 ) {
-    let scoring = baton.scoring(layout);
+    let (scoring, climb, rung) = (baton.scoring(layout), baton.climb, baton.climb.settings());
+    let near_cells = if baton.scans_matches() { 0 } else { climb.near_cells() };
     // A second try needs more than k vertices, because the first found some that gave no hit.
     let fewest = if baton.progress.is_second_try { baton.ranks_to_list() } else { baton.query.k };
     let walk = &mut baton.progress.walk;
@@ -99,12 +102,14 @@ pub(crate) fn estimate(
         cached.1
     };
     let found = best.iter().take(FEWEST_JUDGED).map(|found| found.address.cell);
-    let found = found.filter(|&cell| is_known(cell) && !remote.is_empty());
+    let found = found.filter(|&cell| is_known(cell) && !(remote.is_empty() && lost.is_empty()));
     let excess = found.map(|cell| centroid(&mut centroids[line(cell)], cell) - cells.home_score);
     let usual = cells.home_score + FORGIVEN * excess.sum::<f32>() / FEWEST_JUDGED as f32;
     // In few dimensions, centroids differ by far more than the scores of neighbours do.
     let weight = CENTROID_WEIGHT * (scale / cells.spread).min(1.0);
-    let penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
+    let whole_penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
+    let penalty =
+        |centroid_score| rung.centroid_weight * whole_penalty(centroid_score).min(f32::MAX);
 
     // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
     let (carried, beyond_near) = (candidates.len(), cells.home_score + cells.spread);
@@ -112,7 +117,7 @@ pub(crate) fn estimate(
     keep_from(candidates, carried, |new| {
         let (cell, score) = centroids[line(new.address.cell)];
         let least = [beyond_near, score][usize::from(cell == new.address.cell)];
-        (new, (new.score + penalty(least).min(f32::MAX) <= cut(&new)) & is_known(new.address.cell))
+        (new, (new.score + penalty(least) <= cut(&new)) & is_known(new.address.cell))
     });
     for cell in candidates[carried..].iter().map(|new| new.address.cell) {
         if centroids[line(cell)].0 != cell {
@@ -131,12 +136,23 @@ pub(crate) fn estimate(
     let per_vote =
         for_thinness * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
     let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
+    let is_lost =
+        |cell| !lost.is_empty() && layout.partition_of(cell).is_some_and(|id| lost.contains(&id));
+    // The votes of a guess that has the rung's penalty already.
+    let mut votes_in = |cell, guess: f32| match is_lost(cell) {
+        false => rung.votes * vote(guess, VOTE_DECAY),
+        true => {
+            let score = centroid(&mut centroids[line(cell)], cell);
+            vote(guess + (whole_penalty(score) - penalty(score)), VOTE_DECAY)
+        }
+    };
     votes.resize(layout.partitions.len(), 0.0);
     for &Candidate { address, score, sightings } in &*candidates {
         let Some(&position) = layout.cells.get(address.cell.0 as usize) else { continue };
         if let Some(votes) = votes.get_mut(position as usize) {
             voted.extend((*votes == 0.0).then_some(position as usize));
-            *votes += vote(score, VOTE_DECAY) * f32::from(sightings.min(MOST_SIGHTINGS).pow(2));
+            *votes +=
+                votes_in(address.cell, score) * f32::from(sightings.min(MOST_SIGHTINGS).pow(2));
         }
     }
     // A candidate in a searched partition has no vote. It stays in the baton, so that a later holder
@@ -148,10 +164,16 @@ pub(crate) fn estimate(
 
     let entries = cells.near.iter().filter(|near| near.is_entry && !near.is_held);
     let entries = entries.map(|near| {
-        (near.cell, per_vote * ENTRY_VOTES * vote(last + penalty(near.score), VOTE_DECAY))
+        (near.cell, per_vote * ENTRY_VOTES * votes_in(near.cell, last + penalty(near.score)))
     });
     let hinted = cells.hints.iter().filter(|hint| hint.1 < ceiling).map(|hint| hint.0);
-    let to_scan = hinted.map(|cell| (cell, NEEDED)).chain(cells.due(fallback_length));
+    let near = cells.due_near(near_cells).filter(|&cell| !is_lost(cell));
+    let ranked =
+        cells.due(ranked_length).into_iter().filter_map(|(cell, gain)| match is_lost(cell) {
+            false => Some((cell, rung.votes * gain)),
+            true => climb.needs_scan().then_some((cell, gain)),
+        });
+    let to_scan = hinted.chain(near).map(|cell| (cell, NEEDED)).chain(ranked);
     let long =
         walk.long.iter().map(|long| (long.address.cell, NEEDED * vote(long.score, LONG_DECAY)));
     let home = walk.homes.first().map(|&home| (home, CERTAIN));

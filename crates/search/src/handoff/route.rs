@@ -38,6 +38,11 @@ pub(crate) struct Detours {
 }
 
 impl Detours {
+    /// Whether the baton may go to `server` for the sake of `partition`.
+    pub fn allows(&self, server: ServerId, partition: PartitionId) -> bool {
+        !self.ruled_out.contains(&server) && !self.fruitless.contains(&(server, partition))
+    }
+
     pub fn avoid_server(&mut self, server: ServerId) {
         if !self.avoid.contains(&server) {
             self.avoid.push(server);
@@ -69,8 +74,7 @@ pub(crate) fn divert(
         server != me
             && !baton.progress.detours.diverted_by.contains(&server)
             && !baton.progress.detours.avoid.contains(&server)
-            && !baton.progress.detours.ruled_out.contains(&server)
-            && !baton.progress.detours.fruitless.contains(&(server, partition))
+            && baton.progress.detours.allows(server, partition)
     };
     let preference = |server| load_score(server).filter(|_| is_open(server)).map(preference);
     ServerGains::new(layout, &baton.progress.walk.gains).best_of(replicas, preference)
@@ -110,25 +114,32 @@ pub(crate) fn next_stop(
     // After a walk the gains are in order, best first. Before the first walk they are in the order
     // of the near cells, so the home's partition is first. `left` is the gain of this partition and
     // all after it.
-    let (mut missing, mut left) = (Vec::new(), server_gains.total());
-    for &(partition, gain) in &baton.progress.walk.gains {
-        if left <= MISSED_SHARE * allowance {
+    let (preference, detours) = (&preference, &baton.progress.detours);
+    let way_to =
+        |partition| move |server| preference(server).filter(|_| detours.allows(server, partition));
+    let (gains, mut left) = (&baton.progress.walk.gains, server_gains.total());
+    for &(partition, gain) in gains {
+        if left <= allowance {
             break;
         }
-        let replicas = layout.servers_of(partition);
-        let preference = |server| {
-            preference(server)
-                .filter(|_| !baton.progress.detours.fruitless.contains(&(server, partition)))
-        };
-        if replicas.iter().all(|&server| preference(server).is_none()) {
-            missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
-        } else if left > allowance
-            && let Some(server) = server_gains.best_of(replicas, preference)
+        if let Some(server) = server_gains.best_of(layout.servers_of(partition), way_to(partition))
         {
             return Some(server);
         }
         left -= gain;
     }
+    // Whether the reply is partial is judged by the votes of the lowest rung, which lost partitions have already.
+    let (mut missing, mut left, votes) = (Vec::new(), 0.0, baton.climb.settings().votes);
+    let may_miss = server_gains.total() > MISSED_SHARE * allowance;
+    for &(partition, gain) in gains.iter().rev().take_while(|_| may_miss) {
+        let is_lost = layout.servers_of(partition).iter().all(|&s| way_to(partition)(s).is_none());
+        left += if is_lost { gain } else { gain / votes };
+        // If only a visit could show the loss, that rung would learn of it only by a hand-off.
+        let seems_up = || layout.servers_of(partition).iter().any(|&s| preference(s).is_some());
+        let share = if is_lost && seems_up() { 1.0 } else { MISSED_SHARE };
+        missing.extend((is_lost && left > share * allowance).then_some(partition));
+    }
+    missing.reverse();
     if !baton.has_begun() {
         // No partition near the query can be reached. Try any other server, so that the partial
         // reply still has some hits.
@@ -139,6 +150,16 @@ pub(crate) fn next_stop(
         if let Some(&server) = servers.find(|&&s| preference(s).is_some() && is_untried(s)) {
             return Some(server);
         }
+    }
+    // Only the first holder has the leaders that can rule a partition out, and it may not have known of the loss.
+    if let Some(&first) = baton.progress.results.trace.servers.first()
+        && first != me
+        && missing.iter().any(|id| !baton.progress.results.missing_partitions.contains(id))
+        && preference(first).is_some()
+        && baton.is_within_cluster(layout)
+        && !(baton.is_sifting() || baton.climb.needs_scan())
+    {
+        return Some(first);
     }
     if baton.progress.walk.sifting.is_some() {
         // A sifting can end before it has been to its homes, but it needs them as any search does.

@@ -1,5 +1,5 @@
-//! How hard a search tries. One number, its *rigour*, scales each of its rules: how far it walks,
-//! when it scans, when it hands off and which records it reads. journal/fast-walk.md has the fits.
+//! The rules that every rung shares. One number, a search's *rigour*, scales them to its target recall: how far
+//! it walks, when it scans, when it hands off and which records it reads. journal/fast-walk.md has the fits.
 
 use serde::{Deserialize, Serialize};
 

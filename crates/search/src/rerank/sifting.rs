@@ -135,11 +135,11 @@ impl Sifting {
             let likely = router.nearest(scoring, &own, LIKELY_HOMES);
             let reach = scoring.score(point, router.centroid(likely[0].0)).abs().sqrt();
             // A point is no farther from its own centroid than from that of the query's home.
-            let has_gaps = scoring == Scoring::L2 && !baton.query.is_shadow;
+            let has_gaps = scoring == Scoring::L2 && !baton.is_wide_scan();
             let gap = |score: f32| if has_gaps { (score.sqrt() - reach) / 2.0 } else { 0.0 };
             let count = if baton.query.is_exact { 0 } else { MOST_NEAR_CELLS };
             let others = router.nearest_widely(scoring, point, count);
-            if others.len() < router.cells_in_use() && !baton.query.is_shadow {
+            if others.len() < router.cells_in_use() && !baton.is_wide_scan() {
                 let gaps = others.last().map(|last| gap(last.1)).into_iter();
                 sifting.nearest_left_out = gaps.chain(sifting.nearest_left_out).reduce(f32::min);
             }
@@ -164,7 +164,7 @@ impl Sifting {
             sifting.cells.retain(|other| other.cell != cell || other.goes_on);
             sifting.cells.push(CellToSift::new(cell, 0.0));
         }
-        if scoring == Scoring::L2 && !baton.query.is_shadow {
+        if scoring == Scoring::L2 && !baton.is_wide_scan() {
             let for_own = |cell| CellToSift { is_for_own: true, ..CellToSift::new(cell, 0.0) };
             sifting.cells.splice(..0, homes.into_iter().map(for_own));
         }
@@ -345,7 +345,7 @@ pub(crate) fn sift(
     let kth = baton.progress.results.hits.get(baton.query.k - 1);
     let to_beat = kth.map_or(f32::INFINITY, |kth| layout.space.to_score(kth.hit.distance));
     // The first batches are small, because their hits rule most other vertices out.
-    let first_batch = if baton.query.is_shadow { BATCH_RECORDS } else { 2 * baton.query.k + 16 };
+    let first_batch = if baton.is_wide_scan() { BATCH_RECORDS } else { 2 * baton.query.k + 16 };
     let room = (sifting.listed + first_batch).min(BATCH_RECORDS);
     let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.query.k)) };
     let (blur, fine) = (layout.space.blur(point), sifting.fine_score(baton, layout));
@@ -426,7 +426,7 @@ pub(crate) fn sift(
             continue;
         }
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
-        let reads_all = baton.query.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
+        let reads_all = baton.is_wide_scan() && is_unproven && sifting.listed < SHADOW_RECORDS;
         // Equal vectors are not as good as each other if their payloads matter.
         let doubt = match sifting.cell_of_equals == Some(cell) && baton.query.filter.is_none() {
             true => Doubt::EachPointOnce,
@@ -604,7 +604,10 @@ impl Batch<'_> {
                 Doubt::EachPointOnce if last_listed == Some(likeness(at, score)) => false,
                 _ => may_be_result(),
             };
-            if !is_wanted || !slab.state(at).is_live() {
+            if !is_wanted
+                || !slab.state(at).is_live()
+                || baton.hidden == Some(slab.id().address(at))
+            {
                 continue;
             }
             // The first record is always listed, because reading it charges the visit's true time.

@@ -112,12 +112,12 @@ impl Job {
                 baton.spend(now - self.made);
                 time_left = Some(baton.progress.time_left);
                 match collection_of(&baton) {
-                    Some(collection) => Ok(walker.begin(baton, collection, allowance, now)),
+                    Some(collection) => Ok(walker.begin(baton, (view, collection), allowance, now)),
                     None => Err(baton),
                 }
             }
             Task::Resume(walk, allowance) => match collection_of(walk.baton()) {
-                Some(collection) => Ok(walker.resume(walk, collection, allowance, now)),
+                Some(collection) => Ok(walker.resume(walk, (view, collection), allowance, now)),
                 None => Err(walk.original),
             },
             Task::Rerank(reranking) => Ok(Sliced::Done(reranking)),

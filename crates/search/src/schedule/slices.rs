@@ -15,10 +15,11 @@ use trellis_types::{Moment, ServerId};
 use crate::baton::Baton;
 use crate::consistency::provisional;
 use crate::io::WorkCounts;
+use crate::ladder::climb::Headroom;
 use crate::rerank::Reranking;
 use crate::rerank::shortlist::Shortlist;
 use crate::rerank::sifting;
-use crate::view::CollectionView;
+use crate::view::{CollectionView, View};
 use crate::walk::{Scratch, Tools, Walked, walk};
 
 /// The work in one slice, in edges followed. That is several ordinary walks.
@@ -70,11 +71,13 @@ impl SlicedWalk {
 }
 
 /// What the thread allows one slice.
+#[derive(Clone, Copy)]
 pub(crate) struct Allowance {
     /// Whether there is no time for a slice after this one.
     pub is_last: bool,
     /// How many vertices the thread has room for on a long shortlist.
     pub shortlist_room: usize,
+    pub headroom: Headroom,
 }
 
 /// How a slice ended.
@@ -100,7 +103,7 @@ impl Walker {
     pub(crate) fn begin(
         &mut self,
         mut baton: Box<Baton>,
-        collection: &CollectionView,
+        (view, collection): (&View, &CollectionView),
         allowance: Allowance,
         now: Moment,
     ) -> Sliced {
@@ -127,15 +130,15 @@ impl Walker {
             self.work.visits += 1;
         }
         let walk = SlicedWalk { arrived: now, original: baton, saved: None };
-        self.resume(walk, collection, allowance, now)
+        self.resume(walk, (view, collection), allowance, now)
     }
 
     /// Runs one slice of a walk.
     pub(crate) fn resume(
         &mut self,
         mut sliced: SlicedWalk,
-        collection: &CollectionView,
-        Allowance { is_last, shortlist_room }: Allowance,
+        (view, collection): (&View, &CollectionView),
+        allowance: Allowance,
         now: Moment,
     ) -> Sliced {
         let is_first = sliced.saved.is_none();
@@ -151,7 +154,8 @@ impl Walker {
         let slice_edges =
             self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let time_left = sliced.deadline() - now;
-        let tools = Tools { scratch, slice_edges, time_left, is_first, is_last, shortlist_room };
+        let tools =
+            Tools { scratch, slice_edges, time_left, is_first, allowance, me: self.me, view };
         let walked = walk(&mut baton, &point, &collection, tools, now);
         let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
         let total = if baton.is_for_client() { for_clients } else { background_steps };

@@ -1,29 +1,44 @@
-//! Rules out the cells that the cluster around the query does not reach into.
+//! Decides whether a search needs the partitions that it wants and cannot reach.
 //!
-//! A walk should begin in each of the nearest cells, since a cluster may be split between them. But where a
-//! cell holds several separate clusters, the next nearest centroids are of unrelated ones. A search that
-//! wanted those cells would make hand-offs in vain, and be partial whenever one of them was lost.
+//! A high rung visits servers that seldom have a result. If their loss made replies partial, nearly all would be.
+//! So a lost partition is judged by the votes of the lowest rung. And where a cell holds several separate
+//! clusters, the next nearest centroids are of unrelated ones. So its cells count only if the cluster around
+//! the query may reach across their borders.
 
 use rustc_hash::FxHashMap;
-use trellis_types::CellId;
-use trellis_vector::{Scoring, squared_distance};
+use trellis_types::{CellId, PartitionId, ServerId};
+use trellis_vector::squared_distance;
 
 use super::Walk;
 use crate::ladder::effort::FEWEST_JUDGED;
+use crate::view::View;
 
 /// A cluster ends within so many standard deviations of its leaders' mean, in any direction.
 const CLUSTER_SIGMAS: f32 = 5.0;
 
 impl Walk<'_, '_> {
-    pub(super) fn rule_out_unreached_cells(&mut self) {
-        let (router, walk) = (&self.graph.layout.router, &self.baton.progress.walk);
-        // While cells change, or after a revival, a vector need not be in its nearest cell.
-        let are_all_at_home = self.graph.layout.former.is_none() && walk.misplaced.is_empty();
-        let is_within_cluster = self.scoring == Scoring::L2
-            && self.notes.beam.score_at(self.baton.judged()) < walk.cells.home_score;
-        if !(are_all_at_home && is_within_cluster) || self.is_off_the_data() {
+    /// Works the gains out again if any is that of a partition which no server can search.
+    pub(super) fn judge_lost_partitions(&mut self, me: ServerId, view: &View) {
+        let (progress, layout) = (&self.baton.progress, self.graph.layout);
+        let may_search = |server, partition| {
+            view.loads.contains_key(&server)
+                && progress.detours.allows(server, partition)
+                && (server != me || self.graph.replicas.partitions().any(|id| id == partition))
+        };
+        let wanted = progress.walk.gains.iter().map(|&(partition, _)| partition);
+        let is_lost = |&id: &_| !layout.servers_of(id).iter().any(|&server| may_search(server, id));
+        let lost = Vec::from_iter(wanted.filter(is_lost));
+        if lost.is_empty() {
             return;
         }
+        if self.baton.is_within_cluster(layout) && !self.is_off_the_data() {
+            self.rule_out_unreached_cells(&lost);
+        }
+        self.pack(&lost);
+    }
+
+    fn rule_out_unreached_cells(&mut self, lost: &[PartitionId]) {
+        let (layout, router) = (self.graph.layout, &self.graph.layout.router);
         let distance = |point: &[f32], cell: CellId| {
             ((cell.0 as usize) < router.cell_count())
                 .then(|| squared_distance(point, router.centroid(cell)))
@@ -37,13 +52,14 @@ impl Walk<'_, '_> {
         let mut may_reach = |cell| {
             let margins =
                 leaders.iter().filter_map(|(own, point)| Some(distance(point, cell)? - own));
-            *known.entry(cell).or_insert_with(|| may_reach_zero(&Vec::from_iter(margins)))
+            layout.partition_of(cell).is_none_or(|partition| !lost.contains(&partition))
+                || *known.entry(cell).or_insert_with(|| may_reach_zero(&Vec::from_iter(margins)))
         };
         let walk = &mut self.baton.progress.walk;
         for near in walk.cells.near.iter_mut().filter(|near| near.is_entry && !near.is_held) {
             near.is_entry = may_reach(near.cell);
         }
-        self.notes.remote.retain(|candidate| may_reach(candidate.address.cell));
+        walk.candidates.retain(|candidate| may_reach(candidate.address.cell));
     }
 }
 

@@ -17,6 +17,7 @@ use trellis_vector::{Cut, Scoring, squared_distance};
 use super::{Notes, OutOfSlice, Walk, may_return};
 use crate::graph::beam::Found;
 use crate::ladder::effort::Rules;
+use crate::ladder::rung::Scan;
 use crate::schedule::budget::slots_per_step;
 
 /// A walk begins in so many of the nearest cells.
@@ -117,8 +118,18 @@ impl CellQueue {
         is_new
     }
 
-    pub fn is_falling_back(&self) -> bool {
+    /// Whether a ranked scan has begun.
+    pub fn has_order(&self) -> bool {
         self.asked > 0
+    }
+
+    pub fn forget_order(&mut self) {
+        (self.ranked, self.asked) = Default::default();
+    }
+
+    /// Those of the first `count` near cells that have yet to be scanned.
+    pub fn due_near(&self, count: usize) -> impl Iterator<Item = CellId> {
+        self.near.iter().take(count).map(|near| near.cell).filter(|&cell| !self.is_scanned(cell))
     }
 
     /// The near cells, and then the fallback's order if it has begun.
@@ -176,12 +187,32 @@ impl Walk<'_, '_> {
         best.inspect(|&cell| self.queue_cell(cell)).is_some()
     }
 
-    /// How far down its order the fallback must go, if it has begun.
-    pub(super) fn fallback_length(&mut self) -> usize {
-        let (router, cells) = (&self.graph.layout.router, &self.baton.progress.walk.cells);
-        if !cells.is_falling_back() {
-            return 0;
+    /// Queues those of the first `count` near cells that are here. Returns whether any is new.
+    pub(super) fn queue_near_cells(&mut self, count: usize) -> bool {
+        let due = self.baton.progress.walk.cells.due_near(count);
+        let here = Vec::from_iter(due.filter(|&cell| self.graph.partition_here(cell).is_some()));
+        here.iter().rev().for_each(|&cell| self.queue_cell(cell));
+        !here.is_empty()
+    }
+
+    /// Ranks the first cells, unless a holder has. Returns whether it has.
+    pub(super) fn begin_ranked_scan(&mut self) -> bool {
+        let is_new = !self.baton.progress.walk.cells.has_order();
+        if is_new {
+            self.rank_more_cells();
+            self.notes.counts.wants_hints = true;
         }
+        is_new
+    }
+
+    /// How far down its order the ranked scan must go, if there is one.
+    pub(super) fn ranked_length(&mut self) -> usize {
+        let (router, cells) = (&self.graph.layout.router, &self.baton.progress.walk.cells);
+        let least = match self.baton.climb.scan() {
+            Scan::Check if cells.has_order() => return self.baton.climb.checked_cells(),
+            Scan::Fallback(least) if cells.has_order() => least,
+            _ => return 0,
+        };
         let patience = cells.patience(&self.notes.beam.best, &self.notes.counts.rules);
         // An earlier holder may have ranked cells that this server has yet to learn of.
         let score = |cell: CellId| match (cell.0 as usize) < router.cell_count() {
@@ -193,13 +224,13 @@ impl Walk<'_, '_> {
         // One more than the order has makes it longer.
         let tail = self.end_of_tail(&order) + 1;
         self.notes.counts.fallback_order = order;
-        patience.max(tail)
+        patience.max(tail).max(least)
     }
 
-    /// Queues the fallback's next cells on this server, and returns whether it has more to do here.
-    pub(super) fn queue_fallback_cells(&mut self) -> bool {
-        let (length, cells) = (self.fallback_length(), &self.baton.progress.walk.cells);
-        if !cells.is_falling_back() {
+    /// Queues the ranked scan's next cells on this server, and returns whether it has more to do here.
+    pub(super) fn queue_ranked_cells(&mut self) -> bool {
+        let (length, cells) = (self.ranked_length(), &self.baton.progress.walk.cells);
+        if length == 0 {
             return false;
         }
         // The first cells may well show that the later ones are not needed.
@@ -215,10 +246,10 @@ impl Walk<'_, '_> {
         !due.is_empty()
     }
 
-    /// Begins the fallback, or lengthens its order. Each router in use has a turn in it. So has the order
+    /// Makes the ranked scan's order, or lengthens it. Each router in use has a turn in it. So has the order
     /// by distance under the dot product, which favours tight cells, whose centroids are long. Distance favours
     /// [diffuse](super::diffuse) cells, so among those the order along the residual has a turn.
-    pub(super) fn rank_more_cells(&mut self) {
+    fn rank_more_cells(&mut self) {
         let (layout, walk) = (self.graph.layout, &self.baton.progress.walk);
         let count = (4 * walk.cells.asked).max(RANKED_CELLS.0);
         let is_changing = layout.former.is_some() && walk.generation == layout.version.generation;
@@ -317,7 +348,7 @@ impl Walk<'_, '_> {
                 self.score_seeds()?;
                 continue;
             }
-            let (reach, below) = (self.reach(), self.ceiling().max(self.notes.beam.worst()));
+            let (reach, below) = (self.reach().kept, self.ceiling().max(self.notes.beam.worst()));
             let Notes { beam, visited, hits, counts, .. } = &mut *self.notes;
             hits.clear();
             let slots = match &matching {
@@ -326,7 +357,10 @@ impl Walk<'_, '_> {
                 }
                 None => self.graph.access.scan(id, below, beam.sigmas, hits),
             };
+            let (last, worst) = (beam.score_at(self.baton.judged()), beam.worst());
+            let mut best_new = f32::INFINITY;
             for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
+                best_new = best_new.min(hit.score);
                 counts.spot_check.iter_mut().for_each(|check| check.missed.push(hit.score));
                 beam.admit(
                     hit,
@@ -340,8 +374,20 @@ impl Walk<'_, '_> {
             *scanned = scanned.saturating_add(slots as u32);
             let edges = EDGES_PER_STEP * slots as f32 / slots_per_step(self.point.len());
             self.slice_edges = self.slice_edges.saturating_sub(edges.ceil() as usize + hits.len());
+            if best_new < worst {
+                self.note_find(id.cell, best_new < last);
+            }
         }
         Ok(())
+    }
+
+    /// Tells a check that a cell had one of the best vertices, which the walk had missed. The first cell
+    /// does not count, since a walk often leaves it to a scan.
+    fn note_find(&mut self, cell: CellId, is_result: bool) {
+        let rank = self.baton.progress.walk.cells.ranked.iter().position(|&other| other == cell);
+        if let Some(rank @ 1..) = rank {
+            self.baton.climb.note_find(rank, is_result, self.baton.judged());
+        }
     }
 
     /// Equal vectors share one cell however many they are, and a few of them are as good as all. If a

@@ -51,7 +51,7 @@ impl Walk<'_, '_> {
         };
         let factor = if may_lack_hints {
             IN_DOUBT * PATIENCE_FOR_UNLISTED as f32
-        } else if side.is_one_sided || walk.cells.is_falling_back() {
+        } else if side.is_one_sided || self.baton.climb.scans_ranked() {
             IN_DOUBT
         } else {
             1.0

@@ -82,7 +82,7 @@ impl Walk<'_, '_> {
     pub(super) fn scan_if_matches_are_few(&mut self) -> bool {
         let Plan::Walk(_) = self.baton.progress.walk.filtering.plan else { return false };
         let is_long = self.steps() >= self.notes.counts.rules.most_steps
-            && !self.baton.progress.walk.cells.is_falling_back();
+            && !self.baton.climb.is_falling_back();
         let gives_up = self.is_short_of_matches() || is_long;
         if gives_up {
             self.begin_scan();

@@ -22,6 +22,7 @@ mod filter;
 mod matches;
 mod results;
 mod rounding;
+mod signs;
 mod slack;
 mod spot_check;
 mod start;
@@ -34,7 +35,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_graph::{AccessScratch, Accessor, Graphs, Hit, Scored, SlabId, VertexKey};
-use trellis_types::{Address, CellId, Moment, PartitionId};
+use trellis_types::{Address, CellId, Moment, PartitionId, ServerId};
 use trellis_vector::{Scoring, dot};
 
 use self::filter::Selected;
@@ -48,18 +49,19 @@ use crate::graph::beam::{Beam, UNMEASURED};
 use crate::graph::local_graph::{LocalGraph, LockedReplicas};
 use crate::graph::visited::Visited;
 use crate::handoff::gain::Ballot;
+use crate::ladder::climb::{Action, Headroom, is_within_spare_time};
 use crate::ladder::effort::Rules;
+use crate::ladder::rung::WIDEST_SLACK;
 use crate::request::Reason;
 use crate::rerank::shortlist::Shortlist;
-use crate::view::CollectionView;
+use crate::schedule::slices::Allowance;
+use crate::view::{CollectionView, View};
 
 /// In a search for very few results, vertices that trail those by this share of the scale do not matter. With
 /// much less, hard walks would end before they show the trigger its signs.
 const MOST_LEAD: f32 = 0.6;
 /// A walk pauses for the trigger after each of this many parts of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
-/// A first holder also *glances* at its results after so many steps.
-const GLANCE_STEPS: usize = 48;
 
 /// A walk's state from one slice to the next, in buffers that a thread reuses for its next walk.
 #[derive(Default)]
@@ -106,8 +108,6 @@ struct Counts {
     earlier_steps: usize,
     /// The walk pauses when the search has taken so many steps.
     step_limit: usize,
-    /// If that pause is only for a glance, the limit after it.
-    after_glance: Option<usize>,
     /// How many tombstones have entered the frontier, and how many codes have been scored.
     tombstones: usize,
     codes: usize,
@@ -145,10 +145,16 @@ pub(crate) struct Tools<'a> {
     pub time_left: Duration,
     /// Unless this is the first slice, `scratch` must be as the last one left it.
     pub is_first: bool,
-    /// Whether there is no time for a slice after this one.
-    pub is_last: bool,
-    /// How many vertices the thread has room for on a long shortlist.
-    pub shortlist_room: usize,
+    pub allowance: Allowance,
+    pub me: ServerId,
+    pub view: &'a View,
+}
+
+/// The worst scores that are worth expanding, and worth keeping in case a higher rung wants them expanded.
+#[derive(Clone, Copy)]
+struct Reach {
+    expanded: f32,
+    kept: f32,
 }
 
 /// The walk has done a slice's worth of work.
@@ -178,13 +184,18 @@ fn walk_over(
     baton: &mut Baton,
     point: &[f32],
     collection: &CollectionView,
-    Tools { scratch, slice_edges, time_left, is_first, is_last, shortlist_room }: Tools,
+    Tools { scratch, slice_edges, time_left, is_first, allowance, me, view }: Tools,
 ) -> Walked {
+    let Allowance { is_last, shortlist_room, headroom } = allowance;
     let (Scratch { access, notes }, layout) = (scratch, &collection.layout);
     if !is_first && notes.read.iter().any(|&partition| replicas.get(partition).is_none()) {
         return Walked::Invalidated;
     }
-    let scoring = baton.scoring(layout);
+    let (deadline, scoring) = (baton.deadline(), baton.scoring(layout));
+    let is_in_spare_time = is_within_spare_time(deadline.saturating_sub(time_left), deadline);
+    if !is_in_spare_time {
+        baton.climb.end_spare_time();
+    }
     let graph_of = |cell| Some(&replicas.get(layout.partition_of(cell)?)?.graph);
     let access =
         Accessor::new(scoring, point, Graphs { owners: &layout.cells, of: &graph_of }, access);
@@ -196,6 +207,8 @@ fn walk_over(
         point,
         length: dot(point, point).sqrt(),
         blur: layout.space.blur(point),
+        headroom,
+        is_in_spare_time,
         // A walk that has found nothing yet gets a whole slice, however late it is.
         slice_edges: if is_last && !is_first { 1 } else { slice_edges },
     };
@@ -207,7 +220,8 @@ fn walk_over(
         Err(OutOfSlice) if is_last => {
             walk.baton.mark_partial(Reason::Deadline);
             // The cells that are left here are given up, or the baton would come back for them.
-            while walk.queue_promising_cell() || walk.queue_fallback_cells() {}
+            while walk.queue_promising_cell() || walk.queue_ranked_cells() {}
+            walk.queue_near_cells(walk.baton.climb.near_cells());
         }
         Err(OutOfSlice) => {
             walk.notes.read = replicas.locked().map(|(partition, _)| partition).collect();
@@ -215,6 +229,7 @@ fn walk_over(
         }
     }
     walk.finish(time_left, shortlist_room);
+    walk.judge_lost_partitions(me, view);
     Walked::Done(take(&mut walk.notes.counts.shortlist))
 }
 
@@ -227,6 +242,9 @@ struct Walk<'a, 'r> {
     point: &'a [f32],
     length: f32,
     blur: f64,
+    headroom: Headroom,
+    /// Whether the search is young enough to do more than it has earned.
+    is_in_spare_time: bool,
     /// The work that is left in this slice, in edges.
     slice_edges: usize,
 }
@@ -242,21 +260,14 @@ impl Walk<'_, '_> {
             self.score_seeds()?;
             self.scan_queued_slabs()?;
             self.expand_frontier()?;
-            if self.goes_on_after_glance() {
+            if self.baton.climb.is_lean() && !self.baton.progress.walk.effort.is_fixed {
+                self.climb(collection);
                 continue;
             }
-            let has_more = self.look_for_misplaced()
-                || self.scan_if_confined()
-                || self.doubt_home()
-                || self.queue_promising_cell()
-                || self.seed_fresh_beside_results()
-                || self.take_hints(collection)
-                || self.scan_if_matches_are_few()
-                || self.doubt_codes()
+            let has_more = self.queue_duties(collection)
                 || self.doubt_edges()
-                || self.queue_fallback_cells()
-                || self.allow_more_steps()
-                || self.spot_check()
+                || !self.is_paused() && self.spot_check()
+                || self.take_next_action()
                 || self.check_far_side()
                 || self.queue_partition_if_short();
             if !has_more {
@@ -266,20 +277,53 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
+    /// Queues the next thing that a search must do at any rung. Returns whether there was one.
+    fn queue_duties(&mut self, collection: &CollectionView) -> bool {
+        self.look_for_misplaced()
+            || self.scan_if_confined()
+            || self.doubt_home()
+            || self.queue_promising_cell()
+            || self.seed_fresh_beside_results()
+            || self.take_hints(collection)
+            || self.scan_if_matches_are_few()
+            || self.doubt_codes()
+    }
+
+    /// Does what the search's place on the ladder asks for. Returns whether that has left anything to do here.
+    fn take_next_action(&mut self) -> bool {
+        match self.baton.climb.next_action(self.is_paused()) {
+            Action::Expand => self.walk_on(),
+            Action::ScanNear(count) => self.queue_near_cells(count),
+            Action::ScanRanked => {
+                self.begin_ranked_scan() || self.queue_ranked_cells() || self.walk_on()
+            }
+            Action::ScoreAll => {
+                self.baton.query.is_exact = true;
+                self.begin_sifting();
+                true
+            }
+        }
+    }
+
     /// Fails if the slice's work is used up. Call this only when there is more to do, so that a walk
     /// which ends with its last slice is complete.
     fn check_slice(&self) -> Result<(), OutOfSlice> {
         if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
     }
 
-    /// The worst score that is worth expanding.
-    fn reach(&mut self) -> f32 {
-        let walk = &self.baton.progress.walk;
-        if walk.effort.is_fixed || walk.cells.is_falling_back() || self.confinement().is_some() {
-            return self.notes.beam.score_at(walk.effort.width);
+    fn reach(&mut self) -> Reach {
+        let (effort, climb) = (self.baton.progress.walk.effort, self.baton.climb);
+        if effort.is_fixed || climb.is_falling_back() || self.confinement().is_some() {
+            let last = self.notes.beam.score_at(effort.width);
+            return Reach { expanded: last, kept: last };
         }
         let scale = self.scale();
-        self.target(scale) + self.slack(scale) * scale
+        let (target, slack) = (self.target(scale), self.slack(scale) * scale);
+        let expanded = target + slack * climb.settings().slack;
+        Reach {
+            expanded,
+            kept: if climb.is_lean() { target + slack * WIDEST_SLACK } else { expanded },
+        }
     }
 
     /// The score that a vertex must beat to matter: that of the last judged vertex, unless the fewer that
@@ -338,14 +382,18 @@ impl Walk<'_, '_> {
         self.steps() >= self.notes.counts.step_limit
     }
 
-    /// Lets a walk go on that has paused for the trigger. Returns whether it had.
-    fn allow_more_steps(&mut self) -> bool {
-        let (has_paused, counts) = (self.is_out_of_steps(), &mut self.notes.counts);
-        let goes_on = has_paused && counts.step_limit < counts.rules.most_steps;
-        if goes_on {
+    /// Whether the walk has stopped for the trigger, with steps left.
+    fn is_paused(&self) -> bool {
+        self.is_out_of_steps() && self.notes.counts.step_limit < self.notes.counts.rules.most_steps
+    }
+
+    /// Lets a walk go on if it has paused. Returns whether it had.
+    fn walk_on(&mut self) -> bool {
+        let (is_paused, counts) = (self.is_paused(), &mut self.notes.counts);
+        if is_paused {
             counts.step_limit += counts.rules.most_steps / EARLY_PARTS;
         }
-        goes_on
+        is_paused
     }
 }
 

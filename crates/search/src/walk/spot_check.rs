@@ -44,7 +44,7 @@ impl Walk<'_, '_> {
     /// Begins the check, or widens it. Returns whether there are cells to scan.
     pub(super) fn spot_check(&mut self) -> bool {
         let (walk, allowed) = (&self.baton.progress.walk, self.notes.counts.rules.missed_share);
-        if walk.effort.is_fixed || walk.cells.is_falling_back() {
+        if walk.effort.is_fixed || self.baton.climb.scans_ranked() {
             return false;
         }
         let cells = if self.notes.counts.spot_check.is_none() {
@@ -81,10 +81,16 @@ impl Walk<'_, '_> {
         let count =
             (self.steps() - counts.earlier_steps) as f32 / counts.rules.steps_per_checked_cell;
         // The walk began in the entry cells, so it is least likely to have missed anything there.
-        let near = |is_entry| self.unchecked().filter(move |near| near.is_entry == is_entry);
+        // But the rung's own cells are scanned anyway, so they come first.
+        let due =
+            Vec::from_iter(self.baton.progress.walk.cells.due_near(self.baton.climb.near_cells()));
+        let (mut cells, others): (Vec<&Near>, Vec<&Near>) =
+            self.unchecked().partition(|near| due.contains(&near.cell));
+        let near = |is_entry| others.iter().copied().filter(move |near| near.is_entry == is_entry);
         let mut entries = near(true);
-        let mut cells = Vec::from_iter(near(false).chain(&mut entries).take(count as usize));
-        // But they are likeliest to have the very best, and a search for few has no others to make up for that.
+        let more = (count as usize).saturating_sub(cells.len());
+        cells.extend(near(false).chain(&mut entries).take(more));
+        // Entry cells are likeliest to have the very best, and a search for few has no others to make up for that.
         cells.extend(entries.filter(|_| self.baton.query.k < FEWEST_JUDGED));
         cells.into_iter().map(|near| near.cell).collect()
     }

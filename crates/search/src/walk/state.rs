@@ -257,6 +257,19 @@ impl Baton {
         true
     }
 
+    /// Whether the results are nearer than any centroid, and every vector is in its nearest cell. The leaders then
+    /// show which cells their cluster reaches into. That is not so while cells change, or after a revival.
+    pub fn is_within_cluster(&self, layout: &RoutingLayout) -> bool {
+        let walk = &self.progress.walk;
+        self.scoring(layout) == Scoring::L2
+            && layout.former.is_none()
+            && walk.misplaced.is_empty()
+            && walk
+                .best
+                .get(self.judged() - 1)
+                .is_some_and(|last| last.score < walk.cells.home_score)
+    }
+
     pub fn has_begun(&self) -> bool {
         !self.progress.walk.searched.is_empty()
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use trellis_import::{BuildOptions, build_in_process};
+use trellis_search::Rung;
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Metric, Moment};
 
@@ -43,23 +44,31 @@ fn assert_far_searches_stay_full(rows: &[f32], queries: &[f32]) {
     let built = built.unwrap();
     let (healthy, truth) = (rig_of(&built), exact_neighbours(Metric::L2, DIM, rows, queries, 100));
     let stored_in = Vec::from_iter(rows.chunks(DIM).map(|row| home_partition(&healthy, row)));
-    let (mut far, mut spoilt, mut full, mut found) = (0, 0, 0, 0);
-    for three in healthy.layout.partitions.chunks_exact(3).step_by(2) {
-        let (mut rig, lost) = (rig_of(&built), BTreeSet::from_iter(three.iter().map(|it| it.id)));
-        let shared = lost.iter().flat_map(|&partition| replicas(&rig, partition));
-        shared.for_each(|shared| shared.set_lease_until(Moment::ZERO));
-        for (query, truth) in queries.chunks(DIM).zip(&truth) {
-            let answer = rig.search(request(query, 10)).unwrap();
-            if truth.iter().all(|near| !lost.contains(&stored_in[near.id as usize])) {
-                (far, spoilt) = (far + 1, spoilt + usize::from(answer.partial));
-            }
-            if !answer.partial {
-                full += 10;
-                found += truth[..10].iter().filter(|near| ids(&answer).contains(&near.id)).count();
+    // An idle cluster searches at the latter rung, which visits nearly every server.
+    for rung in [healthy.rung, Some(Rung::SCANNING)] {
+        let (mut far, mut spoilt, mut full, mut found) = (0, 0, 0, 0);
+        for three in healthy.layout.partitions.chunks_exact(3).step_by(2) {
+            let (mut rig, lost) =
+                (rig_of(&built), BTreeSet::from_iter(three.iter().map(|it| it.id)));
+            rig.rung = rung;
+            let shared = lost.iter().flat_map(|&partition| replicas(&rig, partition));
+            shared.for_each(|shared| shared.set_lease_until(Moment::ZERO));
+            for (query, truth) in queries.chunks(DIM).zip(&truth) {
+                let answer = rig.search(request(query, 10)).unwrap();
+                if truth.iter().all(|near| !lost.contains(&stored_in[near.id as usize])) {
+                    (far, spoilt) = (far + 1, spoilt + usize::from(answer.partial));
+                }
+                if !answer.partial {
+                    full += 10;
+                    found +=
+                        truth[..10].iter().filter(|near| ids(&answer).contains(&near.id)).count();
+                }
             }
         }
+        println!(
+            "{spoilt} of {far} far searches are partial, and full ones find {found} of {full}"
+        );
+        assert!(far >= 500 && 10 * spoilt < far);
+        assert!(100 * found >= 95 * full);
     }
-    println!("{spoilt} of {far} far searches are partial, and full ones find {found} of {full}");
-    assert!(far >= 500 && 10 * spoilt < far);
-    assert!(100 * found >= 95 * full);
 }

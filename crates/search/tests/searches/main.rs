@@ -9,6 +9,7 @@ mod faults;
 mod filters;
 mod generations;
 mod keys;
+mod ladder;
 mod later_groups;
 mod leases;
 mod long_searches;

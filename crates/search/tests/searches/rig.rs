@@ -7,7 +7,7 @@ use std::time::Duration;
 use trellis_import::Plan;
 use trellis_search::{
     Answer, CollectionView, Engine, EngineRequest, LinkBaton, LinkMap, LinkScratch, Output, Read,
-    RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
+    RecordReadId, RoutingLayout, Rung, SearchError, SearchMessage, SearchTicket, ServingReplicas,
     ThreadId, View,
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
@@ -20,6 +20,9 @@ pub struct Rig {
     pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
+    /// The rung of each client's search that names none. At first it is what ordinary queries earn on a
+    /// busy cluster. Without it, searches choose their own.
+    pub rung: Option<Rung>,
     /// This server takes its messages and its records to arrive at this time.
     pub stopped_clock: Option<(ServerId, Moment)>,
     /// These servers silently drop every message.
@@ -132,6 +135,7 @@ impl Rig {
             engines: servers.iter().map(engine).collect(),
             layout,
             now: Moment::ZERO,
+            rung: Rung::at(3),
             stopped_clock: None,
             frozen: BTreeSet::new(),
             unreadable: BTreeSet::new(),
@@ -188,7 +192,8 @@ impl Rig {
     }
 
     /// Gives `via` a search, and lets it make the first slice of its walk.
-    pub fn begin(&mut self, via: ServerId, request: EngineRequest) -> SearchTicket {
+    pub fn begin(&mut self, via: ServerId, mut request: EngineRequest) -> SearchTicket {
+        request.rung = request.rung.or(self.rung.filter(|_| !request.is_shadow));
         let engine = self.engines.get_mut(&via).expect("a server");
         let ticket = engine.search(request, self.now);
         engine.run_next(&self.views[&via], self.now);
@@ -409,7 +414,8 @@ impl Rig {
                     cached.push((id, record));
                 }
                 Output::Send { to, message } => {
-                    let bytes = format::encode(&message);
+                    let (bytes, version) = format::newest_encoded_by(|| format::encode(&message));
+                    assert!(version <= view.format, "a message is newer than its cluster");
                     self.bytes_sent += bytes.len();
                     self.messages_sent += 1;
                     if !self.frozen.contains(&to.server) {

@@ -1,0 +1,44 @@
+//! The end of the lean walk: the first holder reads its signs, and climbs to the rung that they have earned.
+
+use super::Walk;
+use crate::ladder::climb::Headroom;
+use crate::ladder::signs::Signs;
+use crate::view::CollectionView;
+
+impl Walk<'_, '_> {
+    pub(super) fn climb(&mut self, collection: &CollectionView) {
+        let (signs, query) = (self.signs(), &self.baton.query);
+        let is_saturated = self.headroom == Headroom::Saturated;
+        let earned = collection.earned_rung(query.k, query.filter.is_some(), &signs, is_saturated);
+        self.baton.climb.begin(earned, self.headroom == Headroom::Idle && self.is_in_spare_time);
+        self.baton.progress.results.trace.signs = Some(signs);
+    }
+
+    /// No sign means anything by itself. Each is a ratio, so that it has the same bins at any scale.
+    fn signs(&mut self) -> Signs {
+        let scale = self.scale();
+        let farness = self.farness(scale) * self.notes.counts.rules.far;
+        let (notes, cells) = (&*self.notes, &self.baton.progress.walk.cells);
+        let last = notes.beam.score_at(self.baton.judged());
+        let leaders = notes.beam.best[..self.leaders()].iter().map(|found| found.address.cell);
+        let beyond = leaders.filter(|&cell| cells.near.iter().all(|near| near.cell != cell));
+        let met = notes.remote.len() + notes.counts.codes;
+        let new_share = (met as f32 / notes.counts.edges.max(1) as f32).min(1.0);
+        Signs::of([
+            // How far the query is from its results, for their own neighbours' distance.
+            farness,
+            // How many edges have led to each of the leaders.
+            self.sightings(),
+            // How well the router tells the near cells apart.
+            cells.spread / scale,
+            // How much farther the home's centroid is than the results.
+            ((cells.home_score - last) / scale).asinh().exp(),
+            // The share of the leaders that are not in near cells.
+            1.0 + 16.0 * beyond.count() as f32 / self.leaders().max(1) as f32,
+            // The odds that an edge has led to a new vertex.
+            (new_share + 0.03) / (1.03 - new_share),
+            // The first result's lead over the last.
+            1.0 + 4.0 * (last - notes.beam.score_at(1)) / scale,
+        ])
+    }
+}

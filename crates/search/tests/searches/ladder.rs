@@ -1,0 +1,158 @@
+//! The ladder of effort: which rung a search takes, and what the rungs find.
+
+use std::time::Duration;
+
+use trellis_import::{BuildOptions, build_in_process};
+use trellis_search::{Answer, EngineRequest, Rung};
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_types::format::FormatVersion;
+use trellis_types::{Metric, Schema};
+
+use crate::effort::{noise, work};
+use crate::rig::{Rig, request};
+use crate::unfitted::normal;
+use crate::{BASE, BUILT, QUERIES, SCHEMA, ids, queries, recall, rig_of};
+
+/// A rig whose searches choose their own rungs, and whose servers all have this load.
+fn under_load(mut rig: Rig, load: f32) -> Rig {
+    rig.rung = None;
+    rig.views.values_mut().flat_map(|view| view.loads.values_mut()).for_each(|own| *own = load);
+    rig
+}
+
+fn answers(rig: &mut Rig, adapt: impl Fn(EngineRequest) -> EngineRequest) -> Vec<Answer> {
+    queries().map(|query| rig.search(adapt(request(query, 10))).unwrap()).collect()
+}
+
+#[test]
+fn a_higher_rung_works_harder_from_the_same_signs_and_the_top_one_misses_nothing() {
+    let at = |rung| answers(&mut rig_of(&BUILT), |it| EngineRequest { rung: Some(rung), ..it });
+    let all = Vec::from_iter(Rung::all().map(at));
+    for (rung, found) in Rung::all().zip(&all) {
+        for (answer, lean) in found.iter().zip(&all[0]) {
+            assert!(!answer.partial && answer.trace.rung >= Some(rung));
+            if answer.trace.servers[0] == lean.trace.servers[0] {
+                assert_eq!(answer.trace.signs.unwrap(), lean.trace.signs.unwrap());
+            }
+        }
+    }
+    let total = |found: &Vec<Answer>| found.iter().map(work).sum::<u32>();
+    assert!(all[..=Rung::STRICT.index()].iter().map(total).is_sorted_by(|a, b| a < b));
+    assert_eq!(recall(&all[Rung::EXACT.index()], 10), 1.0);
+}
+
+#[test]
+fn a_hidden_vertex_is_absent_at_every_rung() {
+    let mut rig = rig_of(&BUILT);
+    let directory = BUILT.partitions.iter().flat_map(|built| &built.assembled.directory);
+    for &(id, address) in directory.step_by(400) {
+        let id = id.to_integer();
+        let own = &BASE[id as usize * DIM..][..DIM];
+        let others = exact_neighbours(Metric::L2, DIM, &BASE, own, 11).remove(0);
+        for rung in Rung::all().map(Some) {
+            let hidden = EngineRequest { rung, hidden: Some(address), ..request(own, 10) };
+            let found = ids(&rig.search(hidden).unwrap());
+            assert!(found.len() == 10 && !found.contains(&id));
+            if rung == Some(Rung::EXACT) {
+                assert!(found.iter().eq(others[1..].iter().map(|near| &near.id)));
+            }
+        }
+    }
+}
+
+#[test]
+fn an_idle_cluster_is_thorough_unless_the_deadline_is_short() {
+    let mut rig = under_load(rig_of(&BUILT), 0.0);
+    let found = answers(&mut rig, |request| request);
+    assert!(found.iter().all(|answer| answer.trace.rung >= Some(Rung::SCANNING)));
+
+    let deadline = Duration::from_millis(5);
+    let hurried = answers(&mut rig, |request| EngineRequest { deadline, ..request });
+    let busy = answers(&mut under_load(rig_of(&BUILT), 1.0), |request| request);
+    assert!(hurried.iter().zip(&busy).all(|(a, b)| a.trace.rung == b.trace.rung));
+    assert!(busy.iter().any(|answer| answer.trace.rung < Some(Rung::SCANNING)));
+}
+
+#[test]
+fn a_search_gives_up_its_spare_effort_after_a_few_milliseconds_and_stays_full() {
+    let mut rig = under_load(rig_of(&BUILT), 0.0);
+    rig.queue_time = Duration::from_millis(5);
+    let found = answers(&mut rig, |request| request);
+    let mut handed_off = found.iter().filter(|answer| answer.trace.handoffs() > 0);
+    assert!(handed_off.any(|answer| answer.trace.rung < Some(Rung::SCANNING)));
+    assert!(found.iter().all(|answer| !answer.partial) && recall(&found, 10) >= 0.99);
+}
+
+#[test]
+fn spare_effort_ends_once_it_takes_a_fifth_of_a_thread() {
+    let mut rig = under_load(rig_of(&BUILT), 0.0);
+    let engines = std::mem::take(&mut rig.engines).into_iter();
+    rig.engines = engines.map(|(id, engine)| (id, engine.lending(0))).collect();
+    rig.job_time = Duration::from_millis(1);
+    let mut rung_after = |pause| {
+        rig.now += pause;
+        rig.search(request(&QUERIES[..DIM], 10)).unwrap().trace.rung
+    };
+    let steadily = (0..100).fold(None, |_, _| rung_after(Duration::from_millis(2)));
+    assert!(steadily.is_some() && steadily < Some(Rung::SCANNING));
+    assert_eq!(rung_after(Duration::from_secs(1)), Some(Rung::SCANNING));
+}
+
+#[test]
+fn batons_of_format_8_lose_no_recall_and_turn_no_precaution_into_a_fallback() {
+    for load in [0.0, 1.0] {
+        let [old, new] = [FormatVersion(8), FormatVersion::EVIDENCE].map(|format| {
+            let mut rig = under_load(rig_of(&BUILT), load);
+            rig.views.values_mut().for_each(|view| view.format = format);
+            // The rig checks each message's version.
+            answers(&mut rig, |request| request)
+        });
+        let [old_work, new_work] = [&old, &new].map(|found| found.iter().map(work).sum::<u32>());
+        assert!(recall(&old, 10) >= 0.995 && old_work <= new_work + new_work / 20);
+    }
+}
+
+/// Each feature of a scene is its strongest response to a background or to either of two objects. A query that
+/// shows one object alone matches scenes with every background, which are on every server.
+#[test]
+fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_cluster() {
+    const WIDE: usize = 160;
+    const SCENES: usize = 150_000;
+    const SOUGHT: usize = 300;
+    let responses = |count, stream, threshold: f32, gain: f32| {
+        let values = normal(count * WIDE, stream).into_iter();
+        Vec::from_iter(values.map(|x| gain * (x - threshold).max(0.0)))
+    };
+    // The first few parts are far commoner than the rest.
+    let seen = |parts: &[f32], count: usize, stream: u64| {
+        let draws = noise(stream << 32..(stream << 32) + (count * (WIDE + 1) / DIM + 1) as u64);
+        let one = |draws: &[f32]| {
+            let most = ((parts.len() / WIDE) as f32).powf(0.1) - 1.0;
+            let part = &parts[((1.0 + most * (draws[0] + 0.5)).powi(10) as usize - 1) * WIDE..];
+            Vec::from_iter(part.iter().zip(&draws[1..]).map(|(x, by)| x * (1.0 + 0.6 * by)))
+        };
+        Vec::from_iter(draws.chunks(WIDE + 1).take(count).flat_map(one))
+    };
+    let (backgrounds, objects) = (responses(600, 1, 0.5, 1.0), responses(3000, 2, 1.3, 2.0));
+    let mut rows = seen(&backgrounds, SCENES, 3);
+    for stream in [4, 5] {
+        rows.iter_mut().zip(seen(&objects, SCENES, stream)).for_each(|(x, new)| *x = x.max(new));
+    }
+    let sought = Vec::from_iter(seen(&objects, SOUGHT, 6).iter().map(|x| 1.5 * x));
+    let truths = exact_neighbours(Metric::L2, WIDE, &rows, &sought, 10);
+
+    let (schema, row_ids) = (Schema { dim: WIDE, ..SCHEMA }, Vec::from_iter(0..SCENES as u64));
+    let built = build_in_process(&BuildOptions::new(schema, 10), &row_ids, &rows).unwrap();
+    let indexes = Vec::from_iter(built.partitions.iter().map(|at| at.index().unwrap()));
+    let mut rig = under_load(Rig::new(schema, &built.plan, &indexes), 1.0);
+    let mut recall_at = |rung| {
+        let found = sought.chunks(WIDE).zip(&truths).map(|(query, truth)| {
+            let answer = rig.search(EngineRequest { rung, ..request(query, 10) }).unwrap();
+            assert!(!answer.partial);
+            truth.iter().filter(|near| ids(&answer).contains(&near.id)).count()
+        });
+        found.sum::<usize>() as f64 / (10 * SOUGHT) as f64
+    };
+    let (chosen, cheap) = (recall_at(None), recall_at(Rung::at(2)));
+    assert!(chosen >= 0.95 && cheap < 0.95, "{chosen}, and {cheap} at a cheap rung");
+}

@@ -37,6 +37,10 @@ const MOST_SIGHTINGS: u8 = 8;
 const ENTRY_VOTES: f32 = 40.0;
 /// Votes count for more after so many steps.
 const USUAL_STEPS: f32 = 64.0;
+/// A wider walk follows more edges, so its votes grow by about this power of its rung's slack. Those for a lost
+/// partition are scaled back to this slack.
+const VOTES_BY_SLACK: i32 = 4;
+const BASE_SLACK: f32 = 0.95;
 /// How many centroids' scores a [`Ballot`] remembers.
 const CELLS_REMEMBERED: usize = 1024;
 
@@ -138,12 +142,13 @@ pub(crate) fn estimate(
     let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
     let is_lost =
         |cell| !lost.is_empty() && layout.partition_of(cell).is_some_and(|id| lost.contains(&id));
+    let for_width = (BASE_SLACK / rung.slack).min(1.0).powi(VOTES_BY_SLACK);
     // The votes of a guess that has the rung's penalty already.
     let mut votes_in = |cell, guess: f32| match is_lost(cell) {
         false => rung.votes * vote(guess, VOTE_DECAY),
         true => {
             let score = centroid(&mut centroids[line(cell)], cell);
-            vote(guess + (whole_penalty(score) - penalty(score)), VOTE_DECAY)
+            for_width * vote(guess + (whole_penalty(score) - penalty(score)), VOTE_DECAY)
         }
     };
     votes.resize(layout.partitions.len(), 0.0);

@@ -67,7 +67,7 @@ impl Effort {
             scattered_slack: slack(-0.25),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             late_share: scaled(0.08, 0.0, -1.0),
-            steps_per_checked_cell: scaled(25.0, 0.5, -0.5),
+            steps_per_checked_cell: scaled(30.0, 0.5, -0.5),
             far_side_cells: scaled(2.0, 0.0, 0.4).round(),
             missed_share: scaled(USUAL_MISSES, 0.0, -1.0),
             far: scaled(2.5, 0.1, -0.1),

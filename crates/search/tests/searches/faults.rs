@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_graph::Graph;
 use trellis_search::SearchError;
+use trellis_search::Rung;
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
@@ -128,9 +129,11 @@ fn searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
         .iter()
         .map(|nearest| nearest.iter().map(|one| stored_in(one.id)).collect())
         .collect();
+    for rung in [healthy.rung, Some(Rung::USUAL), Some(Rung::SCANNING)] {
     let (mut far, mut partial) = (0, 0);
     for lost in healthy.layout.partitions.iter().map(|placement| placement.id) {
         let mut rig = rig_of(&BUILT);
+        rig.rung = rung;
         replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
         for (query, _) in queries().zip(&near).filter(|(_, near)| !near.contains(&lost)) {
             far += 1;
@@ -139,6 +142,7 @@ fn searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
     }
     assert!(far >= 200, "only {far} searches are far from a lost partition");
     assert!(partial * 20 <= far, "{partial} of {far} far searches are partial");
+    }
 }
 
 #[test]

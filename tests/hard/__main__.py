@@ -22,7 +22,10 @@ RUN_HELP = """Loads each case into a new cluster, and searches it over HTTP at d
 the moment that the last write is acknowledged. Prints a Markdown table, in which ± and SE mean the
 standard error of the sample of queries. Exits 1 unless every row has a recall of 0.95, at most 0.5%
 of its searches under 0.5, and 99% of its saved vectors found. At the default deadline, at most 0.1%
-of the searches for ten may be partial or errors, and none of the others may be errors."""
+of the searches for ten may be partial or errors, and none of the others may be errors.
+
+--saturated sends the cheapest kind flat out. It scores the full replies to each kind as 1% of that
+stream, and in the first 10 s after the whole stream has switched to it."""
 
 
 def case_name(name):
@@ -75,6 +78,10 @@ def measure(args, trial):
             at_k = [score for score in first if score.k == k]
             easiest, *others = sorted(at_k, key=lambda score: score.steps)
             yield from (trial.among_easy(score.kind, k, easiest.kind) for score in others)
+    if args.saturated:
+        for k in args.k:
+            easiest = min((score for score in first if score.k == k), key=lambda score: score.work)
+            yield from trial.saturated(k, easiest.kind, args.threads, args.settle_s)
     if args.reported:
         yield from (trial.streamed(kind, args.stream_s) for kind in trial.case.queries)
 
@@ -136,6 +143,8 @@ def main():
     add("--k", type=integers, default=[1, 10, 100], help="default: 1,10,100")
     add("--deadline-ms", type=int, help="in place of the servers' default, on a busy host")
     add("--mixed", action="store_true", help="send each kind as 1%% among the kind of fewest steps")
+    add("--saturated", action="store_true", help="also score each kind under a saturating load")
+    add("--settle-s", type=float, default=20, help="how long that load runs before it is scored")
     add("--fixed", action="store_true", help="allow twice the steps of the narrowest fixed beam")
     add("--reported", action="store_true", help="require the reported recall to be within 0.01")
     add("--stream-s", type=float, default=60, help="how long --reported sends each kind")

@@ -11,11 +11,12 @@ MAX_POOR_SHARE = 0.005
 MIN_FOUND_SHARE = 0.99
 MAX_CUT_SHORT_SHARE = 0.001
 MAX_STEPS_OVER_FIXED = 2
+EDGES_PER_STEP = 24
 MAX_REPORTING_ERROR = 0.01
 # A saved vector must be found among this many hits. The service reports recall at this k too.
 USUAL_K = 10
 
-COLUMNS = ["recall", "under 0.5", "found", "partial", "errors", "steps", "hand-offs (p99)"]
+COLUMNS = ["recall", "under 0.5", "found", "partial", "errors", "steps", "hand-offs (p99)", "rung"]
 
 
 class Outcome(NamedTuple):
@@ -40,10 +41,19 @@ class Score:
     fixed: tuple | None = None
     # The recall that each server reported afterwards. None if the servers were not asked.
     reported: list | None = None
+    # Whether the cluster was saturated. It may then cut searches short, and only full replies count.
+    is_saturated: bool = False
+
+    @property
+    def scored(self) -> list[Outcome]:
+        if not self.is_saturated:
+            return self.outcomes
+        return [outcome for outcome in self.outcomes if outcome.trace and not outcome.is_partial]
 
     @property
     def recalls(self):
-        return np.array([outcome.recall for outcome in self.outcomes])
+        # With no full reply, nothing has been shown.
+        return np.array([outcome.recall for outcome in self.scored] or [0.0])
 
     @property
     def recall(self):
@@ -52,18 +62,24 @@ class Score:
 
     @property
     def standard_error(self):
-        return self.recalls.std() / len(self.outcomes) ** 0.5
+        return self.recalls.std() / len(self.recalls) ** 0.5
 
     @property
     def found(self):
-        return [outcome.is_found for outcome in self.outcomes if outcome.is_found is not None]
+        return [outcome.is_found for outcome in self.scored if outcome.is_found is not None]
+
+    @property
+    def work(self) -> float:
+        """About how many codes a search scored."""
+        return EDGES_PER_STEP * self.steps + self.traced("scanned").mean()
 
     @property
     def steps(self):
         return self.traced("steps").mean()
 
     def traced(self, name):
-        values = [outcome.trace[name] for outcome in self.outcomes if outcome.trace]
+        traces = [outcome.trace for outcome in self.outcomes if outcome.trace]
+        values = [trace[name] for trace in traces if trace.get(name) is not None]
         return np.array(values or [np.nan])
 
     def misses(self):
@@ -94,6 +110,8 @@ class Score:
 
     def deadline_misses(self):
         """As `misses`, for the targets that only an idle host can meet."""
+        if self.is_saturated:
+            return []
         cut_short = [outcome.is_partial or outcome.trace is None for outcome in self.outcomes]
         if self.k == USUAL_K:
             return ["partial or errors"] if np.mean(cut_short) > MAX_CUT_SHORT_SHARE else []
@@ -104,12 +122,13 @@ class Score:
         handoffs = self.traced("handoffs")
         return [
             f"{self.recall:.3f} ± {self.standard_error:.3f}",
-            f"{(self.recalls < POOR_RECALL).sum()}/{len(self.outcomes)}",
+            f"{(self.recalls < POOR_RECALL).sum()}/{len(self.scored)}",
             f"{sum(self.found)}/{len(self.found)}" if self.found else "",
             sum(outcome.is_partial for outcome in self.outcomes),
             sum(outcome.trace is None for outcome in self.outcomes),
             f"{self.steps:.0f}",
             f"{handoffs.mean():.1f} ({np.percentile(handoffs, 99):.0f})",
+            f"{self.traced('rung').mean():.1f}",
         ]
 
     def fixed_cell(self):

@@ -121,7 +121,7 @@ def scenes_with_objects(rng):
         return np.maximum(seen(backgrounds, count), pairs(count))
 
     queries = {"like": draw(QUERIES), "object": seen(objects, QUERIES), "pair": pairs(QUERIES)}
-    return Case(draw(ROWS), queries)
+    return Case(draw(ROWS), queries | {"strong": 1.5 * queries["object"]})
 
 
 @case

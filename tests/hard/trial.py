@@ -5,6 +5,8 @@ import itertools
 import random
 import time
 from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 import aiohttp
@@ -14,6 +16,7 @@ import orjson
 import trellis
 from harness import PATIENCE_S
 
+from . import stream
 from .scores import MIN_RECALL, USUAL_K, Outcome, Score
 from .truth import Truth
 
@@ -22,6 +25,9 @@ WRITE_TRIES = 10
 SEARCHES_AT_ONCE = 4
 EASY_PER_HARD = 99
 MAX_BEAM = 4096
+# A saturating stream is scored for so long after it switches to another kind, on so many.
+SWITCH_S = 10
+SWITCH_SAMPLE = 3000
 
 
 class Search(NamedTuple):
@@ -90,6 +96,50 @@ class Trial:
         outcomes = self.send(stream, scored=slice(EASY_PER_HARD, None, EASY_PER_HARD + 1))
         return Score(kind, k, f"1% among {easy_kind}", outcomes)
 
+    def saturated(self, k: int, easy_kind: str, threads: int, settle_s: float) -> list[Score]:
+        """Scores each kind as 1% of a saturating stream of `easy_kind`, and then just after the
+        whole stream has switched to it. The servers have `settle_s` to get used to the stream."""
+        urls = [f"{url}/v1/collections/{self.name}/search/batch" for url in self.cluster.urls]
+        kinds = {kind: self.searches(kind, k) for kind in self.truth.queries}
+        sent = {
+            kind: [stream.Sent(self.body(search), search) for search in searches]
+            for kind, searches in kinds.items()
+        }
+        easy = [stream.Sent(search.body) for search in sent[easy_kind]]
+
+        def settle(seconds: float) -> None:
+            draw = partial(self.random.choice, easy)
+            stream.saturate(urls, threads, stream.for_seconds(seconds, draw))
+
+        def score(kind: str, traffic: str, received: stream.Received) -> Score:
+            own = [pair for pair in received.replies if pair[0].kind == kind]
+            own = self.random.sample(own, min(len(own), SWITCH_SAMPLE))
+            traffic += f", {received.per_second:.0f}/s"
+            outcomes = list(itertools.starmap(self.outcome, own))
+            return Score(kind, k, traffic, outcomes, is_saturated=True)
+
+        def rare_among_easy() -> Iterator[stream.Sent]:
+            for each in itertools.zip_longest(*sent.values()):
+                hundred = [search for search in each if search]
+                hundred += self.random.choices(easy, k=EASY_PER_HARD + 1 - len(hundred))
+                yield from self.random.sample(hundred, len(hundred))
+
+        settle(settle_s)
+        received = stream.saturate(urls, threads, rare_among_easy())
+        scores = [score(kind, f"1% among {easy_kind}", received) for kind in kinds]
+        for kind in kinds:
+            if kind != easy_kind:
+                settle(settle_s / 4)
+                switched = stream.for_seconds(SWITCH_S, partial(self.random.choice, sent[kind]))
+                received = stream.saturate(urls, threads, switched)
+                scores.append(score(kind, f"switched from {easy_kind}", received))
+        return scores
+
+    def body(self, search: Search, **options: int) -> bytes:
+        query = np.ascontiguousarray(self.truth.queries[search.kind][search.index])
+        request = {"vector": query, "k": search.k, "trace": True} | self.deadline | options
+        return orjson.dumps(request, option=orjson.OPT_SERIALIZE_NUMPY)
+
     def narrowest_beam(self, kind, k):
         """The narrowest fixed beam that reaches the target, and its steps. None if none does."""
         too_narrow, enough, beam = k - 1, None, k
@@ -127,10 +177,8 @@ class Trial:
         urls = [f"{url}/v1/collections/{self.name}/search" for url in self.cluster.urls]
 
         async def work(session):
-            for at, (kind, index, k) in waiting:
-                query = np.ascontiguousarray(self.truth.queries[kind][index])
-                request = {"vector": query, "k": k, "trace": True} | self.deadline | options
-                body = orjson.dumps(request, option=orjson.OPT_SERIALIZE_NUMPY)
+            for at, search in waiting:
+                body = self.body(search, **options)
                 try:
                     async with session.post(urls[at % len(urls)], data=body) as response:
                         replies[at] = orjson.loads(await response.read())

@@ -51,6 +51,7 @@ class Trace:
     scanned: int
     reads: int
     cache_hits: int
+    rung: int | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -98,5 +99,5 @@ Record = TypeVar("Record", CollectionInfo, Trace)
 
 
 def from_json(kind: type[Record], reply: dict[str, Any]) -> Record:
-    """Ignores the fields that a newer server may add."""
-    return kind(**{field.name: reply[field.name] for field in fields(kind)})
+    """Ignores the fields that a newer server may add, and those that an older one lacks."""
+    return kind(**{field.name: reply[field.name] for field in fields(kind) if field.name in reply})

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_graph::Graph;
-use trellis_search::SearchError;
 use trellis_search::Rung;
+use trellis_search::SearchError;
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
@@ -130,18 +130,18 @@ fn searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
         .map(|nearest| nearest.iter().map(|one| stored_in(one.id)).collect())
         .collect();
     for rung in [healthy.rung, Some(Rung::USUAL), Some(Rung::SCANNING)] {
-    let (mut far, mut partial) = (0, 0);
-    for lost in healthy.layout.partitions.iter().map(|placement| placement.id) {
-        let mut rig = rig_of(&BUILT);
-        rig.rung = rung;
-        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
-        for (query, _) in queries().zip(&near).filter(|(_, near)| !near.contains(&lost)) {
-            far += 1;
-            partial += usize::from(rig.search(request(query, 10)).unwrap().partial);
+        let (mut far, mut partial) = (0, 0);
+        for lost in healthy.layout.partitions.iter().map(|placement| placement.id) {
+            let mut rig = rig_of(&BUILT);
+            rig.rung = rung;
+            replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+            for (query, _) in queries().zip(&near).filter(|(_, near)| !near.contains(&lost)) {
+                far += 1;
+                partial += usize::from(rig.search(request(query, 10)).unwrap().partial);
+            }
         }
-    }
-    assert!(far >= 200, "only {far} searches are far from a lost partition");
-    assert!(partial * 20 <= far, "{partial} of {far} far searches are partial");
+        assert!(far >= 200, "only {far} searches are far from a lost partition");
+        assert!(partial * 20 <= far, "{partial} of {far} far searches are partial");
     }
 }
 

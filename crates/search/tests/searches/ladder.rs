@@ -145,14 +145,30 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
     let built = build_in_process(&BuildOptions::new(schema, 10), &row_ids, &rows).unwrap();
     let indexes = Vec::from_iter(built.partitions.iter().map(|at| at.index().unwrap()));
     let mut rig = under_load(Rig::new(schema, &built.plan, &indexes), 1.0);
-    let mut recall_at = |rung| {
-        let found = sought.chunks(WIDE).zip(&truths).map(|(query, truth)| {
+    let recall_of_full = |rig: &mut Rig, rung| {
+        let (mut found, mut wanted) = (0, 0);
+        for (query, truth) in sought.chunks(WIDE).zip(&truths) {
             let answer = rig.search(EngineRequest { rung, ..request(query, 10) }).unwrap();
-            assert!(!answer.partial);
-            truth.iter().filter(|near| ids(&answer).contains(&near.id)).count()
-        });
-        found.sum::<usize>() as f64 / (10 * SOUGHT) as f64
+            assert_eq!(answer.partial, !answer.missing_partitions.is_empty());
+            if !answer.partial {
+                found += truth.iter().filter(|near| ids(&answer).contains(&near.id)).count();
+                wanted += 10;
+            }
+        }
+        println!("{found} of {wanted}");
+        found as f64 / f64::from(wanted)
     };
-    let (chosen, cheap) = (recall_at(None), recall_at(Rung::at(2)));
+    let [chosen, cheap] = [None, Rung::at(2)].map(|rung| recall_of_full(&mut rig, rung));
     assert!(chosen >= 0.95 && cheap < 0.95, "{chosen}, and {cheap} at a cheap rung");
+
+    let healthy = rig.views.clone();
+    for lost in [3, 17, 29] {
+        rig.views = healthy.clone();
+        for collection in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
+            collection.local.remove(&collection.layout.partitions[lost].id);
+            collection.layout.partitions[lost].servers.clear();
+        }
+        recall_of_full(&mut rig, None);
+        recall_of_full(&mut rig, Rung::at(6));
+    }
 }

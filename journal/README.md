@@ -25,6 +25,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [query-rounded-once.md](query-rounded-once.md): scoring with no state for a slab, the beam in registers, and why that gained an eighth and not two thirds.
 - [width.md](width.md): a search's CPU by rows, dimensions, k and metric, and beside SymphonyQG.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
+- [ladder.md](ladder.md): one ladder of effort, what each rung costs, and how lost partitions are judged on it.
 - [fallback-tail.md](fallback-tail.md): why that walk lowered the rated load, and what to try.
 - [first-hold-at-100m.md](first-hold-at-100m.md): what each group of changes gained on a cluster, and what stands between that and 50,000 a second.
 - [search-effort.md](search-effort.md): fewer steps, scans and hand-offs, and why fallbacks could not be made much shorter.
@@ -311,7 +312,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-228-runs-of-near-duplicates.md](bug-228-runs-of-near-duplicates.md): an unlike query missed the nearest run of near-duplicates.
 - [bug-229-searches-wait-for-notaries.md](bug-229-searches-wait-for-notaries.md): beside a dead server, searches waited for slow disks.
 - [bug-230-diffuse-cells.md](bug-230-diffuse-cells.md): diffuse cells hide the results, the more so on more servers.
-- [bug-231-results-left-on-other-servers.md](bug-231-results-left-on-other-servers.md): results in farther cells are left on other servers (open).
+- [bug-231-results-left-on-other-servers.md](bug-231-results-left-on-other-servers.md): results in farther cells are left on other servers.
 - [bug-301-null-condition-widens-a-write.md](bug-301-null-condition-widens-a-write.md): a null or empty condition widened a write.
 - [bug-302-numbers-compared-inexactly.md](bug-302-numbers-compared-inexactly.md): filters rounded large integers and long doubles.
 - [bug-303-write-by-filter-destroyed-newer-upsert.md](bug-303-write-by-filter-destroyed-newer-upsert.md): a write by filter destroyed a saved upsert that did not match.

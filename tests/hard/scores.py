@@ -41,7 +41,7 @@ class Score:
     fixed: tuple | None = None
     # The recall that each server reported afterwards. None if the servers were not asked.
     reported: list | None = None
-    # Whether the cluster was saturated. It may then cut searches short, and only full replies count.
+    # A saturated cluster may cut searches short, so only its full replies count.
     is_saturated: bool = False
 
     @property

@@ -1,7 +1,7 @@
 """Recall of queries that lie far from every cluster of the data."""
 
 import numpy as np
-from lab import known_issue, promised
+from lab import promised
 
 from hard import catalog
 
@@ -69,7 +69,6 @@ def test_a_query_of_fragments_finds_its_nearest_among_fingerprints_in_tight_cell
     promised(found >= 0.95, found)
 
 
-@known_issue(231)
 def test_a_query_of_objects_finds_its_nearest_among_scenes_on_other_servers(lab):
     case = catalog.make("scenes-with-objects")
     queries = 1.5 * case.queries["object"]

@@ -131,6 +131,7 @@ impl<'a> Collector<'a> {
             handoffs: trace.handoffs() as u32,
             steps: trace.steps,
             scanned: trace.scanned,
+            rung: trace.rung.map(|rung| rung.index() as u32),
             reads: trace.reads,
             cache_hits: trace.cache_hits,
             servers: trace.servers.iter().map(|server| server.0).collect(),

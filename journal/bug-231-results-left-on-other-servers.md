@@ -1,4 +1,4 @@
-# Bug 231: results in farther cells are left on other servers (open)
+# Bug 231: results in farther cells are left on other servers
 
 **Found by** a data set that was written to check the fix of [230](bug-230-diffuse-cells.md).
 
@@ -22,4 +22,8 @@ With all partitions on one server, recall is 0.974 and 0.968. Few of the near ce
 None was kept. "Both" is the best lead, but its square is fitted, it has little margin, and it adds 30% to the hand-offs of searches that are [near their limit](bug-224-stray-misses.md).
 It was not tried on the stronger objects, or beside lost partitions.
 
-**Test.** `test_a_query_of_objects_finds_its_nearest_among_scenes_on_other_servers` is expected to fail.
+**Fix.** No hand-off rule alone cures it: visiting every server gives the stronger objects 0.943. The slack, the votes and the scan of cells must widen together, which is what the rungs of
+[the ladder](ladder.md) do. On ten servers in one process, 300 of the stronger objects have 0.933 at rung 2, 0.967 at rung 4 and 0.99 at rung 6.
+
+**Tests.** `test_a_query_of_objects_finds_its_nearest_among_scenes_on_other_servers` on real servers, and
+`queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_cluster`.

@@ -155,7 +155,6 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
                 wanted += 10;
             }
         }
-        println!("{found} of {wanted}");
         found as f64 / f64::from(wanted)
     };
     let [chosen, cheap] = [None, Rung::at(2)].map(|rung| recall_of_full(&mut rig, rung));
@@ -168,7 +167,7 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
             collection.local.remove(&collection.layout.partitions[lost].id);
             collection.layout.partitions[lost].servers.clear();
         }
-        recall_of_full(&mut rig, None);
-        recall_of_full(&mut rig, Rung::at(6));
+        let recall = recall_of_full(&mut rig, Some(Rung::SCANNING));
+        assert!(recall >= 0.95, "{recall} without partition {lost}");
     }
 }

@@ -1,0 +1,54 @@
+# One ladder of effort
+
+**Problem.** Every search paid for every rule that some data set had once needed. That halved the rated load ([224](bug-224-stray-misses.md)), and still missed ([231](bug-231-results-left-on-other-servers.md)).
+After a lean walk, 231's queries look like ordinary ones of the stand-in: 56 steps against 54, and a farness of 1.38 against 1.31. So no rule on a query alone can tax the one and spare the other.
+They stand out only against their own collection, which has to be measured.
+
+**Decision.** Effort is one number, the *rung*. The first holder walks at rung 0, reads seven signs, and goes on at the rung that the collection's audits ask of those signs.
+
+| Rung | Slack × | Votes × | Centroid's weight × | Cells scanned |
+|---|---|---|---|---|
+| 0 | 0.6 | 1 | 1 | 0 |
+| 1 | 0.8 | 1.5 | 1 | 0 |
+| 2 | 0.9 | 2 | 0.85 | 0 |
+| 3 | 1 | 3 | 0.7 | 1 |
+| 4 | 1.2 | 8 | 0.4 | 4 |
+| 5 | 1.4 | 30 | 0 | 16 |
+| 6 | 1.4 | 30 | 0 | The check: 64, and more if they add results |
+| 7, 8, 9 | 1.4 | 30, 100, 300 | 0 | The whole fallback, and at least 64, 256 or 1,024 |
+| 10 | | | | An exact search |
+
+The lean walk keeps in its frontier all that the widest slack would expand, so climbing repeats no work.
+
+## The check
+A third of ordinary searches of real text fire the trigger, and the whole fallback grows with the collection. So a triggered search finishes its walk, and scans 64 cells. A cell at rank *r* that adds to the best
+vertices extends that to 64 + 3*r*. Only when three cells have added a result does the fallback begin.
+
+**It is wrong for small collections.** On `clips-dot` (186,500 rows), the check left 1.4% of `sparse` queries under a recall of 0.5, for 6.3 ms. The fallback left none, for 5.7 ms. So up to 256 cells, a triggered search
+falls back at once. So does a filtered one, whose cells have too few matches to judge by.
+
+## Spare time
+An idle thread takes rung 6. Three limits keep that from hurting:
+
+- **It counts as work.** A thread is idle while its jobs have taken under a fifth of the last 100 ms. The load in heartbeats is too late for that: a cluster would swing between idle and overloaded.
+- **It ends by the clock,** at 4 ms or a tenth of the deadline. A limit on work would not cover a slow link or a cold disk. The search then drops to its earned rung, and is still full.
+- **What it learns stays.** If its check has found three results, it falls back whatever the time.
+
+## Lost partitions
+A high rung visits nearly every server, so by its own votes nearly every search would need any lost partition. The table has searches with none of their 100 nearest in the one lost partition, of 3,725. At most 186 may be partial.
+
+| Lost partitions are judged by | Rung 3 | Rung 6 |
+|---|---|---|
+| Rung 0's votes and centroid weight | 275 | |
+| And the other partitions' gains at rung 0 too | 255 | |
+| And a whole hand-off's worth, if only a visit could show the loss | 190 | 274 |
+| And votes scaled back to the width of an ordinary walk | Under 186 | Under 186 |
+
+The last step was the surprise. A wider walk follows more edges, and votes grow with the square of a candidate's sightings.
+
+**Borders** ([218](bug-218-distant-searches.md)) cost 50 to 80 µs a search, and are now worked out only for a lost partition. But only the first holder has the leaders' codes, and a loss often shows only after it.
+So a search that is about to be partial goes back to its first holder once. A first version did so even while it fell back. The holders disagreed on the fallback's length, and the baton went round until healthy partitions counted as lost.
+
+## Mixed clusters
+A baton of format 8 has no rung, so each holder that gets one makes its own lean walk and climbs. A check that is only a precaution is left out of it, since an older holder would take it for a whole fallback.
+Raising the old `rigour` was rejected: it would add up from holder to holder, and older holders would judge lost partitions by it.

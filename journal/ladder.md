@@ -42,7 +42,7 @@ A high rung visits nearly every server, so by its own votes nearly every search 
 | Rung 0's votes and centroid weight | 275 | |
 | And the other partitions' gains at rung 0 too | 255 | |
 | And a whole hand-off's worth, if only a visit could show the loss | 190 | 274 |
-| And votes scaled back to the width of an ordinary walk | Under 186 | Under 186 |
+| And votes scaled back to the width of an ordinary walk | 153 | 151 |
 
 The last step was the surprise. A wider walk follows more edges, and votes grow with the square of a candidate's sightings.
 

@@ -39,8 +39,8 @@ const ENTRY_VOTES: f32 = 40.0;
 const USUAL_STEPS: f32 = 64.0;
 /// A wider walk follows more edges, so its votes grow by about this power of its rung's slack. Those for a lost
 /// partition are scaled back to this slack.
-const VOTES_BY_SLACK: i32 = 4;
-const BASE_SLACK: f32 = 0.95;
+const VOTES_BY_SLACK: i32 = 2;
+const BASE_SLACK: f32 = 0.9;
 /// How many centroids' scores a [`Ballot`] remembers.
 const CELLS_REMEMBERED: usize = 1024;
 

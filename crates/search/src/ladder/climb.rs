@@ -128,15 +128,15 @@ impl Climb {
         self.scan() >= Scan::Check
     }
 
-    /// Whether it relies on that scan, and no longer on its walk.
+    /// Whether it relies on that scan, and has given its walk up.
     pub fn is_falling_back(&self) -> bool {
-        self.scan() > Scan::Check
+        self.doubt == Doubt::Confirmed
     }
 
-    /// Whether there is evidence that the scan's cells hold results. If not, the scan is a precaution,
+    /// Whether the search has its own evidence for that scan. If not, the scan is a precaution,
     /// and the loss of one of its cells does not make the reply partial.
     pub fn needs_scan(&self) -> bool {
-        self.doubt > Doubt::None || self.is_falling_back()
+        self.doubt > Doubt::None
     }
 
     /// How many of the nearest cells the rung asks for, unless a ranked scan covers them.
@@ -153,7 +153,7 @@ impl Climb {
     pub fn next_action(&self, is_paused: bool) -> Action {
         match self.scan() {
             Scan::Exact => Action::ScoreAll,
-            Scan::Near(_) | Scan::Check if is_paused => Action::Expand,
+            _ if is_paused && !self.is_falling_back() => Action::Expand,
             Scan::Near(cells) => Action::ScanNear(cells),
             Scan::Check | Scan::Fallback(_) => Action::ScanRanked,
         }

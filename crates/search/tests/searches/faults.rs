@@ -129,7 +129,7 @@ fn searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
         .iter()
         .map(|nearest| nearest.iter().map(|one| stored_in(one.id)).collect())
         .collect();
-    for rung in [healthy.rung, Some(Rung::USUAL), Some(Rung::SCANNING)] {
+    for rung in [healthy.rung, Some(Rung::USUAL), Some(Rung::SCANNING), Some(Rung::FALLBACK)] {
         let (mut far, mut partial) = (0, 0);
         for lost in healthy.layout.partitions.iter().map(|placement| placement.id) {
             let mut rig = rig_of(&BUILT);

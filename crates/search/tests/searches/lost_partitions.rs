@@ -44,8 +44,8 @@ fn assert_far_searches_stay_full(rows: &[f32], queries: &[f32]) {
     let built = built.unwrap();
     let (healthy, truth) = (rig_of(&built), exact_neighbours(Metric::L2, DIM, rows, queries, 100));
     let stored_in = Vec::from_iter(rows.chunks(DIM).map(|row| home_partition(&healthy, row)));
-    // An idle cluster searches at the latter rung, which visits nearly every server.
-    for rung in [healthy.rung, Some(Rung::SCANNING)] {
+    // Idle clusters and unmeasured queries take the higher rungs, which visit nearly every server.
+    for rung in [healthy.rung, Some(Rung::SCANNING), Some(Rung::FALLBACK)] {
         let (mut far, mut spoilt, mut full, mut found) = (0, 0, 0, 0);
         for three in healthy.layout.partitions.chunks_exact(3).step_by(2) {
             let (mut rig, lost) =

@@ -97,6 +97,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [read-leases.md](read-leases.md): how every replica can answer searches without ever being stale.
 - [old-disks.md](old-disks.md): detecting a disk that has come back empty or as an old copy.
 - [notaries.md](notaries.md): committees that vouch for a disk, so that a live majority serves by itself.
+- [marker.md](marker.md): a file on another device shows that a volume has gone back.
+- [salvage.md](salvage.md): getting points out of damaged directories with no cluster.
 - [copysets.md](copysets.md): fewer pairs of servers share a partition, against more hand-offs.
 - [slow-servers.md](slow-servers.md): routing around a server that is slow, losing packets, partly cut off, or starting.
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
@@ -273,12 +275,12 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-112-power-cut-emptied-cluster-json.md](bug-112-power-cut-emptied-cluster-json.md): a power cut emptied `cluster.json`.
 - [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
 - [bug-114-voters-that-nobody-chose.md](bug-114-voters-that-nobody-chose.md): a move passed through voters that nobody chose.
-- [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone` (partly open).
+- [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone`.
 - [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk (partly open).
-- [bug-118-emptied-drained-witness.md](bug-118-emptied-drained-witness.md): a drained server that returns empty is excused as a witness, and one old disk forks the log (partly open).
+- [bug-118-emptied-drained-witness.md](bug-118-emptied-drained-witness.md): a drained server that returns empty is excused as a witness, and one old disk forks the log.
 - [bug-121-twin-volumes.md](bug-121-twin-volumes.md): volumes that were formatted together, or cloned, had one identity.
 - [bug-122-lock-on-one-host.md](bug-122-lock-on-one-host.md): on NFS, two servers could write one log.
-- [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged (partly open).
+- [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged.
 - [bug-201-walks-stop-early.md](bug-201-walks-stop-early.md): Walks stopped early on new data.
 - [bug-202-horizon-closes-early.md](bug-202-horizon-closes-early.md): A scan of matches stopped early.
 - [bug-203-undeclared-filters.md](bug-203-undeclared-filters.md): Undeclared filters lost recall.

@@ -22,6 +22,8 @@ again in three ways. A container's bind mount is a mount point either way. An ol
 In the other, A and B saved writes, A went back, and B's directory has been moved aside on its volume. All three start with the same bytes. The first is one lost disk and a
 power cut, which the guarantees serve. The second is two bad disks in one partition. To distrust every empty server would stop both, so we serve, and B's replica is kept if it returns.
 
+A [marker](marker.md) on A's host now tells the two apart, unless it goes back too.
+
 **Cost.** If three servers lose power and one volume is replaced, the others need `--without-witness`, as they do if that server stays away. Larger clusters have enough other notaries.
 The rule covers a server from its first boot in this build, since 54b9b63d named no volume.
 

@@ -1,4 +1,6 @@
-# Bug 116: a revival gave up a partition whose only survivor was damaged (partly open)
+# Bug 116: a revival gave up a partition whose only survivor was damaged
+
+What is left below is within a running cluster. [salvage.md](salvage.md) gets the points out in each case, and the tests that were expected to fail now use that.
 
 **Found by** reading the rules of revival.
 

@@ -1,4 +1,6 @@
-# 118: a drained server that returns empty lets an old disk in (partly open)
+# 118: a drained server that returns empty lets an old disk in
+
+A [marker](marker.md) now closes what is left below, unless the marker is lost too.
 
 **Found by** an independent test of the fix of [117](bug-117-drained-notaries.md). 54b9b63d has it too.
 

@@ -11,6 +11,8 @@ from harness import TRELLIS, Cluster, claim_ports, eventually, is_listening
 # The tests must not reach, or send keys meant for, a cluster that their user has set up.
 for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
     del os.environ[name]
+# A marker would outlast the test's directory.
+os.environ["TRELLIS_MARKER_DIR"] = "off"
 
 
 def pytest_collection_modifyitems(items):

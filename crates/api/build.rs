@@ -66,6 +66,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .field_attribute(".trellis.v1.SearchRequest.filter", as_object)
         .field_attribute(".trellis.v1.SearchRequest.id", as_id)
         .field_attribute("ClusterStatus.metadata_has_leader", "#[serde(default)]")
+        .field_attribute("PartitionStatus.damaged", "#[serde(default)]")
         .field_attribute("SearchReply.trace", omit_if_none)
         .field_attribute("CheckReport.awaiting_adoption", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)

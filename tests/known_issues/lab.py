@@ -64,6 +64,8 @@ class Lab:
     def __init__(self, directory):
         self.directory = directory
         self.processes, self.ports, self.cleanup = {}, {}, contextlib.ExitStack()
+        # Without markers only the witnesses can notice an old disk, and most tests are of them.
+        self.marker_dir = "off"
 
     def up(self, count, *flags, memory="512MiB", program=TRELLIS, after_init=lambda: None):
         self.flags, self.program = [f"--memory={memory}", *flags], program
@@ -103,8 +105,12 @@ class Lab:
         command += [f"--listen={self.address(server)}", *self.flags, *flags]
         command += [f"--join={address}" for address in (others if join is None else join)]
         with self.log(server).open("a") as log:
+            env = os.environ | {"TRELLIS_MARKER_DIR": self.marker_dir}
+            env = {name: value for name, value in env.items() if value is not None}
             # `cut` knows a server's packets by its group.
-            self.processes[server] = self.spawn(*command, stderr=log, group=25_000 + server)
+            self.processes[server] = self.spawn(
+                *command, stderr=log, group=25_000 + server, env=env
+            )
         # Some tests expect the server to refuse to start.
         process = self.processes[server]
         eventually(lambda: is_listening(self.address(server)) or process.poll() is not None)
@@ -127,6 +133,15 @@ class Lab:
             )
             server = self.ok("GET", "/healthz", via=via)["server"]
             self.ok("POST", f"/v1/servers/{server}/{order}", {"without": list(without)}, via=via)
+
+    def salvage_into_a_new_cluster(self, *servers):
+        """Follows docs/recovery.md, for the collection `c`."""
+        self.kill(*self.ports)
+        run(TRELLIS, "salvage", *map(self.data, servers), "--out", self.directory / "salvaged")
+        for server in self.ports:
+            shutil.rmtree(self.data(server), ignore_errors=True)
+        self.up(3)
+        assert self.succeeds("import", "--allow-partial", "salvaged/c.parquet")
 
     def wipe(self, *servers):
         self.kill(*servers)

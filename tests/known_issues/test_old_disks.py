@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from lab import Lab, known_issue, points, promised, run, within
+from lab import Lab, points, promised, run, within
 
 from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
@@ -137,14 +137,16 @@ def test_a_survivor_with_a_bad_block_answers_rightly_and_is_healed_by_upserts(la
     assert pq.read_table(lab.directory / "all.parquet").num_rows == 3000
 
 
-@known_issue(116)
 def test_a_survivor_that_loads_with_a_bad_block_can_be_exported_in_part(lab):
-    revive_with_a_bad_block(lab, random_vectors(3000))
-    promised(lab.succeeds("export", "--allow-partial", "--patience-s=5", "rest.parquet"))
+    revive_with_a_bad_block(lab, vectors := random_vectors(3000))
+    assert lab.succeeds("export", "--allow-partial", "--patience-s=5", "rest.parquet")
+    rows = pq.read_table(lab.directory / "rest.parquet").to_pylist()
+    assert 0 < 3000 - len(rows) <= len(lab.status()["partitions"]) * 4096 // vectors[0].nbytes
+    assert all((np.float32(row["vector"]) == vectors[row["id"]]).all() for row in rows)
+    assert not lab.succeeds("import", "rest.parquet", name="copy")
 
 
-@known_issue(116)
-def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_log(lab):
+def test_a_survivor_with_a_bad_bit_in_its_log_is_salvaged(lab):
     lab.up(3)
     lab.load(random_vectors(3000))
     lab.kill(2)
@@ -153,10 +155,12 @@ def test_a_revival_salvages_a_survivor_with_a_bad_bit_in_its_log(lab):
         damaged = bytearray(file.read_bytes())
         damaged[8] ^= 1
         file.write_bytes(damaged)
-    for server in range(3):
-        lab.start(server)
-    lab.waive("revive", range(3))
-    promised(within(20, lambda: lab.post("count", {})[1].get("count") == 3000))
+    # The server has set its log aside by the time that an operator looks.
+    lab.start(2)
+    eventually(lambda: list(lab.data(2).glob("set-aside-*")))
+    lab.kill(2)
+    lab.salvage_into_a_new_cluster(2)
+    assert within(20, lambda: lab.post("count", {})[1].get("count") == 3000)
 
 
 def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
@@ -170,8 +174,8 @@ def test_a_point_of_a_lost_partition_is_not_called_absent(lab):
     promised(status != 404 or "lost" in str(reply), reply)
 
 
-@known_issue(115)
 def test_a_volume_that_is_rolled_back_with_its_settings_does_not_answer_alone(lab):
+    lab.marker_dir = None
     lab.add_volume(0)
     lab.up(1)
     lab.create()

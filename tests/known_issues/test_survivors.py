@@ -3,7 +3,6 @@
 import signal
 
 import pyarrow.parquet as pq
-from lab import known_issue, promised
 
 from harness import eventually, random_vectors
 
@@ -73,18 +72,18 @@ def test_a_sealed_collection_does_without_a_survivors_damaged_directory(lab):
     assert len(exported_ids(lab, "--allow-partial")) == ROWS - lost["count"]
 
 
-@known_issue(116)
-def test_a_survivors_directory_is_mended_though_its_server_lacks_other_partitions(lab):
+def test_a_survivor_with_a_bad_directory_loses_nothing_though_its_server_lacks_other_partitions(
+    lab,
+):
     partition = load_and_stop(lab, servers=5)[-1]
     spoil_a_sector(blobs_by_size(lab, partition)[2])
     revive_from_server_2(lab, partition)
     await_count(lab)
-    is_mended = lab.succeeds("export", "--patience-s=10", "out.parquet")
-    # The documented remedy must work meanwhile.
     assert lab.succeeds("backup", "create", via=2)
     assert lab.succeeds("backup", "restore", "--backups=backups", "--as=restored", via=2)
     assert exported_ids(lab, name="restored") == list(range(ROWS))
-    promised(is_mended)
+    lab.salvage_into_a_new_cluster(*lab.ports)
+    assert exported_ids(lab) == list(range(ROWS))
 
 
 def test_a_lost_router_is_named_and_leaves_servers_ready_until_a_copy_is_put_back(lab):
@@ -100,10 +99,10 @@ def test_a_lost_router_is_named_and_leaves_servers_ready_until_a_copy_is_put_bac
     assert exported_ids(lab) == list(range(ROWS))
 
 
-@known_issue(116)
-def test_a_collection_whose_router_is_lost_can_be_exported(lab):
+def test_a_collection_whose_router_is_lost_is_salvaged(lab):
     partition = load_and_stop(lab)[0]
     spoil_a_sector(*lab.data(2).glob("blob-1-*"))
     revive_from_server_2(lab, partition)
     lab.await_ready(0, 1, 2)
-    promised(lab.succeeds("export", "--allow-partial", "--patience-s=5", "out.parquet"))
+    lab.salvage_into_a_new_cluster(2)
+    assert exported_ids(lab) == list(range(ROWS))

@@ -38,7 +38,7 @@ mod witness;
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
 pub use group::LogTip;
 pub use groups::{FIRST_ENTRY, Groups};
-pub use log::{BadLog, Recovery};
+pub use log::{BadLog, LoggedReplica, Recovery};
 pub use membership::Refounded;
 pub use output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus,

@@ -361,6 +361,7 @@ impl LocalCluster {
             command.args(["--join", peer.address()]);
         }
         // These are not flags, which an older build would refuse.
+        command.env("TRELLIS_MARKER_DIR", "off");
         command.env("TRELLIS_ALONE", self.file.alone.to_string());
         command.envs(self.file.cluster.as_ref().map(|cluster| ("TRELLIS_CLUSTER", cluster)));
         let cores = self.file.core_shares.and_then(|shares| own_cores(index, shares.get()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_cluster::{Build, ClusterId, Endpoint, ServerMetadata};
 use trellis_replica::EraseWithin;
-use trellis_store::{Gate, Log, NoGate};
+use trellis_store::{Gate, Log, Marker, NoGate};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -16,6 +16,8 @@ pub struct Config {
     pub volume: u64,
     /// What builds of format 8 took for that, if it differs.
     pub volume_in_format_8: Option<u64>,
+    /// How far the log has been notarised, kept apart from the data.
+    pub marker: Arc<Marker>,
     /// What the metadata is to record. It is not in `server`, which older builds must be able to read.
     pub certificate: Option<Arc<[u8]>>,
     /// Whether two servers on different hosts have one private key. Only the host can read certificates.
@@ -87,6 +89,7 @@ impl Config {
             },
             volume: 0,
             volume_in_format_8: None,
+            marker: Arc::default(),
             certificate: None,
             share_a_key: |_, _| false,
             join: Vec::new(),

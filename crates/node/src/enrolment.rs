@@ -100,7 +100,7 @@ impl Enrolment {
 
     /// Reads the first sound copy, and mends the other if need be. A version is used only once both
     /// copies have it, so either will do. A copy that cannot be read is not a missing one.
-    fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
+    pub fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
         let copies = FILES.map(|name| read_small_file(disk, name));
         let Some(bytes) = copies.iter().flatten().flatten().next() else {
             return copies.into_iter().try_fold(None, |none, copy| match copy {

@@ -17,6 +17,7 @@ mod mover;
 mod node;
 mod old_envelope;
 mod request;
+mod salvage;
 mod status;
 mod unread_log;
 mod wire;
@@ -29,6 +30,7 @@ pub use job::{Done, Job};
 pub use migration::{Incompatible, UntrustedLog};
 pub use node::{Failure, Node};
 pub use request::{Reply, Request, Waiver, rejected};
+pub use salvage::{DataDirectories, SalvageError};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_consensus::MAX_PROMPT_SERVERS;
 pub use trellis_replica::{

@@ -61,6 +61,8 @@ pub struct PartitionStatus {
     /// Whether the leader has answered. Only it is sure to know of every write that its directory has begun.
     pub leader_has_answered: bool,
     /// How many log entries the slowest replica is behind.
+    /// Whether a replica has a file that it cannot read.
+    pub is_damaged: bool,
     pub lag: u64,
     /// The backlogs of the replica that is furthest ahead.
     pub figures: ReplicaFigures,

@@ -39,7 +39,7 @@ const INSTALL_STEP_COST: Duration = Duration::from_micros(100);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sidecar {
     pub protocol: ProtocolState,
-    delta: DirectoryDelta,
+    pub delta: DirectoryDelta,
 }
 
 impl Sidecar {

@@ -42,6 +42,7 @@ mod linker;
 mod long_vectors;
 mod memory_gauge;
 mod message;
+mod offline;
 mod partitions;
 mod replica;
 mod request;
@@ -64,6 +65,7 @@ pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
 pub use long_vectors::PartitionSummary;
 pub use message::ReplicaPacket;
+pub use offline::{Doubt, ReplicaFiles, Salvage, SalvageLayout, SalvageReport};
 pub use partitions::Partitions;
 pub use request::{
     CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,

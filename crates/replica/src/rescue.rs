@@ -12,7 +12,7 @@ use trellis_types::{Address, CellId, PartitionId, PointKey};
 
 use crate::WriteLayout;
 use crate::checkpoint::{Sidecar, complete_first_checkpoint};
-use crate::state::{DirectoryLookup, OutboxMessage, PartitionCommand};
+use crate::state::{Mailboxes, OutboxMessage, PartitionCommand};
 
 /// A checkpoint that cannot be loaded, and the entries that follow it.
 pub struct Wreck {
@@ -49,21 +49,17 @@ fn read(
     entries: &[Bytes],
 ) -> Result<Remains> {
     let mut remains = Remains::read(blobs, layout.space.schema(), manifest);
-    // The number of each partition's next message. A log may have a message more than once.
-    let mut expected = BTreeMap::new();
-    if let Ok(sidecar) = Sidecar::read(blobs, manifest) {
-        let mailboxes = &sidecar.protocol.mailboxes;
-        expected.extend(layout.partitions.iter().map(|&from| (from, mailboxes.expected(from))));
+    let sidecar = Sidecar::read(blobs, manifest).ok();
+    let mailboxes = sidecar.as_ref().map(|sidecar| sidecar.protocol.mailboxes.clone());
+    if let Some(sidecar) = sidecar {
         // In another layout, the directory may have had another share of the ids.
         let has_same_share =
             layout.version.is_stable() && sidecar.protocol.layout_version() == layout.version;
         if has_same_share && let Ok((directory, protocol)) = sidecar.open(blobs, manifest) {
             let may_list = |id, revision| {
-                let listed = match directory.lookup(id) {
-                    DirectoryLookup::Known(listed) => Ok(listed),
-                    DirectoryLookup::OnDisk(table) => table.find(id),
-                };
-                !listed.is_ok_and(|listed| listed.is_none_or(|entry| entry.version > revision))
+                !directory
+                    .find(id)
+                    .is_ok_and(|listed| listed.is_none_or(|it| it.version > revision))
             };
             remains.retain(|id, revision| {
                 layout.directory_owner(id) != partition
@@ -72,18 +68,33 @@ fn read(
             });
         }
     }
+    apply_deliveries(&mut remains, mailboxes.as_ref(), entries.iter())?;
+    Ok(remains)
+}
+
+/// Does to a checkpoint's records what the entries after it do. `mailboxes` are the checkpoint's.
+pub(crate) fn apply_deliveries<'a>(
+    remains: &mut Remains,
+    mailboxes: Option<&Mailboxes>,
+    entries: impl Iterator<Item = &'a Bytes>,
+) -> Result<()> {
+    // The number of each partition's next message. A log may have a message more than once.
+    let mut expected = BTreeMap::new();
     for entry in entries {
         for command in PartitionCommand::decode_entry(entry)? {
             if let PartitionCommand::Deliver { from, batch } = command {
-                let next = expected.entry(from).or_insert(batch.first);
+                let next =
+                    expected.entry(from).or_insert(mailboxes.map_or(0, |it| it.expected(from)));
+                // A damaged log may lack some messages.
+                *next = batch.first.max(*next);
                 for message in batch.skip_to(*next).messages {
                     *next += 1;
-                    apply(&mut remains, message);
+                    apply(remains, message);
                 }
             }
         }
     }
-    Ok(remains)
+    Ok(())
 }
 
 /// Does to the records what delivering the message does. It goes by ids, since addresses need the graph.

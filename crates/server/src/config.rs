@@ -3,8 +3,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::num::{NonZeroU8, NonZeroUsize};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
+use trellis_store::Marker;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -29,6 +33,10 @@ pub struct Config {
     /// The directory for this server's data, which no other server may use
     #[arg(long, env = "TRELLIS_DATA", value_name = "DIR")]
     pub data: Option<PathBuf>,
+    /// A directory on another device than the data, where a small file shows if the data's volume
+    /// has gone back to a snapshot; or `off` [default: beside the volume's mount point, or ~/.local/state/trellis]
+    #[arg(long, env = "TRELLIS_MARKER_DIR", value_name = "DIR")]
+    pub marker_dir: Option<PathBuf>,
     /// The host:port for HTTP, gRPC and other servers [default: 127.0.0.1:7700]
     #[arg(long, env = "TRELLIS_LISTEN", value_name = "ADDR")]
     pub listen: Option<String>,
@@ -125,6 +133,19 @@ pub(crate) fn host_of(endpoint: &str) -> &str {
 }
 
 impl Config {
+    /// The keeper is this very program, which must have the command `keep-marker`.
+    pub(crate) fn marker(&self, data_dir: &Path) -> Arc<Marker> {
+        if self.marker_dir.as_ref().is_some_and(|folder| folder == "off") {
+            return Arc::default();
+        }
+        let mut keeper = Command::new("/proc/self/exe");
+        keeper.arg0("trellis").args(["keep-marker", "--"]).arg(data_dir).args(&self.marker_dir);
+        Marker::kept_by(&mut keeper).unwrap_or_else(|error| {
+            tracing::warn!("there is no marker, since its process cannot start: {error}");
+            Arc::default()
+        })
+    }
+
     pub(crate) fn data_dir(&self) -> Result<&Path> {
         self.data.as_deref().context("give the data directory with --data")
     }

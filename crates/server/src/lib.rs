@@ -27,6 +27,7 @@ mod permits;
 mod query;
 mod reads;
 mod reports;
+mod salvage;
 mod search_threads;
 mod service;
 mod writes;
@@ -41,6 +42,8 @@ use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
 use trellis_store::{Disk, RealDisk};
 
+pub use trellis_store::keep_marker;
+
 pub use crate::config::Config;
 use crate::control::Control;
 use crate::control::inbox::ControlInbox;
@@ -54,6 +57,7 @@ pub use crate::host::signals::log_fatal_signals;
 use crate::host::{clock, cores, memory, panics, signals};
 use crate::net::listener::Listener;
 use crate::net::{expiry, listener, revocation};
+pub use crate::salvage::{Salvager, Shortfall};
 use crate::search_threads::Searchers;
 use crate::search_threads::gate::WalkGate;
 
@@ -120,6 +124,7 @@ fn start(
     let volume = trellis_store::VolumeIdentity::of(data_dir, &disk)?;
     let node_config = trellis_node::Config {
         gate: gate.clone(),
+        marker: config.marker(data_dir),
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),
         certificate: transport.certificate(),

@@ -34,8 +34,8 @@ pub use columns::{ColumnBuild, ColumnRoom, Columns, SlotMask, Verdict};
 pub use directory_share::directory_share;
 pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{
-    Disk, Faults, File, MIN_FREE_BYTES_FOR_DELETES, MemoryDisk, PAGE_BYTES, Pages, RealDisk,
-    TemporaryFile, VolumeIdentity,
+    Disk, Faults, File, MIN_FREE_BYTES_FOR_DELETES, Marker, MemoryDisk, PAGE_BYTES, Pages,
+    ReadOnlyDisk, RealDisk, TemporaryFile, VolumeIdentity, keep_marker,
 };
 pub use error::{Error, Result};
 pub use forwarding_pointers::{
@@ -44,13 +44,14 @@ pub use forwarding_pointers::{
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use inline_grantors::{InlineGrantors, InlineQuorum};
-pub use log::{Log, Replay, Signature};
+pub use log::{Log, LogRemains, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    BatchScan, Cut, CutReader, CutRecord, HeldRecord, Located, LostRecord, Naming, Neighbour,
+    BatchScan, Cut, CutReader, CutRecord, Fate, HeldRecord, Located, LostRecord, Naming, Neighbour,
     OwnedRecord, PayloadWish, Record, RecordHandle, Records, RecordsInRam, Remains, ScanQuery,
-    SegmentEntry, SegmentWriter, SlabMatches, Sought, Tally, Watch, WholeRecord, keep_nearest,
+    SegmentEntry, SegmentWriter, SlabMatches, Sought, Tally, UnlistedBlobs, Watch, WholeRecord,
+    keep_nearest,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -18,13 +18,14 @@ use trellis_api::proto::ExportRun;
 use trellis_client::{Access, Client, Collection, Error, Id, IdPage, Part};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bad_blocks::SkippingReader;
 use crate::interruption::interruption;
 use crate::output::print;
 use crate::reads::{get, insist};
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
-const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing. \
+const NOT_WHOLE: &str = " This is NOT a whole backup: the collection has lost a partition, or some blocks, whose vectors are missing. \
     If some were rescued from a damaged replica, deleted or overwritten points may be back.";
 const MAY_LACK_WRITES: &str =
     " The collection is read-only since a revival, and lacks any writes that were lost then.";
@@ -50,7 +51,7 @@ pub struct Args {
     /// How long to wait for a partition that is down, before failing
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience_s: u64,
-    /// If the collection has lost a partition for good, write out the rest, marked as partial
+    /// If the collection has lost a partition or some blocks for good, write out the rest, marked as partial
     #[arg(long)]
     allow_partial: bool,
 }
@@ -151,7 +152,11 @@ async fn copy_points(
     let ids_per_get = Cell::new(batch_ids);
     let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
     // The listing at the export's end tells whether a partition has been lost.
-    let read = async |ids| Ok(client.get_surviving(&args.collection, ids).await?.points);
+    let skipping = SkippingReader::new(client, &args.collection);
+    let read = async |ids| match args.allow_partial {
+        true => skipping.get(ids).await,
+        false => Ok(client.get_surviving(&args.collection, ids).await?.points),
+    };
     let batches = batches.map_ok(|ids| get(&read, args.patience_s, ids, &ids_per_get));
     let mut batches = pin!(batches.try_buffered(args.parallel as usize));
     let progress = ProgressBar::new(collection.count);
@@ -162,6 +167,7 @@ async fn copy_points(
         progress.inc(points.len() as u64);
         points.into_iter().try_for_each(|point| export.push(point))?;
     }
+    is_partial.set(skipping.report() || is_partial.get());
     Ok(Some(progress.position()))
 }
 

@@ -2,6 +2,7 @@
 
 mod append;
 mod backup;
+mod bad_blocks;
 mod check;
 mod cluster;
 mod demo;
@@ -14,6 +15,7 @@ mod interruption;
 mod old_payloads;
 mod output;
 mod reads;
+mod salvage;
 mod secrets;
 mod serve;
 mod settings;
@@ -21,6 +23,8 @@ mod slow_log;
 mod status;
 mod waivers;
 
+use std::io::{stdin, stdout};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -72,6 +76,11 @@ enum Command {
     EndWait(waivers::EndWait),
     /// Go on from what is left after the disks of a majority are lost; writes that only those had are lost
     Revive(waivers::Revive),
+    /// Get every sound point out of damaged data directories, with no cluster
+    Salvage(salvage::Args),
+    /// Read and write a server's marker, for the server that starts this
+    #[command(hide = true)]
+    KeepMarker { data: PathBuf, folder: Option<PathBuf> },
     /// Generate data, drive load and check the answers
     Bench(Box<trellis_bench::Args>),
 }
@@ -95,6 +104,11 @@ fn main() -> ExitCode {
         Command::Drain(args) => block_on(drain::run(args)),
         Command::EndWait(args) => block_on(waivers::end_wait(args)),
         Command::Revive(args) => block_on(waivers::revive(args)),
+        Command::Salvage(args) => salvage::run(args),
+        Command::KeepMarker { data, folder } => {
+            trellis_server::keep_marker(&data, folder.as_deref(), stdin(), stdout())
+                .map_err(Into::into)
+        }
         Command::Bench(args) => trellis_bench::run(*args),
     };
     match outcome {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod events;
+mod marker;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

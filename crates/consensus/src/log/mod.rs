@@ -6,12 +6,14 @@
 
 mod former;
 mod recovery;
+mod remains;
 mod writer;
 
 pub(crate) use former::Doubt;
 use former::WitnessList;
 pub(crate) use recovery::RecoveredGroup;
 pub use recovery::{BadLog, Recovery};
+pub use remains::LoggedReplica;
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::{Format, FormatVersion, Since};

@@ -8,7 +8,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
-//! | coming and going | `admission`, `introductions`, `witnesses`, `waivers`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
+//! | coming and going | `admission`, `introductions`, `witnesses`, `waivers`, `marker`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
@@ -40,6 +40,7 @@ mod liveness;
 pub mod log_writer;
 mod lone_disk;
 mod lookups;
+mod marker;
 mod messenger;
 mod metadata_voter;
 mod publish;
@@ -260,6 +261,7 @@ impl Member {
             self.log.close(&mut self.cx);
         }
         self.log.poll(&mut self.cx, &self.keeper);
+        marker::advance(&self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);
         self.ending.clone()
@@ -348,7 +350,7 @@ impl Member {
         if cx.disk_watch.has_overdue_job(cx.now) {
             cx.groups.probe_disk();
         }
-        self.witnesses.end_lapsed_waivers(cx, &self.gossip);
+        self.witnesses.tick(cx, &self.gossip);
         cx.groups.hold_revivals(self.roll_call.obstacle(cx));
         upkeep::follow_load(cx, self.usage.search_load());
         self.usage.send_owed(cx);

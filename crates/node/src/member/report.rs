@@ -96,6 +96,7 @@ impl Member {
             replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
             unreadable: [
                 cx.unreadables.warnings(cx.now),
+                Vec::from_iter(super::marker::warning(cx)),
                 self.gossip.warnings(cx),
                 self.keeper.warnings(cx),
                 self.routers.warnings(cx),

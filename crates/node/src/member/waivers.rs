@@ -10,9 +10,9 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_replica::Error;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::MemberContext;
 use super::gossip::Gossip;
 use super::refounding::groups_in_service;
+use super::{MemberContext, marker};
 use crate::Waiver;
 
 /// How long nothing must have needed a waiver before it lapses. This is much longer than a leader takes to notice
@@ -71,6 +71,7 @@ impl Waivers {
         if revive {
             self.revival = Some(term);
             cx.groups.allow_revival();
+            marker::take_back(cx);
         }
         Ok(())
     }

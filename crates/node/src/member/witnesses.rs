@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use trellis_consensus::RequiredWitnesses;
 use trellis_types::ServerId;
 
-use super::MemberContext;
 use super::gossip::Gossip;
 use super::waivers::Waivers;
+use super::{MemberContext, marker};
 use crate::wire::Header;
 use crate::{Error, Waiver};
 
@@ -24,6 +24,8 @@ pub struct Witnesses {
     /// The version of the metadata at each peer, and whether it has `require_witness` set.
     versions: BTreeMap<ServerId, (u64, bool)>,
     waivers: Waivers,
+    /// As of the last tick.
+    is_marker_ahead: bool,
 }
 
 impl Witnesses {
@@ -31,8 +33,11 @@ impl Witnesses {
         self.waivers.give(cx, waiver).map(|()| self.require(cx))
     }
 
-    pub fn end_lapsed_waivers(&mut self, cx: &mut MemberContext, gossip: &Gossip) {
-        if self.waivers.tick(cx, gossip) {
+    pub fn tick(&mut self, cx: &mut MemberContext, gossip: &Gossip) {
+        let warning = marker::warning(cx);
+        let was_marker_ahead = std::mem::replace(&mut self.is_marker_ahead, warning.is_some());
+        warning.iter().filter(|_| !was_marker_ahead).for_each(|text| tracing::warn!("{text}"));
+        if self.waivers.tick(cx, gossip) || was_marker_ahead != self.is_marker_ahead {
             self.require(cx);
         }
     }
@@ -50,6 +55,7 @@ impl Witnesses {
 
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
+        let is_marker_ahead = marker::is_ahead(cx);
         let MemberContext { me, metadata, groups, lone_wait, .. } = cx;
         if metadata.servers.len() > 1 {
             *lone_wait = Default::default();
@@ -58,7 +64,8 @@ impl Witnesses {
         let newer = || self.versions.values().filter(|(version, _)| *version > metadata.version);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: !lone_wait.is_over()
+            is_incomplete: is_marker_ahead
+                || !lone_wait.is_over()
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
             draining: metadata.draining.clone(),

@@ -14,6 +14,7 @@ mod identity;
 mod kept_replicas;
 mod lone_disks;
 mod long_logs;
+mod markers;
 mod memory;
 mod migration;
 mod outdated_volumes;

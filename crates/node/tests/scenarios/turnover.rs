@@ -118,7 +118,7 @@ fn a_stale_server_that_knows_two_others_holds_no_drain_up_even_after_a_power_cut
     assert!(drain(&mut cluster, 2));
 }
 
-/// To a, b and c this is a power cut from which one of three returns empty.
+/// To a, b and c this is a power cut from which one of three returns empty. Only a marker can tell.
 #[test]
 #[should_panic(expected = "known issue 118")]
 fn known_issue_118_a_server_that_is_emptied_before_its_drain_has_ended_lets_no_old_disk_in() {

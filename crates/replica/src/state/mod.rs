@@ -44,7 +44,7 @@ use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
 use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};
-use self::outbox::Mailboxes;
+pub(crate) use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
 pub(crate) use self::reanchoring::Reanchoring;
 pub(crate) use self::reclaim::MAX_ROUND_SLOTS;

@@ -130,7 +130,7 @@ fn blames_request(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|error: &Error| error.code.blames_request())
 }
 
-fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
+pub fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
     CollectionSettings {
         metric: stored.schema.metric,
         datatype: stored.schema.datatype,

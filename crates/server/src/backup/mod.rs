@@ -7,6 +7,7 @@
 mod coordinator;
 mod worker;
 
+pub use self::coordinator::settings_of;
 pub use self::worker::catch_up;
 
 use std::sync::Arc;

@@ -108,6 +108,7 @@ impl Service {
             tombstones: partition.figures.tombstones,
             reassignments: partition.figures.reassignments,
             read_only: partition.figures.is_sealed,
+            damaged: partition.is_damaged,
         });
         let servers = servers.collect();
         let partitions = partitions.collect();

@@ -60,6 +60,6 @@ fn correct_block(id: &BlobId, block: u64, bytes: &mut [u8]) -> Result<()> {
 }
 
 /// Runs the CRC's shift register backwards over a zero byte.
-fn one_byte_earlier(register: u32) -> u32 {
+pub(super) fn one_byte_earlier(register: u32) -> u32 {
     (0..8).fold(register, |it, _| if it >> 31 == 1 { (it ^ POLYNOMIAL) << 1 | 1 } else { it << 1 })
 }

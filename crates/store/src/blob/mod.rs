@@ -5,6 +5,7 @@
 //! can be read and trusted alone.
 
 mod correct;
+mod identify;
 mod read;
 mod write;
 
@@ -17,6 +18,7 @@ use trellis_types::PartitionId;
 use trellis_types::format::Unreadable;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
+pub(crate) use self::identify::Identified;
 pub(crate) use self::read::BlobStream;
 pub use self::read::{Blob, Verification};
 pub use self::write::BlobWriter;

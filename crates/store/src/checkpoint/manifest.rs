@@ -38,6 +38,11 @@ impl Manifest {
         Self { layers, segments, attachments: Vec::new(), components: Vec::new() }
     }
 
+    /// A list of no blobs.
+    pub fn empty() -> Self {
+        Self::new(Vec::new(), Vec::new())
+    }
+
     /// The first checkpoint of a partition that was built in bulk. Each vertex must hold the place
     /// (its record's position) that the segment's [`crate::SegmentWriter`] returned.
     pub fn first(blobs: &Blobs, graph: &Graph, segment: SegmentEntry) -> Result<Self> {

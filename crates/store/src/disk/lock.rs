@@ -15,7 +15,7 @@ pub struct DirectoryLock(Vec<fs::File>);
 impl DirectoryLock {
     pub fn take(path: &Path) -> Result<Self, TryLockError> {
         let mut lock = Self(Vec::new());
-        lock.add(fs::File::open(path))?;
+        lock.add(fs::File::open(path), fs::File::try_lock)?;
         let mut options = fs::File::options();
         // NFS grants an exclusive lock only on a file that is open for writing.
         match options.write(true).create(true).mode(0o600).open(path.join(LOCK_FILE)) {
@@ -24,14 +24,28 @@ impl DirectoryLock {
                 "{} has no room for `{LOCK_FILE}`, so it is locked only against servers on this host",
                 path.display()
             ),
-            file => lock.add(file)?,
+            file => lock.add(file, fs::File::try_lock)?,
         }
         Ok(lock)
     }
 
-    fn add(&mut self, opened: io::Result<fs::File>) -> Result<(), TryLockError> {
+    /// Keeps servers out, and lets other readers in. It creates nothing.
+    pub fn share(path: &Path) -> Result<Self, TryLockError> {
+        let mut lock = Self(Vec::new());
+        lock.add(fs::File::open(path), fs::File::try_lock_shared)?;
+        if let Ok(file) = fs::File::open(path.join(LOCK_FILE)) {
+            lock.add(Ok(file), fs::File::try_lock_shared)?;
+        }
+        Ok(lock)
+    }
+
+    fn add(
+        &mut self,
+        opened: io::Result<fs::File>,
+        try_lock: fn(&fs::File) -> Result<(), TryLockError>,
+    ) -> Result<(), TryLockError> {
         let file = opened.map_err(TryLockError::Error)?;
-        file.try_lock()?;
+        try_lock(&file)?;
         self.0.push(file);
         Ok(())
     }

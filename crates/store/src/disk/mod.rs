@@ -7,8 +7,12 @@
 mod freeing;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
 mod lock;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]
+mod marker;
 mod memory;
 mod pages;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]
+mod read_only;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]
 mod real;
 mod volume;
@@ -17,8 +21,10 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use marker::{Marker, keep_marker};
 pub use memory::{Faults, MemoryDisk};
 pub use pages::{PAGE_BYTES, Pages};
+pub use read_only::ReadOnlyDisk;
 pub use real::RealDisk;
 pub use volume::VolumeIdentity;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

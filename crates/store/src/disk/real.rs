@@ -135,7 +135,7 @@ fn make_private(file: &fs::File) {
 }
 
 /// Converts the system's errors about `file`, for `map_err`.
-fn failure_of(file: impl Display) -> impl Fn(io::Error) -> Error {
+pub(super) fn failure_of(file: impl Display) -> impl Fn(io::Error) -> Error {
     move |error| match error.kind() {
         _ if is_full(&error) => Error::Full,
         ErrorKind::NotFound => Error::Missing(file.to_string()),

@@ -96,10 +96,15 @@ fn mounting(block: &str) -> Option<u64> {
     kinds.find_map(|kind| Some(kind.path().join(device.file_name()?).metadata().ok()?.ino()))
 }
 
-fn root_identity(path: &Path) -> io::Result<u64> {
+/// The top of the file system that has this canonical path.
+pub(super) fn mount_point(path: &Path) -> io::Result<&Path> {
     let device = path.metadata()?.dev();
     let is_same = |above: &&Path| above.metadata().is_ok_and(|found| found.dev() == device);
-    let root = path.ancestors().take_while(is_same).last().unwrap_or(path).metadata()?;
+    Ok(path.ancestors().take_while(is_same).last().unwrap_or(path))
+}
+
+fn root_identity(path: &Path) -> io::Result<u64> {
+    let root = mount_point(path)?.metadata()?;
     let created = root.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
     // A file system's id is second best, since some derive it from a device's number, which a boot may change.
     let origin = match created.filter(|since_epoch| !since_epoch.is_zero()) {

@@ -49,7 +49,7 @@ pub(super) fn mark(disk: &Arc<dyn Disk>, from: Option<u64>, to: u64) -> Result<(
     }
 }
 
-fn is_of_log(name: &str) -> bool {
+pub(super) fn is_of_log(name: &str) -> bool {
     number_of(name).is_some() || marked_position(name).is_some()
 }
 
@@ -63,6 +63,12 @@ fn names(disk: &dyn Disk) -> Result<Vec<String>> {
 fn aside_number(name: &str) -> Option<u32> {
     let (number, name) = name.strip_prefix(ASIDE_PREFIX)?.split_once('-')?;
     number.parse().ok().filter(|_| is_of_log(name))
+}
+
+/// Splits off the prefix that a file got when its log was set aside. Any other file has an empty one.
+pub(super) fn split_aside(name: &str) -> (&str, &str) {
+    let prefix = aside_number(name).map(|number| format!("{ASIDE_PREFIX}{number}-"));
+    name.split_at(prefix.map_or(0, |prefix| prefix.len()))
 }
 
 impl Log {

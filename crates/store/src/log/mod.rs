@@ -9,6 +9,7 @@
 mod batch;
 mod files;
 mod recovery;
+mod remains;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 
 use self::batch::BatchPosition;
 use self::files::file_name;
+pub use self::remains::LogRemains;
 use crate::disk::{TemporaryFile, whole_pages, write_file};
 use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 

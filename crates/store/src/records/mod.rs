@@ -19,6 +19,7 @@ mod salvage;
 mod segment;
 mod slab_matches;
 mod tail;
+mod unlisted;
 
 use std::sync::Arc;
 
@@ -34,12 +35,13 @@ pub use self::in_ram::RecordsInRam;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::parts::PayloadWish;
 pub use self::record::{HeldRecord, OwnedRecord, Record, WholeRecord};
-pub use self::remains::Remains;
+pub use self::remains::{Fate, Remains};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 pub use self::slab_matches::{Naming, SlabMatches, Tally};
 use self::tail::RecordTail;
+pub use self::unlisted::UnlistedBlobs;
 use crate::{BlobId, Blobs, Result, VectorIndex};
 
 /// A place has the row in this many low bits, and the segment's number above them.

@@ -40,13 +40,13 @@ impl SegmentEntry {
 pub(super) struct SegmentLayout {
     pub record_bytes: usize,
     pub block_rows: u32,
-    block_pages: u8,
+    pub block_pages: u8,
 }
 
 impl SegmentLayout {
     /// Chooses the smallest block size at which whole records fill at least three quarters of a
     /// block.
-    fn of(schema: &Schema, is_extended: bool) -> Self {
+    pub fn of(schema: &Schema, is_extended: bool) -> Self {
         let record_bytes = header_bytes(is_extended) + schema.vector_bytes();
         let fit = |block_pages| {
             let block_bytes = usize::from(block_pages) * PAGE_BYTES;

@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use trellis_store::{BlobId, Located, RecordHandle, Result, VectorIndex};
+use trellis_store::{BlobId, Blobs, Located, RecordHandle, Result, VectorIndex};
 use trellis_types::PointKey;
 
-use super::{Directory, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable};
+use super::{
+    Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable,
+};
 
 /// A block of a table that cannot be read, and the ids that it may have listed.
 pub(crate) struct LostRows {
@@ -72,11 +74,42 @@ impl Directory {
         self.table = Some(Arc::new(table));
     }
 
+    /// Looks an id up, blocking on at most one read.
+    pub fn find(&self, id: PointKey) -> Result<Option<DirectoryEntry>> {
+        match self.lookup(id) {
+            DirectoryLookup::Known(listed) => Ok(listed),
+            DirectoryLookup::OnDisk(table) => table.find(id),
+        }
+    }
+
+    /// Gives `visit` every entry that is not in a bad block, in no order. It blocks on the disk.
+    pub fn for_each_readable(&self, mut visit: impl FnMut(PointKey, DirectoryEntry)) {
+        let blocks = |table: &Arc<DirectoryTable>| 0..table.fences.first_ids.len();
+        let rows =
+            self.table.iter().flat_map(|table| blocks(table).flat_map(|at| table.read(at, 1)));
+        let unchanged =
+            rows.flatten().filter(|&(id, _)| matches!(self.lookup(id), DirectoryLookup::OnDisk(_)));
+        let changes = self.changes_in(&(PointKey::FIRST..=PointKey::LAST));
+        let changed = changes.filter_map(|(id, entry)| Some((id, entry?)));
+        unchanged.chain(changed).for_each(|(id, entry)| visit(id, entry));
+    }
+
     /// Makes the next checkpoint rewrite the table, if it is one of these blobs.
     pub fn abandon(&mut self, blobs: &[BlobId]) {
         if let Some(table) = self.table.as_mut().filter(|table| blobs.contains(table.blob.id())) {
             Arc::make_mut(table).is_abandoned = true;
         }
+    }
+}
+
+impl DirectoryDelta {
+    /// Whether this blob is the table that goes with the delta. It blocks on the disk.
+    pub fn has_table(&self, blobs: &Blobs, id: &BlobId) -> bool {
+        let Ok(blob) = blobs.open(id) else { return false };
+        let mut summary = DirectorySummary::default();
+        let table = DirectoryTable::new(blob, self.fences.clone());
+        Directory::new(table).for_each_readable(|id, entry| summary.add(id, entry));
+        summary == self.fences.summary
     }
 }
 

@@ -136,7 +136,8 @@ pub fn scratch_dir() -> TempDir {
 
 pub fn trellis(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(BINARY);
-    command.args(args);
+    // A marker would outlast the test's directory.
+    command.args(args).env("TRELLIS_MARKER_DIR", "off");
     command
 }
 

@@ -1,0 +1,144 @@
+//! The *marker*: a small file on another device than the data, which says how far the log has been notarised.
+//!
+//! A volume that goes back to a snapshot leaves the marker ahead of it, so a server can tell by itself that
+//! its disk is old. The marker only adds evidence. Nothing waits for it, and if it is lost or damaged, only
+//! the witnesses judge the disk.
+//!
+//! A process of its own, the *keeper*, reads and writes the file. A thread that hung on that device would
+//! keep the server from exiting, and so from restarting.
+
+mod keeper;
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::keeper::keep_marker;
+
+/// How many of a directory's incarnations are remembered. With their checksum they fit in one sector.
+const INCARNATIONS: usize = 16;
+/// A start goes on without a marker that takes longer than this to read.
+const READ_WITHIN: Duration = Duration::from_secs(1);
+
+/// Incarnations with their positions, the newest first.
+type Positions = Vec<[u64; 2]>;
+/// The contents of the file, and each message between a server and its keeper.
+type Encoded = [u8; 16 * INCARNATIONS + 8];
+
+/// The default one has no file, and so lasts only as long as the process.
+#[derive(Debug, Default)]
+pub struct Marker {
+    positions: Mutex<Positions>,
+    wake_sender: Option<SyncSender<()>>,
+}
+
+impl Marker {
+    /// Starts a command that runs [`keep_marker`] on its standard streams, and waits a moment for what it reads.
+    pub fn kept_by(keeper: &mut Command) -> io::Result<Arc<Self>> {
+        let keeper = keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut keeper = keeper.spawn()?;
+        let remarks = keeper.stderr.take().into_iter().flat_map(|it| BufReader::new(it).lines());
+        let thread = || thread::Builder::new().name("marker".into());
+        thread()
+            .spawn(|| remarks.map_while(Result::ok).for_each(|text| tracing::info!("{text}")))?;
+
+        let (wake_sender, woken) = mpsc::sync_channel(1);
+        let marker = Arc::new(Self { wake_sender: Some(wake_sender), ..Self::default() });
+        let (own, (is_reading, read)) = (Arc::downgrade(&marker), mpsc::channel());
+        thread().spawn(move || {
+            talk(&mut keeper, &own, is_reading, &woken);
+            _ = keeper.wait();
+        })?;
+        if read.recv_timeout(READ_WITHIN) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!(
+                "the marker's device is slow, so the server starts without waiting for it"
+            );
+        }
+        Ok(marker)
+    }
+
+    /// How far an incarnation is known to have got. It is zero for an unknown one.
+    pub fn position(&self, incarnation: u64) -> u64 {
+        let positions = self.positions.lock().unwrap();
+        positions.iter().find(|known| known[0] == incarnation).map_or(0, |known| known[1])
+    }
+
+    /// Replaces an incarnation's position. It does not block.
+    pub fn set(&self, incarnation: u64, position: u64) {
+        let mut positions = self.positions.lock().unwrap();
+        positions.retain(|known| known[0] != incarnation);
+        positions.insert(0, [incarnation, position]);
+        self.wake_sender.iter().for_each(|wake| _ = wake.try_send(()));
+    }
+}
+
+/// Takes in the saved positions, and then sends every change, until the keeper or the marker is gone.
+fn talk(
+    keeper: &mut Child,
+    marker: &Weak<Marker>,
+    is_reading: Sender<()>,
+    woken: &Receiver<()>,
+) -> Option<()> {
+    let mut saved = encode(&Vec::new());
+    keeper.stdout.take()?.read_exact(&mut saved).ok()?;
+    for old in decode(&saved) {
+        let marker = marker.upgrade()?;
+        let mut positions = marker.positions.lock().unwrap();
+        if positions.iter().all(|known| known[0] != old[0]) {
+            positions.push(old);
+        }
+    }
+    drop(is_reading);
+    let mut input = keeper.stdin.take()?;
+    woken.iter().try_for_each(|()| {
+        let bytes = encode(&marker.upgrade()?.positions.lock().unwrap());
+        input.write_all(&bytes).ok()
+    })
+}
+
+fn encode(positions: &Positions) -> Encoded {
+    let mut bytes = [0; _];
+    let (checksum, words) = bytes.as_chunks_mut().0.split_last_mut().expect("it has words");
+    words.iter_mut().zip(positions.as_flattened()).for_each(|(to, word)| *to = word.to_le_bytes());
+    *checksum = xxh3_64(words.as_flattened()).to_le_bytes();
+    bytes
+}
+
+/// A damaged marker says nothing.
+fn decode(bytes: &Encoded) -> Positions {
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    let positions = words.as_chunks().0.to_vec();
+    if encode(&positions) == *bytes { positions } else { Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_marker_says_nothing() {
+        let mut bytes = encode(&vec![[7, 100]]);
+        assert_eq!(decode(&bytes)[0], [7, 100]);
+        bytes[9] ^= 1;
+        assert!(decode(&bytes).is_empty());
+    }
+
+    #[test]
+    fn a_keeper_that_fails_or_never_answers_stops_nothing() {
+        for program in ["false", "cat"] {
+            let marker = Marker::kept_by(&mut Command::new(program)).unwrap();
+            (0..100_000).for_each(|position| marker.set(7, position));
+            assert_eq!(marker.position(7), 99_999);
+        }
+    }
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::pin("marker", [("two", encode(&vec![[7, 100], [8, 5]]).to_vec())]);
+    }
+}

@@ -1,0 +1,21 @@
+# A marker on another device
+
+**Problem.** An old disk beside an emptied witness ([104](bug-104-unmounted-volume.md), [118](bug-118-emptied-drained-witness.md)), or after a false order ([115](bug-115-waivers-clones-and-returned-disks.md)),
+has the same bytes and hears the same messages as a sound one after a power cut. Only something that did not go back with the volume can tell.
+
+**Chosen.** A file on another device has the last *notarised* position of each of the directory's last 16 incarnations. A restarted server whose log is behind it takes no part.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which positions? | Notarised ones. Some witness is then sure to know too, so the marker adds no wait unless something that clients saw may be at stake. A healthy cluster hardly writes it, and an only server never does, so its restore works as before. | Every synced one. It would hold a harmless rollback for which no witness could order a rebuild, and write all the time. |
+| What does an old disk do? | It waits, until a witness has it rebuilt or an operator runs `trellis revive`. | Discarding its replicas at once. After a restore of every volume, all servers would do that. |
+| Does a write wait for it? | No. It is written at once and synced within about 100 ms. It need only be ahead of the snapshot, and not up to date. | Syncing before the acknowledgement, which puts the system's disk on the path of writes. |
+| Which file? | One for each path. Incarnations are random, so another cluster at that path matches none, and a stand-in leaves the real disk's entry. | One for each cluster and server. A trial copy on the same host would share it with its original. |
+| Where? | Beside the volume's mount point, which is another device by construction, and inside a test's own folder. Then the user's state folder. | `/var/tmp`, which is shared with other users and is swept. |
+
+**What failed.** At first a thread wrote it. With the marker's file system frozen, the server went on serving, but `kill -9` could not end it: the thread slept in the kernel, and kept the
+port and the directory's lock. An io_uring worker or a mapped page would do the same. So a process of its own keeps the file, at the end of a pipe.
+
+**What is left** is in [guarantees.md](../docs/guarantees.md#what-no-server-can-tell-apart). A held server still vouches for others, as any old disk does.
+
+**Tests.** `node/tests/scenarios/markers.rs`, and `tests/known_issues/test_markers.py` on real volumes. The other tests of old disks and the audit run with no marker, so that they still test the witnesses.

@@ -16,7 +16,7 @@ It fails if a file has `unsafe` code and is not on its list.
 | `allocator`: `lib`, `small`, `huge` | the global allocator, its free lists, and the heap on huge pages | yes, but for the calls that tune the system | yes |
 | `vector`: `kernel`, `kernel/cross`, `ladder`, `simd` | loads through raw pointers, and choosing instructions at run time | AVX2 and AVX-512 | the host's |
 | `graph`: `cells/cards`, `access/queue` | addresses of slabs and rows, which a borrowed graph keeps alive | yes | yes |
-| `import`: `dense/kernel` | choosing instructions | AVX2 only: Miri lacks `_mm512_cmp_ps_mask` | the host's |
+| `import`: `dense/kernel` | choosing instructions | AVX2 and AVX-512 | the host's |
 | `standin`: `bend`, `exact/sieve` | choosing instructions | AVX2 and AVX-512 | the host's |
 | `store`: `reader/ring` | buffers that the kernel fills later | no io_uring | yes |
 | `server`: `priority`, `signals`, `steering`, `searcher/driver` | system calls, a signal handler, and registering a descriptor | no | yes, in real servers too |
@@ -27,6 +27,8 @@ The block cache's arena has no `unsafe` code: it uses `memmap2`'s anonymous maps
 
 Miri interprets the instructions, so it checks both sets of kernels on any host. It also fails a call to a function whose CPU features are
 missing, which is the only risk in most of those modules. It is slow, so each has a test of its own with little data.
+It lacks three AVX-512 instructions, which compare, round and compress. Kernels that use them were at first skipped. None of the three touches memory,
+so `vector/src/missing_in_miri.rs` now does their work in plain Rust under Miri.
 
 Under both tools small objects come from the system's allocator (`--cfg check_unsafe`). Miri cannot call mimalloc, and AddressSanitizer
 would see its pages as one block. Miri has no `madvise`, so there the heap zeroes a hole that it would have released.

@@ -337,7 +337,7 @@ impl Handle {
             return Err(from_node(NodeError::Overloaded));
         };
         let (reply, answer) = oneshot::channel();
-        let caller = Caller { reply, permit, _call: call };
+        let caller = Caller { reply, permit, call };
         self.inbox.push(InboxEvent::Request(request, caller));
         match answer.await {
             Ok(Reply::Failed(error)) => Err(from_node(error)),

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use trellis_node::{Input, Reply, Request};
+use trellis_node::{Input, Operation, Reply, Request};
+use trellis_types::Moment;
 
 use crate::gateway::Call;
 use crate::gateway::connections::ConnectionPermit;
@@ -33,7 +34,19 @@ pub struct Caller {
     /// Held until the reply, even if the caller has stopped waiting for it.
     pub permit: Permit,
     /// Likewise keeps the request's memory charged.
-    pub _call: Option<Call>,
+    pub call: Option<Call>,
+}
+
+impl Caller {
+    /// Whether the request would change something for a client that may have given up on it.
+    pub fn is_too_late_for(&self, request: &Request, now: Moment) -> bool {
+        let changes_nothing = match request {
+            Request::Operate(_, operation, _) => !matches!(operation, Operation::Write(_)),
+            Request::Lookup { .. } | Request::Status | Request::Room | Request::Book(..) => true,
+            _ => false,
+        };
+        !changes_nothing && self.call.as_ref().is_some_and(|call| call.is_stale_write(now))
+    }
 }
 
 #[derive(Clone)]

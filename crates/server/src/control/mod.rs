@@ -19,7 +19,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use mio::{Events, Poll};
-use trellis_node::{Beat, Input, MAX_PROMPT_SERVERS, Node, Output, RequestId};
+use trellis_node::{Beat, Error, Input, MAX_PROMPT_SERVERS, Node, Output, Reply, RequestId};
 use trellis_search::WorkCounts;
 use trellis_types::Moment;
 use trellis_types::timing::ticks;
@@ -215,6 +215,11 @@ impl Control {
     fn handle_event(&mut self, event: InboxEvent, turn: Moment) {
         match event {
             InboxEvent::Input(input) => self.node.handle(input, turn),
+            InboxEvent::Request(request, caller) if caller.is_too_late_for(&request, turn) => {
+                let reason = "this server has just been paused, and cannot tell whether the write is \
+                              still wanted; try again, or try another";
+                let _ = caller.reply.send(Reply::Failed(Error::Unavailable(reason.into())));
+            }
             InboxEvent::Request(request, caller) => {
                 self.last_request += 1;
                 let id = RequestId::new(caller.permit.key, self.last_request);

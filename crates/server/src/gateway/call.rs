@@ -10,12 +10,13 @@ use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BY
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::Metadata;
 use trellis_qdrant::Route;
-use trellis_types::{CollectionId, IdType};
+use trellis_types::{CollectionId, IdType, Moment};
 
 use super::access;
 use super::connections::{CallGuard, Charge, Connection, OpenWrite, OpenWrites, Side, WorkGuard};
 use crate::host::memory::Claim;
 use crate::host::panics::{contain, contained};
+use crate::host::pauses::Arrival;
 use crate::net::transport::Trust;
 use crate::permits::offload_permit;
 use crate::search_threads::Searcher;
@@ -124,7 +125,7 @@ struct CallState {
     target: Mutex<Option<(CollectionId, IdType)>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
-    _write: Option<OpenWrite>,
+    write: Option<(OpenWrite, Arrival)>,
 }
 
 impl Call {
@@ -140,8 +141,8 @@ impl Call {
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
         let _call = connection.begin_call();
-        let _write =
-            (terms.side == Side::Writes && terms.shape == CallShape::Unary).then(|| writes.begin());
+        let is_write = terms.side == Side::Writes && terms.shape == CallShape::Unary;
+        let write = is_write.then(|| (writes.begin(), Arrival::now()));
         let (data, claim, target) = Default::default();
         Ok(Self(Arc::new(CallState {
             searcher,
@@ -152,7 +153,7 @@ impl Call {
             target,
             _work,
             _call,
-            _write,
+            write,
         })))
     }
 
@@ -202,6 +203,11 @@ impl Call {
     /// The search thread that serves this call's connection.
     pub fn searcher(&self) -> &Searcher {
         &self.0.searcher
+    }
+
+    /// Whether this is a write that may have waited through [a pause](crate::host::pauses).
+    pub fn is_stale_write(&self, now: Moment) -> bool {
+        self.0.write.as_ref().is_some_and(|(_, arrival)| arrival.may_be_stale(now))
     }
 
     /// Whether this is a batch of searches.

@@ -6,6 +6,7 @@ pub mod cores;
 pub mod cpu_times;
 pub mod memory;
 pub mod panics;
+pub mod pauses;
 #[allow(unsafe_code)]
 pub mod priority;
 #[allow(unsafe_code)]

@@ -216,6 +216,7 @@ impl Searchers {
                 cores::keep_to_own();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
+                tasks.spawn_local(crate::host::pauses::keep_watch());
                 let driver = Driver::new(number as u16, shared, searcher, reader);
                 let driver = tasks.spawn_local(driver.run(inbox));
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");

@@ -147,7 +147,7 @@ impl Client {
 
     /// Deletes a collection with all its points, and returns what it was. If one of its partitions
     /// has no majority this times out, and the deletion finishes by itself once the majority is
-    /// back.
+    /// back. It is refused while an alias stands for the collection.
     pub async fn delete_collection(&self, name: &str) -> Result<Collection> {
         self.send_deletion(name, false).await
     }

@@ -69,6 +69,18 @@ impl Metadata {
         self.meaning_of(name).filter(|_| !self.aliases.is_switching(name))
     }
 
+    /// An alias that will stand for this collection once the switches under way have ended, unless the
+    /// collection is being dropped. A switch away from it does not count, since that waits for its partitions.
+    pub fn lasting_alias_of(&self, id: CollectionId) -> Option<&str> {
+        let Aliases { targets, switches } = &self.aliases;
+        self.collections.get(&id).filter(|collection| collection.is_visible())?;
+        let staying =
+            targets.iter().find(|&(alias, &to)| to == id && !self.aliases.is_switching(alias));
+        let mut changes = switches.values().flat_map(|switch| &switch.changes);
+        let coming = changes.find(|&(_, &to)| to == Some(id)).map(|(alias, _)| alias);
+        staying.map(|(alias, _)| alias).or(coming).map(String::as_str)
+    }
+
     /// Whether a lease that was held with this fence proves that this copy was then right about `name`.
     pub fn is_vouched_for(&self, name: &str, fence: Fence) -> bool {
         let is_fenced_out = self.version < fence.version && self.aliases.targets.contains_key(name);

@@ -105,6 +105,15 @@ pub enum MetadataCommand {
     Declare(CollectionId, Option<f32>, FieldChanges),
     /// Records that every server's disk lists the servers with lower ids than this. Since format 8.
     Introduced(ServerId),
+    /// As `Drop`, but fails if an alias stands for the collection, or is about to. Since format 9.
+    DropUnaliased(CollectionId),
+}
+
+impl MetadataCommand {
+    /// The collection that it begins to delete, if any.
+    pub fn dropped(&self) -> Option<CollectionId> {
+        if let Self::Drop(id) | Self::DropUnaliased(id) = *self { Some(id) } else { None }
+    }
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -140,6 +149,8 @@ pub enum Rejection {
     BeingSwitched,
     #[error("a cluster may have at most {MAX_ALIASES} aliases; delete some")]
     TooManyAliases,
+    #[error("an alias stands for the collection; first switch the alias, or remove it")]
+    HasAlias,
 }
 
 impl Metadata {
@@ -150,9 +161,13 @@ impl Metadata {
     ) -> CommandOutcome {
         use MetadataCommand::*;
         let mut collection = match command {
-            Drop(id) | Forget(id) | Publish(id) | Abort(id) | Prepare(id, ..) | Advance(id, _) => {
-                Some(id)
-            }
+            Drop(id)
+            | DropUnaliased(id)
+            | Forget(id)
+            | Publish(id)
+            | Abort(id)
+            | Prepare(id, ..)
+            | Advance(id, _) => Some(id),
             LayOut { collection, .. } | Alter(collection, ..) | Declare(collection, ..) => {
                 Some(collection)
             }
@@ -175,7 +190,10 @@ impl Metadata {
             Create { settings, placement, origin } | CreateNew { settings, placement, origin } => {
                 collection = Some(self.create(settings, placement, origin)?)
             }
-            Drop(id) => self.visible_collection_mut(id)?.is_dropping = true,
+            DropUnaliased(id) if self.lasting_alias_of(id).is_some() => {
+                return Err(Rejection::HasAlias);
+            }
+            Drop(id) | DropUnaliased(id) => self.visible_collection_mut(id)?.is_dropping = true,
             Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
             Forget(id) => self.remove(id, |collection| collection.is_dropping)?,
             Reserve(settings) => collection = Some(self.add(settings, Some(ticket))?),

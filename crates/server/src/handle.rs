@@ -168,14 +168,15 @@ impl Handle {
         Ok(id)
     }
 
-    /// Drops a collection. Returns once no server can answer from it, and no live server shows it.
+    /// Drops a collection by `command`. Returns once no server can answer from it, and no live server shows it.
     /// With `force`, partitions that cannot be closed in time are abandoned, provided that every
     /// server has learned of the drop.
-    pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<()> {
+    pub async fn drop_collection(&self, command: MetadataCommand, force: bool) -> Result<()> {
+        let id = command.dropped().expect("the command is a drop");
         let has_begun = |metadata: Arc<Metadata>| {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
-        match self.change_everywhere(MetadataCommand::Drop(id)).await {
+        match self.change_everywhere(command).await {
             Err(Error { code: ErrorCode::DeadlineExceeded, .. })
                 if force && self.metadata().is_ok_and(has_begun) =>
             {

@@ -176,7 +176,7 @@ class AsyncCollection:
         await self._client._servers.change("PATCH", self._path, self._client.timeout, body)
 
     async def drop(self, *, force: bool = False) -> None:
-        """Deletes the collection with all its points.
+        """Deletes the collection with all its points, unless an alias stands for it.
 
         If a partition has no majority this times out, and the deletion finishes when that returns.
         `force` finishes it if that majority's disks are lost, once every server is up again.

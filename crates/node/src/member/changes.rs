@@ -250,7 +250,9 @@ impl MetadataChanges {
                 format!("most of servers {voters} must be up to change the cluster's metadata");
             let error = match (&proposal.command, proposal.sent_at) {
                 // The drop itself goes on.
-                (&MetadataCommand::Drop(id), _) if proposal.is_shown(&cx.metadata) => {
+                (&(MetadataCommand::Drop(id) | MetadataCommand::DropUnaliased(id)), _)
+                    if proposal.is_shown(&cx.metadata) =>
+                {
                     Error::TimedOut(format!("the collection {}", drops::progress(cx, id)))
                 }
                 (
@@ -299,7 +301,7 @@ impl MetadataChanges {
         let is_over = |ticket: &ProposalTicket, proposal: &mut Proposal| {
             let mut dropping = metadata.dropping_collections();
             proposal.is_shown(&metadata)
-                && dropping.all(|(id, _)| proposal.command != MetadataCommand::Drop(id))
+                && dropping.all(|(id, _)| proposal.command.dropped() != Some(id))
                 && metadata.aliases.switches.values().all(|switch| switch.ticket != *ticket)
         };
         for (_, proposal) in self.proposals.extract_if(.., is_over) {

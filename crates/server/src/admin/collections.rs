@@ -15,8 +15,10 @@ use trellis_api::{
 use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
+use crate::gateway::Call;
 use crate::gateway::target::note_target;
 use crate::handle::from_node;
 use crate::service::{Service, about};
@@ -97,7 +99,36 @@ impl Service {
         Ok(CollectionList { collections })
     }
 
+    /// Fails if an alias stands for the collection.
     pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection> {
+        let collection = self.collection_to_delete(name).await?;
+        let (id, metadata) = (CollectionId(collection.id), self.handle.metadata()?);
+        // This copy of the aliases may be stale, so only a lookup can refuse the call.
+        let is_checked_by_the_drop = metadata.format() >= FormatVersion::EVIDENCE;
+        if (!is_checked_by_the_drop || metadata.lasting_alias_of(id).is_some())
+            && let Some(alias) =
+                self.handle.look_up(None, LOOKUP_TIMEOUT).await?.lasting_alias_of(id)
+        {
+            return Err(Error::invalid(format!(
+                "the alias `{alias}` stands for `{name}`; first switch it to another collection, or \
+                 remove it with DELETE /v1/aliases/{alias}"
+            )));
+        }
+        let command = match is_checked_by_the_drop {
+            true => MetadataCommand::DropUnaliased(id),
+            false => MetadataCommand::Drop(id),
+        };
+        self.drop_collection(collection, command, force).await
+    }
+
+    /// Deletes its aliases too, as Qdrant does.
+    pub async fn delete_collection_with_aliases(&self, name: &str) -> Result<Collection> {
+        let collection = self.collection_to_delete(name).await?;
+        let command = MetadataCommand::Drop(CollectionId(collection.id));
+        self.drop_collection(collection, command, false).await
+    }
+
+    async fn collection_to_delete(&self, name: &str) -> Result<Collection> {
         validate_name(name)?;
         let collection = self.collection(name).await?;
         if collection.name != name {
@@ -107,9 +138,29 @@ impl Service {
                 collection.name
             )));
         }
-        // Drop by id, so that a delayed request cannot drop a later collection of the same name.
-        let dropped = self.handle.drop_collection(CollectionId(collection.id), force);
-        dropped.await.map_err(about(name))?;
+        Ok(collection)
+    }
+
+    /// The command has the collection's id, so that a delayed one cannot drop a later collection of its name.
+    async fn drop_collection(
+        &self,
+        collection: Collection,
+        command: MetadataCommand,
+        force: bool,
+    ) -> Result<Collection> {
+        let Collection { name, id, count, .. } = &collection;
+        let (client, key) = Call::current().map(|call| call.connection().who()).unzip();
+        // This comes first, since the drop goes on even if the call is cut short.
+        tracing::warn!(
+            collection = name,
+            id,
+            points = count,
+            force,
+            client = client.map(tracing::field::display),
+            key_number = key.flatten(),
+            "a client asks to delete a collection"
+        );
+        self.handle.drop_collection(command, force).await.map_err(about(name))?;
         Ok(collection)
     }
 

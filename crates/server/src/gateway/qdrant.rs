@@ -274,7 +274,7 @@ impl Catalog for Service {
     }
 
     async fn delete_collection(&self, name: &str) -> Result<Collection> {
-        self.delete_collection(name, false).await
+        self.delete_collection_with_aliases(name).await
     }
 
     async fn aliases(&self) -> Result<Vec<Alias>> {

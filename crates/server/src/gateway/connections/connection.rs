@@ -124,6 +124,11 @@ impl Connection {
         (state.first_due_since, state.is_http2) = (None, is_http2);
     }
 
+    /// For the log: the client's address, and the number of its key.
+    pub fn who(&self) -> (SocketAddr, Option<usize>) {
+        (self.client, self.key())
+    }
+
     pub(super) fn caller(&self) -> Caller {
         (self.client.ip(), self.key())
     }

@@ -137,6 +137,7 @@ async fn update_collection(
 
 /// Delete a collection with all its points
 ///
+/// It is refused while an alias stands for the collection.
 /// It succeeds once no server can answer from the collection. If one of its partitions has no
 /// majority the call times out, and the deletion finishes by itself once the majority is back.
 #[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections",

@@ -74,7 +74,8 @@ pub struct Hit {
     payload: Option<Payload>,
 }
 
-/// The members of `set` replace those of the same name, or remove them if they are null.
+/// The members of `set` replace those of the same name, or remove them if they are null. A name with dots is a
+/// path, unless it is in double quotes.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PayloadChange {

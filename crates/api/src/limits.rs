@@ -24,7 +24,7 @@ pub const MAX_BATCH_SEARCHES: usize = 1000;
 pub const MAX_BATCH_HITS: u32 = 100_000;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many objects and lists of a payload may enclose each other, counting the payload itself.
-pub const MAX_PAYLOAD_DEPTH: usize = 32;
+pub const MAX_PAYLOAD_DEPTH: usize = trellis_types::payload::MAX_JSON_DEPTH;
 
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;

@@ -48,9 +48,16 @@ fn encode(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, By
 /// Checks a payload, or a change to one. A change replaces whole members, so a valid change to a valid
 /// payload gives a valid one, unless that is too long.
 pub fn validate(json: &str, fields: &Fields) -> Result<()> {
-    checked(json, fields)?.repeated.map_or(Ok(()), |name| {
-        Err(Error::invalid(format!("its payload has `{name:.40}` twice in one object")))
-    })
+    let Json { value, repeated } = checked(json, fields)?;
+    if let Some(name) = repeated {
+        return Err(Error::invalid(format!("its payload has `{name:.40}` twice in one object")));
+    }
+    match fields.keys().find(|path| path.contains('.') && value.get(path).is_some()) {
+        Some(path) => Err(Error::invalid(format!(
+            "its payload has the field `{path}` as one name, where no filter finds it; nest it"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Checks a payload that may come from a backup or an export. Those may have a name twice in an object,
@@ -136,6 +143,7 @@ mod tests {
             r#"{"a": [{"n": 1.5}]}"#,
             r#"{"a": {"n": 9223372036854775808}}"#,
             r#"{"x": 1e999}"#,
+            r#"{"a.n": 1}"#,
         ] {
             assert!(validate(bad, &fields).is_err(), "{bad}");
         }

@@ -4,9 +4,11 @@
 //! directory's leader checks them again. A declaration succeeds only once every partition has raised its
 //! fence to it, and a leader whose own copy is older than its fence takes no payloads.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use trellis_filter::{Json, first_misfit};
+use trellis_types::patch;
 use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, Fields};
 
@@ -37,20 +39,21 @@ impl DeclaredFields {
         if is_stale {
             return Some(ItemResponse::NotTaken);
         }
-        first_misfit(&Json::parse(json).ok()?.value, fields?)?;
+        first_misfit(&Json::parse(&json).ok()?.value, fields?)?;
         Some(ItemResponse::Refused(Refusal::WrongFieldType))
     }
 }
 
 /// The JSON that a client's write puts into a payload.
-fn new_json(action: &Action) -> Option<&str> {
+fn new_json(action: &Action) -> Option<Cow<'_, str>> {
     match action {
         Action::Upsert(upsert) | Action::Merge(upsert) => {
-            Some(Payload::decode(&upsert.payload)?.json)
+            Some(Payload::decode(&upsert.payload)?.json.into())
         }
         Action::SetPayload(json) | Action::Edit(Edit::Merge(json) | Edit::Replace(json), _) => {
-            str::from_utf8(json).ok()
+            str::from_utf8(json).ok().map(Cow::from)
         }
+        Action::Edit(Edit::Patch(changes), _) => patch::contents(changes).ok().map(Cow::from),
         _ => None,
     }
 }

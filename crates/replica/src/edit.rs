@@ -20,6 +20,8 @@ pub enum Edit {
     Merge(Bytes),
     /// Makes a JSON object the whole payload.
     Replace(Bytes),
+    /// Applies a [patch](trellis_types::patch). Since format 9.
+    Patch(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +47,7 @@ impl Edit {
     pub fn json_bytes(&self) -> usize {
         match self {
             Self::Delete => 0,
-            Self::Merge(json) | Self::Replace(json) => json.len(),
+            Self::Merge(json) | Self::Replace(json) | Self::Patch(json) => json.len(),
         }
     }
 }

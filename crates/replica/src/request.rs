@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
 use trellis_types::format::Since;
+use trellis_types::patch::PatchError;
 use trellis_types::payload::PayloadRef;
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
@@ -156,6 +157,9 @@ pub enum Refusal {
     PreconditionFailed,
     #[error("its payload gives a newly declared field a value of another type")]
     WrongFieldType,
+    /// Since format 9.
+    #[error("a path leads through a member that is not an object; set that member as a whole")]
+    NotAnObject,
 }
 
 impl Refusal {
@@ -165,7 +169,16 @@ impl Refusal {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
             Self::NoSuchPoint | Self::PayloadTooLarge => None,
-            Self::PreconditionFailed | Self::WrongFieldType => None,
+            Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
+        }
+    }
+}
+
+impl From<PatchError> for Refusal {
+    fn from(error: PatchError) -> Self {
+        match error {
+            PatchError::NotAnObject => Self::NotAnObject,
+            PatchError::TooLarge => Self::PayloadTooLarge,
         }
     }
 }

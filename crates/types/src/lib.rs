@@ -7,6 +7,7 @@ mod ids;
 pub mod json_text;
 mod layout_version;
 pub mod misfit;
+pub mod patch;
 pub mod payload;
 mod point_key;
 mod schema;

@@ -10,6 +10,8 @@ use crate::json_text::{self, Members};
 
 /// The longest JSON text of a payload.
 pub const MAX_JSON_BYTES: usize = 64 << 10;
+/// How many objects and lists a payload may nest.
+pub const MAX_JSON_DEPTH: usize = 32;
 /// The longest string id.
 pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_STORED_BYTES: usize = size_of::<u16>() + MAX_ID_BYTES + MAX_JSON_BYTES;

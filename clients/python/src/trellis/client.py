@@ -221,6 +221,7 @@ class AsyncCollection:
         """Merges a dict into each point's payload, and ends as `upsert` does.
 
         A member replaces the one of its name, or removes it if `None`. Absent ids are refused.
+        A name with dots, such as `"seller.banned"`, is a path unless it is within double quotes.
         """
         row_ids = await off_loop(as_ids, ids)
         texts = await off_loop(as_json, await off_loop(combined, row_ids, changes), len(row_ids))

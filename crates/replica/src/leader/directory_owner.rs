@@ -405,12 +405,18 @@ impl DirectoryOwner {
             }
             (Action::Delete | Action::Edit(Edit::Delete, _), _) => None,
             (Action::SetPayload(json) | Action::Edit(Edit::Merge(json), _), _) => {
-                return self
-                    .amend(turn, ticket, id, old, |queue, stored| queue.merge(stored, &json));
+                return self.amend(turn, ticket, id, old, |queue, stored| {
+                    queue.merge(stored, &json).ok_or(Refusal::PayloadTooLarge)
+                });
             }
             (Action::Edit(Edit::Replace(json), _), _) => {
                 return self.amend(turn, ticket, id, old, |_, stored| {
-                    Some((replaced(stored, &json)?, Vec::new()))
+                    Ok((replaced(stored, &json).ok_or(Refusal::PayloadTooLarge)?, Vec::new()))
+                });
+            }
+            (Action::Edit(Edit::Patch(changes), _), _) => {
+                return self.amend(turn, ticket, id, old, |_, stored| {
+                    Ok((trellis_types::patch::apply(stored, &changes)?, Vec::new()))
                 });
             }
             (Action::Reassign { from, has_payload, upsert }, _)

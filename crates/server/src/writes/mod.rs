@@ -3,9 +3,9 @@
 //! Each call validates its whole input before it changes anything, so an error never means that a
 //! request was partly applied.
 
+mod changes;
 pub mod edits;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,6 @@ use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Refusal, Write, WriteOutcome, Written};
 use trellis_types::format::FormatVersion;
-use trellis_types::json_text::{self, Members};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -90,10 +89,15 @@ impl Service {
         let text_bytes =
             changes.iter().map(|change| change.string_id().len() + change.set.len()).sum();
         let write = |sent: PayloadChange, id, change| {
-            (Write::SetPayload { id, change }, Id::of(sent.id, sent.string_id))
+            (changes::write(id, change), Id::of(sent.id, sent.string_id))
         };
         let batch =
-            self.admit(call, name, changes, [0, text_bytes], validate_changes, write).await?;
+            self.admit(call, name, changes, [0, text_bytes], changes::validate, write).await?;
+        if self.handle.metadata()?.format() < FormatVersion::EVIDENCE
+            && batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. }))
+        {
+            return Err(Error::invalid("a path can be changed only once the upgrade is finalized"));
+        }
         self.write(call, name, batch).await
     }
 
@@ -221,36 +225,6 @@ fn validate_points(
     points.iter().enumerate().map(placed).collect()
 }
 
-/// Of an id's writes in one batch only the last is made, so each of its changes is given them all.
-fn validate_changes(
-    changes: &[PayloadChange],
-    _: Schema,
-    of: &PointSchema,
-) -> Result<Vec<(PointKey, Bytes)>> {
-    let placed = |index: usize| move |error| at_item("points", index, &changes[index].id(), error);
-    let mut by_key = BTreeMap::<PointKey, Vec<usize>>::new();
-    for (index, change) in changes.iter().enumerate() {
-        let key = change.id().key(of.id_type).map_err(placed(index))?;
-        payload::validate(&change.set, &of.fields).map_err(placed(index))?;
-        by_key.entry(key).or_default().push(index);
-    }
-    let mut valid = vec![Default::default(); changes.len()];
-    for (key, indexes) in by_key {
-        let mut members = Members::new();
-        for &index in &indexes {
-            members.extend(
-                json_text::members(&changes[index].set)
-                    .ok_or_else(|| Error::internal("a valid change is no object"))?,
-            );
-        }
-        let json = json_text::object(&members);
-        payload::check_length(&json).map_err(placed(indexes[0]))?;
-        let json = Bytes::from(json);
-        indexes.into_iter().for_each(|index| valid[index] = (key, json.clone()));
-    }
-    Ok(valid)
-}
-
 fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written) {
     result.partition = Some(partition.0);
     (result.outcome, result.reason) = match outcome {
@@ -265,7 +239,7 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
             Some(ErrorCode::NotFound.name().into())
         }
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
-        WriteOutcome::Refused(Refusal::WrongFieldType) => {
+        WriteOutcome::Refused(Refusal::WrongFieldType | Refusal::NotAnObject) => {
             Some(ErrorCode::InvalidArgument.name().into())
         }
         _ => None,

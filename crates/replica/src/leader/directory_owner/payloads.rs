@@ -30,7 +30,7 @@ impl DirectoryOwner {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let (Action::SetPayload(change)
         | Action::Merge(Upsert { payload: change, .. })
-        | Action::Edit(Edit::Merge(change) | Edit::Replace(change), _)) =
+        | Action::Edit(Edit::Merge(change) | Edit::Replace(change) | Edit::Patch(change), _)) =
             &queue.waiting[0].request.action
         else {
             return false;
@@ -151,16 +151,16 @@ impl DirectoryOwner {
     }
 
     /// Refuses a change of payload, or proposes it along with the others that wait for the same id.
-    /// `change` is given the stored payload, and answers as [`IdQueue::merge`] does.
+    /// `change` is given the stored payload, and returns what [`IdQueue::merge`] does.
     pub(super) fn amend(
         &mut self,
         turn: &mut LeaderTurn,
         ticket: ItemTicket,
         id: PointKey,
         old: Option<DirectoryEntry>,
-        change: impl FnOnce(&IdQueue, &[u8]) -> Option<(Vec<u8>, Vec<ItemTicket>)>,
+        change: impl FnOnce(&IdQueue, &[u8]) -> Result<(Vec<u8>, Vec<ItemTicket>), Refusal>,
     ) {
-        // These two refusals are reads of the id, so they wait for the leadership to be confirmed.
+        // These refusals are reads of the id, so they wait for the leadership to be confirmed.
         let Some(old) = old else {
             return self.unconfirmed.push((ticket, ItemResponse::Refused(Refusal::NoSuchPoint)));
         };
@@ -170,10 +170,9 @@ impl DirectoryOwner {
         let Some(changed) = contain_request(|| change(queue, &record.payload)) else {
             return turn.cx.respond(ticket, ItemResponse::Stalled);
         };
-        let Some((payload, merged)) = changed else {
-            return self
-                .unconfirmed
-                .push((ticket, ItemResponse::Refused(Refusal::PayloadTooLarge)));
+        let (payload, merged) = match changed {
+            Ok(changed) => changed,
+            Err(why) => return self.unconfirmed.push((ticket, ItemResponse::Refused(why))),
         };
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();

@@ -169,7 +169,7 @@ async fn upsert(
 
 /// Change the payloads of points
 ///
-/// Each member of `set` replaces the payload's member of that name, or removes it if it is null. The
+/// Each member of `set` replaces the payload's member of that name or path, or removes it if it is null. The
 /// change to an id that is absent is refused, with the `code` `not_found`.
 #[utoipa::path(post, path = "/v1/collections/{collection}/payload", tag = "points", params(Name),
     request_body = SetPayloadRequest,

@@ -250,6 +250,23 @@ fn a_switch_that_assumed_an_aliass_former_meaning_changes_nothing() {
 }
 
 #[test]
+fn a_collection_that_an_alias_stands_for_or_is_switching_to_is_not_dropped() {
+    let mut cluster = Cluster::in_zones("a");
+    let [old, new] = ["old", "new"].map(|name| cluster.apply(cluster.creation(name)).unwrap());
+    let switch = |target| MetadataCommand::SwitchAliases([("live".to_owned(), target)].into());
+    let drop = |id: Option<_>| MetadataCommand::DropUnaliased(id.unwrap());
+    cluster.apply(switch(old)).unwrap();
+    assert_eq!(cluster.apply(drop(old)), Err(Rejection::HasAlias));
+
+    // The old collection's partition never raises its fence, so only its drop can end this switch.
+    cluster.apply(switch(new)).unwrap();
+    assert_eq!(cluster.apply(drop(new)), Err(Rejection::HasAlias));
+    assert_eq!(cluster.apply(drop(old)), Ok(old));
+    let late = MetadataCommand::SwitchAliases([("late".to_owned(), old)].into());
+    assert_eq!(cluster.apply(late), Err(Rejection::NoSuchCollection));
+}
+
+#[test]
 fn an_import_holds_its_name_unseen_until_every_partition_is_attached_and_it_is_published() {
     let mut cluster = Cluster::in_zones("aaa");
     let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();

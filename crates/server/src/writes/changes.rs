@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use trellis_api::{Error, PayloadChange, Result, payload};
 use trellis_replica::{Edit, Precondition, Write};
-use trellis_types::json_text::{self, Members};
+use trellis_types::json_text;
 use trellis_types::patch::{self, PatchError};
 use trellis_types::{Fields, PointKey, PointSchema, Schema};
 
@@ -45,7 +45,7 @@ pub fn write(id: PointKey, change: Bytes) -> Write {
 }
 
 struct Change<'a> {
-    members: Members<'a>,
+    json: &'a str,
     /// Whether any name is a path, or is in quotes.
     has_paths: bool,
 }
@@ -53,9 +53,8 @@ struct Change<'a> {
 impl<'a> Change<'a> {
     fn parse(json: &'a str, fields: &Fields) -> Result<Self> {
         payload::check_length(json)?;
-        let members = json_text::members(json).unwrap_or_default();
         let mut has_paths = false;
-        for name in members.keys() {
+        for name in json_text::members(json).unwrap_or_default().keys() {
             has_paths |= patch::steps(name).ok_or_else(|| unclear_name(name))? != [name];
         }
         if has_paths {
@@ -64,20 +63,21 @@ impl<'a> Change<'a> {
         } else {
             payload::validate(json, fields)?;
         }
-        Ok(Self { members, has_paths })
+        Ok(Self { json, has_paths })
     }
 }
 
 /// One object with all of these changes, or else a patch.
 fn combined(changes: Vec<Change>) -> Result<String> {
     if changes.iter().any(|change| change.has_paths) {
-        let objects = changes.iter().map(|change| json_text::object(&change.members));
-        let list = Vec::from_iter(objects).join(",");
+        let list = Vec::from_iter(changes.iter().map(|change| change.json)).join(",");
         payload::check_length(&list)?;
         let patch = format!("[{list}]");
         return contents(&patch).map(|_| patch);
     }
-    let json = json_text::object(&changes.into_iter().flat_map(|change| change.members).collect());
+    let mut members = json_text::Members::new();
+    members.extend(changes.iter().filter_map(|change| json_text::members(change.json)).flatten());
+    let json = json_text::object(&members);
     payload::check_length(&json).map(|()| json)
 }
 

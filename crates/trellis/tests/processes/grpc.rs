@@ -8,7 +8,7 @@ use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::{pack_vector, proto};
 use trellis_client::{Client, CollectionSettings, ErrorCode, Outcome, Point, SearchRequest};
 
-use crate::harness::{Cluster, PATIENT_MS, Vectors};
+use crate::harness::{Cluster, LONG_PAUSE, PATIENT_MS, Vectors};
 
 fn patient(vector: &[f32]) -> SearchRequest {
     SearchRequest { deadline_ms: PATIENT_MS, trace: true, ..SearchRequest::new(vector.to_vec()) }
@@ -40,6 +40,23 @@ async fn the_client_makes_every_call() {
     client.delete_collection("c").await.unwrap();
     let error = client.search("c", patient(&[0.0, 0.0])).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn a_write_that_has_waited_for_a_paused_server_is_refused() {
+    let cluster = Cluster::up(1);
+    let client = two_points(&cluster).await;
+    let mut stub = TrellisClient::connect(cluster.url(0).to_owned()).await.unwrap();
+    let ids = proto::IdsRequest { collection: "c".into(), ids: vec![1], ..Default::default() };
+    stub.get(ids.clone()).await.unwrap();
+    cluster.pause(0).unwrap();
+    let resume = async {
+        tokio::time::sleep(LONG_PAUSE).await;
+        cluster.resume(0).unwrap();
+    };
+    let (deleted, ()) = tokio::join!(stub.delete(ids), resume);
+    assert_eq!(deleted.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(client.get("c", vec![1]).await.unwrap().len(), 1);
 }
 
 #[tokio::test]

@@ -77,6 +77,26 @@ fn status(connection: impl Read + Write, call: &str, key: &str) -> u16 {
 }
 
 #[tokio::test]
+async fn a_write_that_has_waited_in_tls_for_a_paused_server_is_refused() {
+    let cluster = Cluster::up_secured(1);
+    let key = own_key(&cluster);
+    let client = Client::connect(access(&cluster, Some(key))).await.unwrap();
+    client.create_collection("c", trellis_client::CollectionSettings::new(2)).await.unwrap();
+    let mut connection = tls(&cluster, None);
+    // This makes the handshake.
+    connection.flush().unwrap();
+    cluster.pause(0).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(LONG_PAUSE);
+            cluster.resume(0).unwrap();
+        });
+        assert_eq!(status(connection, "DELETE /v1/collections/c", key), 503);
+    });
+    client.collection("c").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_secured_cluster_imports_writes_searches_and_rebuilds() {
     let mut cluster = Cluster::up_secured(4);
     let vectors = Vectors::base(12_000, 16);

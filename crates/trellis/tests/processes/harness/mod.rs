@@ -21,6 +21,8 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 /// For searches whose answer is under test and whose speed is not, on a machine of any speed.
 pub const PATIENT_MS: u32 = 20_000;
 pub const PATIENCE: Duration = Duration::from_secs(90);
+/// A server that is paused for this long refuses the writes that have waited for it.
+pub const LONG_PAUSE: Duration = Duration::from_secs(2);
 
 /// A cluster of real servers. They end with the test, however the test ends, and their logs are
 /// printed if it fails.

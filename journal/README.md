@@ -365,7 +365,11 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-349-python-get-on-a-slow-link.md](bug-349-python-get-on-a-slow-link.md): Python's `get` timed out while its reply was arriving.
 - [bug-353-634-nginx.md](bug-353-634-nginx.md): nginx resent writes, and limited bodies.
 - [bug-350-python-rounds-long-integers.md](bug-350-python-rounds-long-integers.md): Python rounded a payload's integers of over 64 bits.
-- [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter time out while servers of 54b9b63d remain (partly fixed).
+- [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter timed out while servers of 54b9b63d remained.
+- [bug-351-writes-that-aged-in-a-socket.md](bug-351-writes-that-aged-in-a-socket.md): an abandoned upsert on a paused server undid a later delete.
+- [bug-352-the-floor-is-format-8.md](bug-352-the-floor-is-format-8.md): in format 7, writes by filter destroyed saved upserts.
+- [bug-356-dotted-changes.md](bug-356-dotted-changes.md): a change of `seller.banned` was saved at the top level.
+- [bug-358-drop-behind-an-alias.md](bug-358-drop-behind-an-alias.md): one unlogged call deleted the collection that an alias served.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.
 - [bug-402-backup-inherits-damage.md](bug-402-backup-inherits-damage.md): a backup succeeded on top of a damaged file.

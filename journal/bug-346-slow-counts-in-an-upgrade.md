@@ -1,4 +1,6 @@
-# Bug 346: calls by filter time out while servers of 54b9b63d remain (partly fixed)
+# Bug 346: calls by filter time out while servers of 54b9b63d remain
+
+[Raising the floor](bug-352-the-floor-is-format-8.md) ended this bug, and removed the partial fix that is described here.
 
 **Found by** an independent test of upgrades. With one or two of five servers upgraded and 300,000 points, a count or a delete by filter gave 504 after 30 s on busy cores, against 0.3 s. No answer was wrong.
 

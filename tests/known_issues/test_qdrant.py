@@ -146,8 +146,14 @@ def test_a_server_that_was_paused_calls_the_collection_that_now_has_the_name(lab
         lab.ok("PUT", "/collections/c", {"vectors": PLANE})
         lab.ok("PUT", POINTS, {"points": points([1])})
         replies = [lab.send(*call, via=2) for call in calls]
-    replies = [receive() for receive in replies]
-    assert all(status == 200 for status, _ in replies), [str(reply)[:200] for reply in replies]
+    for (method, path, body), receive in zip(calls, replies, strict=True):
+        status, reply = receive()
+        # A write that has waited through a pause is refused for that reason alone.
+        if (method == "PUT" or path.endswith("delete")) and "been paused" in str(reply):
+            assert status == 503
+            lab.ok(method, path, body, via=2)
+        else:
+            assert status == 200, str(reply)[:200]
 
 
 def test_each_failed_search_or_write_counts_once_for_its_collection(lab):

@@ -44,7 +44,9 @@ async fn a_switch_reaches_every_server_at_once_and_fails_no_search() {
     http.send("DELETE", "/v1/collections/live", "").fails(400, "is an alias");
     http.send("DELETE", "/v1/aliases/green", "").fails(404, "no alias");
     put("old", "blue").ok();
-    client.delete_collection("blue").await.unwrap();
+    let refusal = client.delete_collection("blue").await.unwrap_err();
+    assert!(refusal.message.contains("the alias `old`"), "{refusal}");
+    http.send("DELETE", "/collections/blue", "").ok();
     let listed = json!({"aliases": [{"alias": "live", "collection": "green"}]});
     assert_eq!(http.get("/v1/aliases").ok(), listed);
     client.delete_alias("live").await.unwrap();

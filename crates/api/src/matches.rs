@@ -56,8 +56,9 @@ pub fn matching_time(deadline_ms: Option<u32>) -> Result<Duration> {
 
 /// A filter as one of the APIs takes it.
 pub trait GivenFilter: Sync {
-    /// Reads it for a collection with ids of this type. One with no condition counts as none.
-    fn parse(&self, id_type: IdType) -> Result<Option<Filter>>;
+    /// Reads it for a collection with ids of this type, and these fields of UUIDs among any others.
+    /// One with no condition counts as none.
+    fn parse(&self, id_type: IdType, fields: &Fields) -> Result<Option<Filter>>;
 
     /// Refuses it if it might delete or change more points than its sender meant.
     fn check_for_write(&self) -> Result<()>;
@@ -65,9 +66,9 @@ pub trait GivenFilter: Sync {
 
 /// The JSON that Trellis's own API takes.
 impl GivenFilter for Option<String> {
-    fn parse(&self, id_type: IdType) -> Result<Option<Filter>> {
+    fn parse(&self, id_type: IdType, fields: &Fields) -> Result<Option<Filter>> {
         let Some(json) = self else { return Ok(None) };
-        let filter = Filter::parse_in(Dialect::Own, json, &|id| {
+        let filter = Filter::parse_in(Dialect::Own, fields, json, &|id| {
             let id = Id::deserialize(id).map_err(|error| error.to_string())?;
             id.key(id_type).map_err(|error| error.message)
         });

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::Value;
-use trellis_filter::{Json, first_misfit};
+use trellis_filter::{Json, first_misfit, loose_path};
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, Fields, PointKey, PointSchema};
 
@@ -13,13 +13,13 @@ pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
     if fields.len() > MAX_FIELDS {
         return Err(Error::invalid(format!("declare at most {MAX_FIELDS} `fields`")));
     }
-    let is_bad = |path: &&String| path.len() > MAX_NAME_BYTES || !is_path(path);
+    let is_bad = |path: &&String| path.len() > MAX_NAME_BYTES || loose_path(path).is_none();
     fields.keys().find(is_bad).map_or(Ok(()), |path| {
         Err(Error::invalid(format!("the field `{path:.40}` needs a name of 1 to {MAX_NAME_BYTES} bytes, such as `a` or `a.b`")))
     })
 }
 
-/// Whether a filter can have this as a key.
+/// Whether this is a path with no `[]`.
 pub fn is_path(name: &str) -> bool {
     !name.split('.').any(str::is_empty) && !name.contains(['[', ']', '"'])
 }
@@ -110,6 +110,7 @@ fn describe(kind: FieldType) -> &'static str {
         FieldType::Integer => "a signed 64-bit integer with no decimal point",
         FieldType::Float => "a number",
         FieldType::Bool => "true or false",
+        FieldType::Uuid => "a UUID as a string",
     }
 }
 

@@ -3,6 +3,8 @@
 use serde_json::Value;
 use trellis_types::{FieldType, Fields};
 
+use crate::uuids;
+
 /// A field, and its value that is of another type than was declared.
 pub fn first_misfit<'a>(payload: &'a Value, fields: &'a Fields) -> Option<(&'a str, &'a Value)> {
     fields.iter().find_map(|(path, &kind)| Some((&**path, misfit(payload, Some(path), kind)?)))
@@ -17,7 +19,7 @@ fn misfit<'a>(value: &'a Value, path: Option<&str>, kind: FieldType) -> Option<&
         (_, Some(path)) => {
             let (name, rest) =
                 path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));
-            misfit(value.get(name)?, rest, kind)
+            misfit(value.get(name.trim_end_matches("[]"))?, rest, kind)
         }
     }
 }
@@ -29,5 +31,6 @@ fn fits(value: &Value, kind: FieldType) -> bool {
             FieldType::Integer => value.is_i64(),
             FieldType::Float => value.is_number(),
             FieldType::Bool => value.is_boolean(),
+            FieldType::Uuid => uuids::parse(value).is_some(),
         }
 }

@@ -15,6 +15,8 @@ use serde_json::{Number, Value};
 use sha2::{Digest, Sha256};
 use trellis_types::FieldType;
 
+use crate::uuids;
+
 const SIGN: u64 = 1 << 63;
 /// A set has the first of these keys of booleans without the second, or the reverse, if it lists large
 /// integers. In any other, each goes with its nearest float.
@@ -68,16 +70,17 @@ pub(crate) fn key_as(kind: FieldType, value: &Value) -> Option<u64> {
             (whole as f64 as i128 == whole).then(|| float_key(whole as f64))
         }
         (FieldType::Bool, Some(_)) => None,
+        (FieldType::Uuid, _) => key_as(FieldType::Keyword, &uuids::usual(value)?),
         _ => key_of(value).filter(|found| found.0 == kind).map(|found| found.1),
     }
 }
 
-/// Half a key, which keeps the order but may stand for several keys. Only keywords and integers have
+/// Half a key, which keeps the order but may stand for several keys. Only keywords, UUIDs and integers have
 /// one, since only they name things.
 #[inline]
 pub fn coarse_key(kind: FieldType, key: u64) -> Option<u32> {
     match kind {
-        FieldType::Keyword => Some((key >> 32) as u32),
+        FieldType::Keyword | FieldType::Uuid => Some((key >> 32) as u32),
         FieldType::Integer => {
             let bits = ((key ^ SIGN) as i64 as f32).to_bits();
             Some(if key & SIGN == 0 { !bits } else { bits | 1 << 31 })
@@ -155,7 +158,7 @@ impl KeySet {
 
     #[inline]
     pub fn spans(&self, kind: FieldType) -> &[Span] {
-        &self.0[kind as usize]
+        &self.0[if kind == FieldType::Uuid { FieldType::Keyword } else { kind } as usize]
     }
 
     pub fn contains(&self, value: &Value) -> bool {

@@ -13,6 +13,7 @@ mod path;
 mod payload;
 mod text;
 mod tree;
+mod uuids;
 
 pub use field_types::first_misfit;
 pub use groups::{GroupBy, GroupKey};

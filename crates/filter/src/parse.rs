@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use serde_json::{Number, Value};
-use trellis_types::PointKey;
+use trellis_types::{FieldType, Fields, PointKey};
 
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
@@ -11,6 +11,7 @@ use crate::path::{loose_path, strict_path};
 use crate::payload::items;
 use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test, foregone};
+use crate::uuids;
 
 /// The longest JSON text of a filter.
 pub const MAX_BYTES: usize = 256 << 10;
@@ -76,14 +77,15 @@ fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
 }
 
 impl Filter {
-    /// Reads a filter of Trellis's own API.
+    /// Reads a filter of Trellis's own API, for a collection with no field of UUIDs.
     pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
-        Self::parse_in(Dialect::Own, json, key_of_id)
+        Self::parse_in(Dialect::Own, &Fields::new(), json, key_of_id)
     }
 
-    /// `key_of_id` reads an id of the collection, or says what is wrong with it.
-    pub fn parse_in(dialect: Dialect, json: &str, key_of_id: KeyOfId) -> Result<Self> {
-        Self::build(dialect, &Self::read_json(json)?, key_of_id, false)
+    /// Of the collection's `fields`, only those of UUIDs count. `key_of_id` reads an id of the collection, or
+    /// says what is wrong with it.
+    pub fn parse_in(dialect: Dialect, fields: &Fields, json: &str, key_of_id: KeyOfId) -> Result<Self> {
+        Self::build(dialect, fields, &Self::read_json(json)?, key_of_id, false)
     }
 
     /// Checks a filter that chooses the points to delete or change, apart from its ids. A part that says
@@ -93,7 +95,7 @@ impl Filter {
         if dialect == Dialect::Qdrant && json.as_object().is_some_and(|all| all.is_empty()) {
             return Ok(());
         }
-        let filter = Self::build(dialect, &json, &|_| Ok(PointKey::FIRST), true)?;
+        let filter = Self::build(dialect, &Fields::new(), &json, &|_| Ok(PointKey::FIRST), true)?;
         match foregone(filter.root()) {
             Some(true) => Err(dialect.vacuous("a condition that some point could fail")),
             _ => Ok(()),
@@ -118,6 +120,7 @@ impl Filter {
 
     fn build(
         dialect: Dialect,
+        fields: &Fields,
         json: &Value,
         key_of_id: KeyOfId,
         is_for_write: bool,
@@ -129,7 +132,8 @@ impl Filter {
             dialect,
             key_of_id,
             is_for_write,
-            is_nested: false,
+            fields,
+ nested_in: String::new(),
         };
         parser.filter(json, 1)?;
         Ok(Self { nodes: parser.nodes })
@@ -148,7 +152,9 @@ struct Parser<'a> {
     dialect: Dialect,
     key_of_id: KeyOfId<'a>,
     is_for_write: bool,
-    is_nested: bool,
+    fields: &'a Fields,
+    /// The loose path of the `nested` conditions around the present one, with a dot after each.
+    nested_in: String,
 }
 
 impl Parser<'_> {
@@ -256,7 +262,7 @@ impl Parser<'_> {
                 self.nodes.push(Node { test: Test::NoneOf, descendants: 1 });
                 Test::HasValue(path)
             }
-            "has_id" if self.is_nested && self.dialect == Dialect::Qdrant => {
+            "has_id" if !self.nested_in.is_empty() && self.dialect == Dialect::Qdrant => {
                 return Err(bad("it is not supported inside `nested`"));
             }
             "has_id" => {
@@ -273,10 +279,11 @@ impl Parser<'_> {
                     let list = path.strip_suffix("[]").unwrap_or(&path);
                     path = format!(".{}[]", list.trim_start_matches('.'));
                 }
-                let was_nested = std::mem::replace(&mut self.is_nested, true);
+                let inner = format!("{}.", self.whole_path(&path));
+                let outer = std::mem::replace(&mut self.nested_in, inner);
                 let added =
                     self.group(Test::Nested(path), |parser| parser.filter(filter, depth + 1));
-                self.is_nested = was_nested;
+                self.nested_in = outer;
                 return added.map_err(inside("filter"));
             }
         };
@@ -289,7 +296,10 @@ impl Parser<'_> {
             members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
         let path = self.path(key)?;
         let test = match tests {
-            [Some(wanted), None, None] => self.matching(path, wanted).map_err(inside("match"))?,
+            [Some(wanted), None, None] => {
+                let test = self.matching(path, wanted).map_err(inside("match"))?;
+                return self.add_match(test, wanted);
+            }
             [None, Some(bounds), None] => {
                 Test::In(path, self.range(bounds).map_err(inside("range"))?)
             }
@@ -324,6 +334,39 @@ impl Parser<'_> {
         let advice = "match only strings, numbers, true and false; for one of several, use `any`";
         let test = if MATCHES[position] == "except" { Test::InOrCompound } else { Test::In };
         Ok(test(path, set.ok_or_else(|| bad(advice))?))
+    }
+
+    /// The loose path from the payload's top.
+    fn whole_path(&self, path: &str) -> String {
+        let own = loose_path(path.trim_start_matches('.')).unwrap_or_default();
+        format!("{}{own}", self.nested_in)
+    }
+
+    /// Adds the test that `wanted` gave. On a field of [UUIDs](uuids), those that it lists count by their values.
+    fn add_match(&mut self, test: Test, wanted: &Value) -> Result {
+        let mut of_uuids = self.fields.iter().filter(|field| *field.1 == FieldType::Uuid);
+        let on_uuids = test.values().map(|(path, _)| path.to_owned()).filter(|path| {
+            of_uuids.any(|(name, _)| loose_path(name) == Some(self.whole_path(path)))
+        });
+        let Some(path) = on_uuids else {
+            self.leaf(test);
+            return Ok(());
+        };
+        let given = MATCHES.iter().map(|name| &wanted[name]).find(|given| !given.is_null());
+        let listed = given.map_or(&[][..], items);
+        let usual = Vec::from_iter(listed.iter().filter_map(uuids::usual));
+        let set = KeySet::of(&usual).unwrap_or_default();
+        let tests = match test {
+            _ if usual.is_empty() => vec![test],
+            Test::InOrCompound(..) => vec![Test::InUuids(path, set.complement())],
+            _ if usual.len() == listed.len() => vec![Test::InUuids(path, set)],
+            // Its other values can match what was stored before the field was declared.
+            _ => vec![Test::InUuids(path, set), test],
+        };
+        self.group(Test::AtLeast(1), |parser| {
+            tests.into_iter().for_each(|test| parser.leaf(test));
+            Ok(())
+        })
     }
 
     fn range(&self, range: &Value) -> Result<KeySet> {

@@ -6,6 +6,9 @@
 
 use serde_json::Value;
 
+use crate::payload::items;
+use crate::uuids;
+
 /// The loose path for a key, in which `a[].b` is `a.b`. `None` if the key is malformed.
 pub fn loose_path(key: &str) -> Option<String> {
     let names = Vec::from_iter(steps(key).map(|(name, _)| name));
@@ -70,6 +73,8 @@ pub struct Shapes {
     others: u64,
     /// Whether a member at the path's end was null.
     pub(crate) has_null: bool,
+    /// Whether a value there was a UUID in an unusual spelling.
+    pub(crate) has_respelt_uuid: bool,
 }
 
 fn bit(depth: usize) -> u64 {
@@ -81,6 +86,7 @@ impl Shapes {
         self.lists |= other.lists;
         self.others |= other.others;
         self.has_null |= other.has_null;
+        self.has_respelt_uuid |= other.has_respelt_uuid;
     }
 
     pub(crate) fn add(&mut self, object: &Value, path: &str, depth: usize) {
@@ -91,7 +97,9 @@ impl Shapes {
             Value::Array(_) => self.lists |= bit(depth),
             _ => self.others |= bit(depth),
         }
-        if !rest.is_empty() {
+        if rest.is_empty() {
+            self.has_respelt_uuid |= items(member).iter().any(uuids::is_respelt);
+        } else {
             self.add_beneath(member, rest, depth);
         }
     }

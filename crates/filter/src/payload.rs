@@ -13,6 +13,7 @@ use crate::keys::key_as;
 use crate::path::{Shapes, any_at};
 use crate::text::Words;
 use crate::tree::{Condition, Filter, Test};
+use crate::uuids;
 
 /// The most keys that a column holds for one point. It bounds the memory and the time of a write.
 const MAX_KEYS: usize = 256;
@@ -99,6 +100,9 @@ fn holds(
             any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
                 && !any(path, &mut |value| !items(value).iter().all(is_name))
         }
+        Test::InUuids(path, set) => any(path, &mut |value| {
+            items(value).iter().filter_map(uuids::usual).any(|at| set.contains(&at))
+        }),
         Test::HasValue(path) => {
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())
         }

@@ -66,6 +66,8 @@ pub enum Test {
     InOrCompound(String, KeySet),
     /// Some value at the path is in the set, and all are strings or integers.
     InGroups(String, KeySet),
+    /// Some value at the path is a [UUID](crate::uuids) whose usual spelling is in the set. Since format 9.
+    InUuids(String, KeySet),
 }
 
 impl Test {
@@ -82,9 +84,12 @@ impl Test {
 
     /// The [keys](crate::Document::keys) of which a point needs one to pass, if it tests this declared field.
     #[inline]
-    pub fn needed_keys(&self, field: &str, kind: FieldType) -> Option<&[Span]> {
+    pub fn needed_keys(&self, field: &str, kind: FieldType, shapes: &Shapes) -> Option<&[Span]> {
         let (path, spans) = match self {
             Self::HasValue(path) => (&**path, ALL_KEYS),
+            Self::InUuids(path, set) if kind == FieldType::Uuid => (&**path, set.spans(kind)),
+            // Any other test is of spellings, which such keys do not tell apart.
+            _ if kind == FieldType::Uuid && shapes.has_respelt_uuid => return None,
             _ => self.values().map(|(path, set)| (path, set.spans(kind)))?,
         };
         is_within(path, field).then_some(spans)
@@ -94,11 +99,11 @@ impl Test {
     #[inline]
     pub fn is_decided_by_keys(&self, kind: FieldType, shapes: &Shapes) -> bool {
         match self {
-            Self::In(path, _) | Self::InOrCompound(path, _) | Self::HasValue(path) => {
+            Self::In(path, _) | Self::InOrCompound(path, _) | Self::InUuids(path, _) | Self::HasValue(path) => {
                 shapes.agree_with(path)
             }
             Self::InGroups(path, _) => {
-                matches!(kind, FieldType::Keyword | FieldType::Integer)
+                matches!(kind, FieldType::Keyword | FieldType::Integer | FieldType::Uuid)
                     && shapes.agree_with(path)
                     && !(shapes.has_null && path.contains('['))
             }
@@ -195,6 +200,7 @@ impl Filter {
             Test::In(path, set)
             | Test::InOrCompound(path, set)
             | Test::InGroups(path, set)
+            | Test::InUuids(path, set)
             | Test::Count(path, set) => path.len() + set.memory_bytes(),
             Test::Text(path, wanted) => path.len() + wanted.text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),

@@ -185,7 +185,8 @@ fn settings(config: Config) -> Result<CollectionSettings> {
 
 fn field_type(IndexSchema { r#type: name }: IndexSchema) -> Result<FieldType> {
     Ok(match &*name {
-        "keyword" | "uuid" => FieldType::Keyword,
+        "keyword" => FieldType::Keyword,
+        "uuid" => FieldType::Uuid,
         "integer" => FieldType::Integer,
         "float" => FieldType::Float,
         "bool" => FieldType::Bool,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use trellis_api::{GivenFilter, Id, IdType, Result};
 use trellis_filter::{Dialect, Filter as Parsed};
-use trellis_types::PointKey;
+use trellis_types::{Fields, PointKey};
 
 use crate::ids::{PointId, Spellings};
 use crate::{Backend, Points};
@@ -33,8 +33,8 @@ impl<'de> Deserialize<'de> for FilterJson {
 }
 
 impl FilterJson {
-    fn parse(&self, key_of: impl Fn(PointId) -> Result<PointKey>) -> Result<Parsed> {
-        Ok(Parsed::parse_in(Dialect::Qdrant, &self.0, &|id| {
+    fn parse(&self, fields: &Fields, key_of: impl Fn(PointId) -> Result<PointKey>) -> Result<Parsed> {
+        Ok(Parsed::parse_in(Dialect::Qdrant, fields, &self.0, &|id| {
             let id = PointId::deserialize(id).map_err(|error| error.to_string())?;
             key_of(id).map_err(|error| error.message)
         })?)
@@ -42,9 +42,9 @@ impl FilterJson {
 }
 
 impl GivenFilter for Filter {
-    fn parse(&self, id_type: IdType) -> Result<Option<Parsed>> {
+    fn parse(&self, id_type: IdType, fields: &Fields) -> Result<Option<Parsed>> {
         let mut filter = match &self.json {
-            Some(json) => json.parse(|id| id.to_own(&self.spellings)?.key(id_type))?,
+            Some(json) => json.parse(fields, |id| id.to_own(&self.spellings)?.key(id_type))?,
             None => Parsed::default(),
         };
         filter = filter.and(self.of_round.clone());
@@ -68,7 +68,7 @@ impl<B: Backend> Points<'_, B> {
         if let Some(json) =
             json.as_ref().filter(|it| it.0.contains("has_id") || it.0.contains("\\u"))
         {
-            json.parse(|id| {
+            json.parse(&Fields::new(), |id| {
                 ids.borrow_mut().push(id);
                 Ok(PointKey::FIRST)
             })?;

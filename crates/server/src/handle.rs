@@ -15,8 +15,9 @@ use trellis_node::{
 use trellis_replica::Chore;
 use trellis_search::View;
 use trellis_store::Disk;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
-use trellis_types::{CollectionId, ServerId};
+use trellis_types::{CollectionId, FieldType, Fields, ServerId};
 
 use crate::control::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::gateway::Call;
@@ -156,6 +157,7 @@ impl Handle {
         // Bring the local metadata up to date first. Replicas are placed from it, so it should list
         // every server.
         let metadata = self.look_up(None, LOOKUP_TIMEOUT).await?;
+        self.check_fields(&settings.point_schema.fields)?;
         let request = match must_be_new {
             true if metadata.meaning_of(&settings.name).is_some() => {
                 return Err(from_node(NodeError::NameTaken));
@@ -166,6 +168,17 @@ impl Handle {
         let id = self.change(request).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
         Ok(id)
+    }
+
+    /// Refuses fields that some server of the cluster may not understand.
+    pub fn check_fields(&self, fields: &Fields) -> Result<()> {
+        let is_final = self.metadata()?.format() >= FormatVersion::EVIDENCE;
+        match fields.iter().find(|&(path, &kind)| kind == FieldType::Uuid || path.contains('[')) {
+            Some((path, _)) if !is_final => Err(Error::invalid(format!(
+                "`{path}` can be declared as a uuid, or with `[]`, only once the upgrade is finalized"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Drops a collection by `command`. Returns once no server can answer from it, and no live server shows it.

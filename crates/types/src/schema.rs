@@ -69,6 +69,8 @@ pub enum FieldType {
     Integer,
     Float,
     Bool,
+    /// A string that spells a UUID. All spellings of one are equal. Since format 9.
+    Uuid,
 }
 
 fn dim_in_range<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {

@@ -77,6 +77,8 @@ impl Service {
     ) -> Result<Collection> {
         update.validate()?;
         let (id, former) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
+        let declared = update.fields.iter().filter_map(|(path, &kind)| Some((path.clone(), kind?)));
+        self.handle.check_fields(&declared.collect())?;
         let command = MetadataCommand::Declare(id, update.target_recall, update.fields);
         self.handle.change_everywhere(command).await.map_err(about(name))?;
         Ok(self.describe_changed(id, former).await)

@@ -43,6 +43,7 @@ pub struct Reservation {
 
 impl Handle {
     pub async fn reserve(self: &Arc<Self>, settings: Settings) -> Result<Reservation> {
+        self.check_fields(&settings.point_schema.fields)?;
         let alive = Arc::new(());
         let collection =
             self.change(Request::Reserve { settings, importer: Arc::downgrade(&alive) }).await?;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_api::{Error, ErrorCode, Result};
-use trellis_cluster::Metadata;
+use trellis_cluster::{CollectionMetadata, Metadata};
 use trellis_search::Answer;
-use trellis_types::{CollectionId, IdType, Schema};
+use trellis_types::{CollectionId, FieldType, Fields, IdType, Schema};
 use trellis_vector::Space;
 
 use crate::service::Service;
@@ -20,6 +20,8 @@ pub struct Target {
     pub id: CollectionId,
     pub space: Arc<Space>,
     pub id_type: IdType,
+    /// The fields that change what a filter means.
+    pub uuid_fields: Fields,
     source: Source,
 }
 
@@ -60,13 +62,14 @@ impl Service {
     pub(super) fn known_target(&self, name: &str) -> Option<Arc<Target>> {
         let metadata = self.handle.metadata().ok()?;
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
+        let uuid_fields = uuid_fields(collection);
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
         let id_type = collection.point_schema.id_type;
         let source = match metadata.aliases.targets.contains_key(name) {
             true => Source::CachedAlias(metadata),
             false => Source::CachedName,
         };
-        Some(Arc::new(Target { id, space, id_type, source }))
+        Some(Arc::new(Target { id, space, id_type, uuid_fields, source }))
     }
 
     pub(super) async fn look_up_target(&self, name: &str, time: Duration) -> Result<Arc<Target>> {
@@ -78,6 +81,14 @@ impl Service {
     pub fn target(&self, id: CollectionId, schema: Schema, id_type: IdType) -> Arc<Target> {
         let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
         let space = open.unwrap_or_else(|| Arc::new(Space::new(schema)));
-        Arc::new(Target { id, space, id_type, source: Source::Lookup })
+        let metadata = self.handle.metadata().ok();
+        let stored = metadata.as_ref().and_then(|metadata| metadata.collections.get(&id));
+        let uuid_fields = stored.map(uuid_fields).unwrap_or_default();
+        Arc::new(Target { id, space, id_type, uuid_fields, source: Source::Lookup })
     }
+}
+
+fn uuid_fields(collection: &CollectionMetadata) -> Fields {
+    let fields = collection.point_schema.fields.iter();
+    fields.filter(|field| *field.1 == FieldType::Uuid).map(|(path, &kind)| (path.clone(), kind)).collect()
 }

@@ -121,7 +121,7 @@ impl Service {
             .await
             .inspect_err(count_unwritten)?;
         filter.check_for_write()?;
-        let filter = filter.parse(matches.id_type)?.map(Into::into);
+        let filter = matches.filter.clone().map(Into::into);
         if edit == Edit::Delete {
             matches.expect_deletion();
         }

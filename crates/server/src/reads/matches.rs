@@ -38,7 +38,7 @@ pub struct Matches<'a> {
     pub collection: CollectionId,
     pub id_type: IdType,
     dim: usize,
-    filter: Option<Filter>,
+    pub filter: Option<Filter>,
     ends_at: Instant,
     method: Method,
     /// The next keys that may match, and where those after them begin.
@@ -71,7 +71,7 @@ impl<'a> Matches<'a> {
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
-            Ok((stored.schema.dim, id_type, given.parse(id_type)?, first))
+            Ok((stored.schema.dim, id_type, given.parse(id_type, &stored.point_schema.fields)?, first))
         };
         let found = service.resolve(name, 1, |stored| ready(check(stored)));
         let (collection, (dim, id_type, filter, first)) =

@@ -34,7 +34,7 @@ impl Columns {
     pub(super) fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
         self.fields
             .iter()
-            .find_map(|field| Some((field, test.needed_keys(&field.path, field.kind)?)))
+            .find_map(|field| Some((field, test.needed_keys(&field.path, field.kind, &field.shapes)?)))
     }
 
     #[inline]

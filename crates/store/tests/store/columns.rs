@@ -161,7 +161,7 @@ fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
     let filters = |key: &str| {
         let parse = |condition: Value| {
             let json = json!({"must": condition}).to_string();
-            Filter::parse_in(Dialect::Qdrant, &json, &|_| unreachable!())
+            Filter::parse_in(Dialect::Qdrant, &Fields::new(), &json, &|_| unreachable!())
         };
         [
             parse(json!({"key": key, "match": {"value": 1}})),

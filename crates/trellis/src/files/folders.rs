@@ -41,7 +41,7 @@ impl FolderColumn {
 impl From<FieldType> for FolderType {
     fn from(kind: FieldType) -> Self {
         match kind {
-            FieldType::Keyword => Self::Text,
+            FieldType::Keyword | FieldType::Uuid => Self::Text,
             FieldType::Integer | FieldType::Float => Self::Number,
             FieldType::Bool => Self::Bool,
         }

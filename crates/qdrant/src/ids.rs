@@ -11,9 +11,11 @@ use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint};
 use trellis_query::Selection;
 use uuid::Uuid;
 
-use crate::{Backend, Points};
+use crate::{Backend, Points, unsupported};
 
-/// Marks a scroll's offset as spelt exactly, so that it keeps its place if its point is deleted.
+/// These mark an offset that a scroll gave, so that it keeps its place if its point is deleted. The first is
+/// for a UUID in its usual spelling, and leaves it a valid one. The second is for any other string.
+const UUID_MARK: &str = "urn:uuid:";
 const EXACTLY: &str = "exactly:";
 
 /// An unsigned integer or a UUID, which one collection may mix, or any string that Trellis's own API wrote.
@@ -38,15 +40,15 @@ impl PointId {
     /// The `offset` of a page that begins at a stored id.
     pub fn offset_at(id: Id) -> Self {
         let id = Self::stored(id);
-        match id.respelt().is_some() || id.marked().is_some() {
-            true => Self(format!("{EXACTLY}{}", id.0).into()),
-            false => id,
-        }
+        let Some(text) = id.text() else { return id };
+        Self(format!("{}{text}", if is_usual_uuid(text) { UUID_MARK } else { EXACTLY }).into())
     }
 
-    /// The stored id in an offset, if that is marked as exact.
-    pub fn marked(&self) -> Option<Id> {
-        self.text()?.strip_prefix(EXACTLY).map(Id::from)
+    /// The stored id in an offset that a scroll gave.
+    fn marked(&self) -> Option<Id> {
+        let text = self.text()?;
+        let uuid = text.strip_prefix(UUID_MARK).filter(|rest| is_usual_uuid(rest));
+        uuid.or(text.strip_prefix(EXACTLY)).map(Id::from)
     }
 
     /// Whether it is an integer's digits as a string. That is not the integer, so no point has it.
@@ -86,6 +88,10 @@ impl PointId {
     }
 }
 
+fn is_usual_uuid(text: &str) -> bool {
+    Uuid::try_parse(text).is_ok_and(|uuid| uuid.hyphenated().to_string() == text)
+}
+
 impl Serialize for PointId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
@@ -111,6 +117,27 @@ impl<B: Backend> Points<'_, B> {
     pub async fn own_ids(&self, ids: &[PointId]) -> Result<Vec<Id>> {
         let spellings = self.spellings(ids).await?;
         ids.iter().map(|id| id.to_own(&spellings)).collect()
+    }
+
+    /// The id at which a scroll from `offset` begins, or `None` for the first.
+    ///
+    /// UUIDs are not in Qdrant's order here. So one that names no point, such as the start of a worker's
+    /// range, has no place that its sender could have meant.
+    pub async fn place_of(&self, offset: PointId) -> Result<Option<Id>> {
+        if let Some(id) = offset.marked() {
+            return Ok(Some(id));
+        }
+        let Some(text) = offset.text() else { return self.own_id(offset).await.map(Some) };
+        if Uuid::try_parse(text).is_ok_and(|uuid| uuid.is_nil()) {
+            return Ok(None);
+        }
+        let id = [self.own_id(offset).await?];
+        if self.present(&id, &Selection::whole(false, false)).await?.is_empty() {
+            return Err(unsupported(
+                "an `offset` other than an integer, a `next_page_offset`, a point's id or the nil UUID",
+            ));
+        }
+        Ok(id.into_iter().next())
     }
 
     pub async fn own_id(&self, id: PointId) -> Result<Id> {

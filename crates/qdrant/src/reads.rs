@@ -86,7 +86,7 @@ impl<B: Backend> Points<'_, B> {
     }
 
     /// Fails if an absent point may have been lost.
-    async fn present(&self, ids: &[Id], selection: &Selection) -> Result<Vec<StoredPoint>> {
+    pub async fn present(&self, ids: &[Id], selection: &Selection) -> Result<Vec<StoredPoint>> {
         self.backend.get(self.target, ids, selection).await?.into_whole(ids.len())
     }
 
@@ -129,8 +129,8 @@ impl<B: Backend> Points<'_, B> {
             (selection(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         let first = match offset {
-            Some(id) if id.marked().is_none() => Some(self.own_id(id).await?),
-            _ => offset.and_then(|id| id.marked()),
+            Some(offset) => self.place_of(offset).await?,
+            None => None,
         };
         let from = first.map(|id| self.backend.cursor_at(self.target, &id)).transpose()?;
         let filter = &self.filter(filter).await?;

@@ -37,6 +37,8 @@ impl<T, F: Future<Output = Result<T>> + Send> Pending<T> for F {}
 pub trait Catalog: Sync {
     fn collections(&self) -> impl Pending<Vec<Collection>>;
     fn collection(&self, name: &str) -> impl Pending<Collection>;
+    /// For each of its fields, how many points have been indexed. It waits for at most `patience` for the rest.
+    fn field_counts(&self, of: &Collection, patience: Duration) -> impl Pending<Vec<u64>>;
     /// Fails if the name is taken, whatever the settings.
     fn create_collection(
         &self,

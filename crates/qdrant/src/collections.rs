@@ -1,8 +1,10 @@
 //! The calls on collections, and on payload indexes, which are Trellis's declared fields.
 //!
-//! Settings that only tune Qdrant's own index, storage or replication are accepted and ignored.
+//! Settings that only tune Qdrant's own index or storage are accepted and ignored. So are those of replication,
+//! unless they ask for more than Trellis gives.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use serde::de::IgnoredAny;
@@ -21,16 +23,51 @@ use crate::{Catalog, JsonBody, aliases, unsupported};
 
 const DISTANCES: [(&str, Metric); 3] =
     [("Euclid", Metric::L2), ("Cosine", Metric::Cosine), ("Dot", Metric::Dot)];
+/// Each point has so many copies, and a write is on so many before it succeeds.
+const REPLICATION: Replication =
+    Replication { replication_factor: Some(3), write_consistency_factor: Some(2) };
+/// How long the creation of an index waits for it to be built. Filters are right meanwhile.
+const INDEX_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, Deserialize)]
+struct Replication {
+    replication_factor: Option<u32>,
+    write_consistency_factor: Option<u32>,
+}
+
+impl Replication {
+    fn check(self) -> Result<()> {
+        if self.replication_factor > REPLICATION.replication_factor {
+            return Err(unsupported("a `replication_factor` over 3"));
+        }
+        if self.write_consistency_factor > REPLICATION.write_consistency_factor {
+            return Err(unsupported("a `write_consistency_factor` over 2"));
+        }
+        Ok(())
+    }
+}
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Config {
+    replication_factor: Option<u32>,
+    write_consistency_factor: Option<u32>,
+    /// An update has those two here.
+    params: Option<Replication>,
     vectors: Option<Vectors>,
     sharding_method: Option<String>,
     sparse_vectors: Unsupported,
     strict_mode_config: Unsupported,
     metadata: Unsupported,
     init_from: Unsupported,
+}
+
+impl Config {
+    fn check_replication(&self) -> Result<()> {
+        let &Self { replication_factor, write_consistency_factor, params, .. } = self;
+        Replication { replication_factor, write_consistency_factor }.check()?;
+        params.unwrap_or_default().check()
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -103,7 +140,8 @@ pub enum CollectionRequest {
 impl CollectionCall<'_> {
     pub async fn decode(self, body: &impl JsonBody) -> Result<CollectionRequest> {
         let declare = |field: &str, kind| {
-            let fields = [(loose_path(field).ok_or_else(bad_key)?, kind)].into();
+            loose_path(field).ok_or_else(bad_key)?;
+            let fields = [(field.to_owned(), kind)].into();
             Ok(CollectionRequest::Update(CollectionUpdate { fields, target_recall: None }))
         };
         match self {
@@ -111,7 +149,7 @@ impl CollectionCall<'_> {
             Self::Exists => Ok(CollectionRequest::Exists),
             Self::Aliases => Ok(CollectionRequest::Aliases),
             Self::Delete => Ok(CollectionRequest::Delete),
-            Self::Update => body.parse::<Config>().await.map(|_| CollectionRequest::Tune),
+            Self::Update => body.parse::<Config>().await?.check_replication().map(|()| CollectionRequest::Tune),
             Self::Create => settings(body.parse().await?).map(CollectionRequest::Create),
             Self::CreateIndex => {
                 let NewIndex { field_name, field_schema } = body.parse().await?;
@@ -130,7 +168,10 @@ pub async fn answer(
     request: CollectionRequest,
 ) -> Result<Value> {
     match request {
-        CollectionRequest::Describe => Ok(describe(&catalog.collection(name).await?)),
+        CollectionRequest::Describe => {
+            let collection = catalog.collection(name).await?;
+            Ok(describe(&collection, &catalog.field_counts(&collection, Duration::ZERO).await?))
+        }
         CollectionRequest::Exists => {
             Ok(json!({"exists": was_found(catalog.collection(name).await)?}))
         }
@@ -138,7 +179,10 @@ pub async fn answer(
         CollectionRequest::Delete => Ok(json!(was_found(catalog.delete_collection(name).await)?)),
         CollectionRequest::Tune => catalog.collection(name).await.map(|_| json!(true)),
         CollectionRequest::Update(update) => {
-            catalog.update_collection(name, update).await.map(|_| completed())
+            let collection = catalog.update_collection(name, update).await?;
+            // The change has been made, whatever comes of this wait.
+            let _ = catalog.field_counts(&collection, INDEX_PATIENCE).await;
+            Ok(completed())
         }
         CollectionRequest::Create(settings) => {
             match catalog.create_collection(name, settings).await {
@@ -160,6 +204,7 @@ fn was_found(outcome: Result<Collection>) -> Result<bool> {
 }
 
 fn settings(config: Config) -> Result<CollectionSettings> {
+    config.check_replication()?;
     if config.sharding_method.is_some_and(|method| method != "auto") {
         return Err(unsupported("custom sharding"));
     }
@@ -194,12 +239,13 @@ fn field_type(IndexSchema { r#type: name }: IndexSchema) -> Result<FieldType> {
     })
 }
 
-/// Clients insist on the settings of HNSW and of the optimizer. Trellis has neither, so they are zero.
-fn describe(collection: &Collection) -> Value {
+/// Clients insist on the settings of HNSW, the optimizer and the log, which Trellis lacks. They are given as
+/// Qdrant's defaults, so that a tool can create a copy of the collection from them.
+fn describe(collection: &Collection, field_counts: &[u64]) -> Value {
     let &Collection { dim, count, partitions, metric, .. } = collection;
     let distance = DISTANCES.into_iter().find(|known| known.1 == metric).map(|known| known.0);
     let datatype = (collection.datatype == Datatype::F16).then_some("float16");
-    let index = |(path, kind)| (path, json!({"data_type": kind, "points": count}));
+    let index = |((path, kind), points)| (path, json!({"data_type": kind, "points": points}));
     json!({
         "status": match (collection.rebalancing, collection.count_is_current) {
             (false, true) => "green",
@@ -209,20 +255,23 @@ fn describe(collection: &Collection) -> Value {
         "points_count": count,
         "indexed_vectors_count": count,
         "segments_count": partitions,
-        "payload_schema": BTreeMap::from_iter(collection.fields.iter().map(index)),
+        "payload_schema": BTreeMap::from_iter(collection.fields.iter().zip(field_counts).map(index)),
         "config": {
             "params": {
                 "vectors": {"size": dim, "distance": distance, "datatype": datatype},
-                "shard_number": partitions,
+                "shard_number": partitions.max(1),
+                "replication_factor": REPLICATION.replication_factor,
+                "write_consistency_factor": REPLICATION.write_consistency_factor,
                 "on_disk_payload": true,
             },
-            "hnsw_config": {"m": 0, "ef_construct": 0, "full_scan_threshold": 0},
+            "hnsw_config": {"m": 16, "ef_construct": 100, "full_scan_threshold": 10_000},
             "optimizer_config": {
-                "deleted_threshold": 0.0,
-                "vacuum_min_vector_number": 0,
+                "deleted_threshold": 0.2,
+                "vacuum_min_vector_number": 1000,
                 "default_segment_number": 0,
-                "flush_interval_sec": 0,
+                "flush_interval_sec": 5,
             },
+            "wal_config": {"wal_capacity_mb": 32, "wal_segments_ahead": 0},
         },
     })
 }

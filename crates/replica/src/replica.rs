@@ -345,6 +345,7 @@ impl Replica {
             reassignments: protocol.totals.reassignments,
             is_sealed: self.state.is_sealed(),
             ids: None,
+            field_counts: Vec::new(),
             memory_bytes: (self.memory_gauge.bytes(&index) + directory.memory_bytes()) as u64,
         }
     }

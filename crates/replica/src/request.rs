@@ -264,7 +264,7 @@ impl Error {
 }
 
 /// One replica's size and backlogs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaFigures {
     pub live: u64,
     /// Vertices that wait to be linked, for the first time or again.
@@ -282,6 +282,9 @@ pub struct ReplicaFigures {
     /// How many ids its directory has. Unlike its vector, an id that is being overwritten is in one partition.
     #[serde(with = "Since::<8>")]
     pub ids: Option<u64>,
+    /// For each declared field in order, how many vertices have a value of it. Empty until the columns are built.
+    #[serde(with = "Since::<9>")]
+    pub field_counts: Vec<u64>,
 }
 
 /// What a partition's leader reports about its part in the collection's growth.

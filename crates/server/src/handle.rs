@@ -328,20 +328,22 @@ impl Handle {
         self.poll_status(patience, holds).await.is_some()
     }
 
-    /// Polls the cluster's status until `outcome` gives something, or `patience` runs out.
+    /// Polls the cluster's status at least once, and until `outcome` gives something, or `patience` runs out.
     pub async fn poll_status<T>(
         &self,
         patience: Duration,
         mut outcome: impl FnMut(&Status) -> Option<T>,
     ) -> Option<T> {
         let started = Instant::now();
-        while started.elapsed() < patience {
+        loop {
             if let Some(outcome) = self.status().await.ok().and_then(|status| outcome(&status)) {
                 return Some(outcome);
             }
+            if started.elapsed() >= patience {
+                return None;
+            }
             sleep((started.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
         }
-        None
     }
 
     async fn request(&self, request: Request) -> Result<Reply> {

@@ -208,7 +208,7 @@ fn partition_status(
         leader_has_answered: false,
         is_damaged: cx.liveness.heartbeats().any(|(_, beat)| beat.condition.damaged.contains(&id)),
         lag: best_replica.map_or(0, |replica| replica.lag),
-        figures: best_replica.map(|replica| replica.figures).unwrap_or_default(),
+        figures: best_replica.map(|replica| replica.figures.clone()).unwrap_or_default(),
     })
 }
 

@@ -131,7 +131,7 @@ fn a_server_keeps_back_more_memory_for_the_work_on_long_vectors() {
 
 fn partitions(cluster: &mut Cluster) -> Vec<(PartitionId, ReplicaFigures)> {
     let Reply::Status(status) = cluster.ask("a", Request::Status) else { panic!("no status") };
-    status.partitions.iter().map(|partition| (partition.id, partition.figures)).collect()
+    status.partitions.iter().map(|partition| (partition.id, partition.figures.clone())).collect()
 }
 
 /// A leader's share of a small server's memory holds 85 of these vectors.

@@ -84,6 +84,24 @@ impl Service {
         Ok(self.describe_changed(id, former).await)
     }
 
+    /// For each of a collection's fields, how many points have a value of it. Partitions that are still building
+    /// their columns are given `patience`, and then left out.
+    pub async fn field_counts(&self, of: &Collection, patience: Duration) -> Result<Vec<u64>> {
+        let mut sums = vec![0; of.fields.len()];
+        if sums.is_empty() || self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
+            return Ok(vec![of.count; sums.len()]);
+        }
+        let add_up = |status: &Status| {
+            let own = status.partitions.iter().filter(|partition| partition.collection.0 == of.id);
+            let (built, building): (Vec<_>, Vec<_>) =
+                own.map(|own| &own.figures.field_counts).partition(|it| it.len() == sums.len());
+            sums = (0..sums.len()).map(|at| built.iter().map(|counts| counts[at]).sum()).collect();
+            building.is_empty().then_some(())
+        };
+        self.handle.poll_status(patience, add_up).await;
+        Ok(sums)
+    }
+
     /// A change has succeeded even if the collection has been dropped since, or this server has begun to
     /// stop. It is then described as it is `known`.
     async fn describe_changed(&self, id: CollectionId, known: Stored) -> Collection {

@@ -24,6 +24,7 @@ use trellis_qdrant::{
 };
 use trellis_query::{Found, Query, Selection};
 use trellis_replica::Edit;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, Schema};
 
 use super::call::{Call, REPLY_PATIENCE};
@@ -261,6 +262,10 @@ impl Catalog for Service {
         self.collection(name).await
     }
 
+    async fn field_counts(&self, of: &Collection, patience: Duration) -> Result<Vec<u64>> {
+        self.field_counts(of, patience).await
+    }
+
     async fn create_collection(
         &self,
         name: &str,
@@ -269,7 +274,12 @@ impl Catalog for Service {
         self.create_new_collection(name, settings).await
     }
 
-    async fn update_collection(&self, name: &str, update: CollectionUpdate) -> Result<Collection> {
+    async fn update_collection(&self, name: &str, mut update: CollectionUpdate) -> Result<Collection> {
+        // Until then an index cannot keep the `[]` in its name, which does not change what it does.
+        if self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
+            let fields = update.fields.into_iter();
+            update.fields = fields.map(|(path, kind)| (path.replace("[]", ""), kind)).collect();
+        }
         self.update_collection(name, update).await
     }
 

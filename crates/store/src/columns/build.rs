@@ -122,6 +122,7 @@ impl ColumnBuild {
                 let distinct = coarse.filter(|&key| last.replace(key) != Some(key));
                 field.holders.extend(distinct.map(|key| (key, number)));
                 field.odd_slabs.extend(odd.first().map(|_| number));
+                field.filled += column.filled_slots();
                 field.columns[number as usize] = column;
             }
             columns.share.resize(other_bytes + columns.bytes_with(number));

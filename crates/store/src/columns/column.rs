@@ -170,6 +170,11 @@ impl Column {
         }
     }
 
+    /// How many slots have any value.
+    pub fn filled_slots(&self) -> usize {
+        self.postings.slot_count() + (self.listed_slots + self.odd_slots) as usize
+    }
+
     pub fn odd_slots(&self) -> usize {
         self.odd_slots as usize
     }

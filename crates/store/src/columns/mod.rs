@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use trellis_filter::{Document, Shapes, coarse_key};
+use trellis_filter::{Document, Shapes, coarse_key, loose_path};
 use trellis_graph::SlabId;
 use trellis_types::{Address, FieldType, Fields};
 
@@ -45,8 +45,13 @@ pub struct Columns {
 
 #[derive(Clone)]
 struct Field {
+    /// As it was declared, which may be with `[]`.
+    name: String,
+    /// The loose path for that.
     path: String,
     kind: FieldType,
+    /// How many vertices have a value of it.
+    filled: usize,
     /// Of every payload since the columns were built.
     shapes: Shapes,
     /// By the slab's number.
@@ -60,9 +65,11 @@ struct Field {
 
 impl Columns {
     fn new(fields: &Fields, room: ColumnRoom) -> Self {
-        let field = |(path, &kind): (&String, _)| Field {
-            path: path.clone(),
+        let field = |(name, &kind): (&String, _)| Field {
+            name: name.clone(),
+            path: loose_path(name).unwrap_or_else(|| name.clone()),
             kind,
+            filled: 0,
             shapes: Shapes::default(),
             columns: Vec::new(),
             holders: BTreeSet::new(),
@@ -76,7 +83,12 @@ impl Columns {
     }
 
     pub fn are_for(&self, fields: &Fields) -> bool {
-        self.fields.iter().map(|field| (&field.path, &field.kind)).eq(fields)
+        self.fields.iter().map(|field| (&field.name, &field.kind)).eq(fields)
+    }
+
+    /// For each field, how many vertices have a value of it.
+    pub fn field_counts(&self) -> Vec<u64> {
+        self.fields.iter().map(|field| field.filled as u64).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -136,14 +148,16 @@ impl Columns {
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
         for field in &mut self.fields {
             let keys = keys_of(field, &mut keys);
-            let Field { kind, columns, holders, odd_slabs, .. } = field;
+            let Field { kind, filled, columns, holders, odd_slabs, .. } = field;
             let column = &mut columns[number as usize];
             if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {
                 continue;
             }
+            *filled -= column.filled_slots();
             let had = column.clear(slot, &mut lost);
             let keys = keys.filter(|keys| self.share.admits(keys, had));
             column.fill(slot, keys);
+            *filled += column.filled_slots();
             _ = if column.odd_slots() > 0 {
                 odd_slabs.insert(number)
             } else {

@@ -72,6 +72,10 @@ impl Postings {
         self.start(rank) + self.of(rank..rank + 1).partition_point(|&other| other < slot)
     }
 
+    pub fn slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn shrink_to_fit(&mut self) {
         self.slots.shrink_to_fit();
         self.ends.shrink_to_fit();

@@ -368,7 +368,10 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-346-slow-counts-in-an-upgrade.md](bug-346-slow-counts-in-an-upgrade.md): calls by filter timed out while servers of 54b9b63d remained.
 - [bug-351-writes-that-aged-in-a-socket.md](bug-351-writes-that-aged-in-a-socket.md): an abandoned upsert on a paused server undid a later delete.
 - [bug-352-the-floor-is-format-8.md](bug-352-the-floor-is-format-8.md): in format 7, writes by filter destroyed saved upserts.
+- [bug-354-uuids-by-spelling.md](bug-354-uuids-by-spelling.md): a `uuid` index compared spellings.
+- [bug-355-scroll-from-any-uuid.md](bug-355-scroll-from-any-uuid.md): a scroll from the nil UUID returned nothing.
 - [bug-356-dotted-changes.md](bug-356-dotted-changes.md): a change of `seller.banned` was saved at the top level.
+- [bug-357-collection-info.md](bug-357-collection-info.md): a collection's description broke Qdrant's schema.
 - [bug-358-drop-behind-an-alias.md](bug-358-drop-behind-an-alias.md): one unlogged call deleted the collection that an alias served.
 - [leads-in-the-clients.md](leads-in-the-clients.md): what became of the suspicions about clients and connectors.
 - [bug-401-import-on-one-copy.md](bug-401-import-on-one-copy.md): an import that filled the disks succeeded, on one copy.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab import matching, old_build, points
 
-from harness import TRELLIS
+from harness import TRELLIS, eventually
 
 POINTS, PLANE = "/collections/c/points", {"size": 2, "distance": "Euclid"}
 UUIDS = [uuid.uuid5(uuid.NAMESPACE_URL, str(n)) for n in range(12)]
@@ -197,3 +197,79 @@ def test_ids_filters_and_groups_work_beside_older_servers(lab):
         assert len(qdrant(lab, "/query", server, query=[0, 0], filter=whole)["points"]) == 3
         found = qdrant(lab, "/query/groups", server, query=[0, 0], group_by="a[].g", limit=3)
         assert [group["id"] for group in found["groups"]] == [0, 10, 20]
+
+
+def test_a_uuid_index_compares_values_in_every_call(lab):
+    def ids(reply):
+        return sorted(point["id"] for point in reply["points"])
+
+    lab.up(3)
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+    one, other = UUIDS[:2]
+    owners = [str(one), str(one).upper(), one.hex, str(other), other.hex, "from before"]
+    lab.ok("PUT", POINTS, {"points": points(range(6), lambda id: {"owner": owners[id]})})
+    lab.ok("PUT", "/collections/c/index", {"field_name": "owner", "field_schema": "uuid"})
+    for via, spelling in enumerate(owners[:3]):
+        owned = matching("owner", value=spelling)
+        assert ids(qdrant(lab, "/query", via, query=[0, 0], filter=owned)) == [0, 1, 2]
+        assert ids(qdrant(lab, "/scroll", via, filter=owned)) == [0, 1, 2]
+        assert qdrant(lab, "/count", via, filter=owned)["count"] == 3
+        hits = lab.ask("search", via=via, vector=[0, 0], filter=owned, deadline_ms=20_000)["hits"]
+        assert [hit["id"] for hit in hits] == ["0", "1", "2"]
+    groups = qdrant(lab, "/query/groups", query=[0, 0], group_by="owner")["groups"]
+    assert [group["id"] for group in groups] == owners
+    assert lab.call("PUT", POINTS, {"points": points([9], lambda _: {"owner": "no"})})[0] == 400
+    qdrant(lab, "/delete", filter={"must_not": matching("owner", any=[one.hex])["must"]})
+    assert ids(qdrant(lab, "/scroll")) == [0, 1, 2]
+
+
+def test_a_scroll_begins_only_where_its_offset_has_a_place(lab):
+    def scroll(**body):
+        page = qdrant(lab, "/scroll", **body)
+        return [point["id"] for point in page["points"]], page["next_page_offset"]
+
+    lab.up(1)
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+    lab.ok("PUT", POINTS, {"points": [{"id": str(id), "vector": [1, 2]} for id in UUIDS]})
+    listed, _ = scroll(limit=99)
+    assert sorted(listed) == sorted(map(str, UUIDS))
+    assert scroll(limit=99, offset=str(uuid.UUID(int=0)))[0] == listed
+    assert scroll(limit=99, offset=listed[3].upper())[0] == listed[3:]
+    status, reply = lab.call("POST", f"{POINTS}/scroll", {"offset": str(uuid.UUID(int=1 << 127))})
+    assert status == 400 and "next_page_offset" in str(reply)
+
+    _, offset = scroll(limit=5)
+    assert str(uuid.UUID(offset)) == listed[5]
+    qdrant(lab, "/delete", points=[offset])
+    assert scroll(limit=99, offset=offset) == (listed[6:], None)
+
+
+def test_an_index_keeps_its_name_and_counts_the_points_that_have_it(lab):
+    def indexes():
+        return lab.ok("GET", "/collections/c")["result"]["payload_schema"]
+
+    def counts(points):
+        return indexes() == {"offers[].price": {"data_type": "integer", "points": points}}
+
+    lab.up(3)
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+    offers = points(range(10), lambda id: {"offers": [{"price": price} for price in range(id % 3)]})
+    lab.ok("PUT", POINTS, {"points": offers})
+    index = {"field_name": "offers[].price", "field_schema": "integer"}
+    lab.ok("PUT", "/collections/c/index", index)
+    eventually(lambda: counts(6))
+    qdrant(lab, "/delete", filter=matching("offers[].price", value=1))
+    eventually(lambda: counts(3))
+    wrong = points([9], lambda _: {"offers": [{"price": "free"}]})
+    assert lab.call("PUT", POINTS, {"points": wrong})[0] == 400
+    lab.ok("DELETE", "/collections/c/index/offers%5B%5D.price")
+    assert indexes() == {}
+
+
+def test_more_copies_than_trellis_keeps_are_refused(lab):
+    lab.up(1)
+    for more in [{"replication_factor": 4}, {"write_consistency_factor": 3}]:
+        assert lab.call("PUT", "/collections/c", {"vectors": PLANE, **more})[0] == 400
+        assert lab.call("PATCH", "/collections/c", {"params": more})[0] == 400
+    enough = {"replication_factor": 3, "write_consistency_factor": 2}
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE, **enough})

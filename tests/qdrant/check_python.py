@@ -81,6 +81,15 @@ def test_filters_with_and_without_indexes(cluster):
     assert (info.points_count, set(info.payload_schema)) == (300, {"price", "tags", "stock"})
 
 
+def test_a_collection_is_migrated_out_of_trellis(cluster):
+    both, copy = Both(cluster.urls[0], "migrated", "Dot"), QdrantClient(":memory:")
+    both.remote.migrate(copy, ["migrated"])
+    assert copy.count("migrated").count == len(IDS)
+    config = both.remote.get_collection("migrated").config
+    assert config.hnsw_config.ef_construct >= 4
+    assert config.optimizer_config.vacuum_min_vector_number >= 100
+
+
 def test_every_kind_of_write(cluster):
     both = Both(cluster.urls[2], "writes", "Cosine")
     first, second = map(models.Filter.model_validate, FILTERS[:2])

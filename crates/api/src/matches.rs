@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use trellis_filter::{BadFilter, Dialect, Filter};
+use trellis_types::Fields;
 use utoipa::ToSchema;
 
 use crate::{Error, Id, IdType, Result, limits, proto};

@@ -84,7 +84,12 @@ impl Filter {
 
     /// Of the collection's `fields`, only those of UUIDs count. `key_of_id` reads an id of the collection, or
     /// says what is wrong with it.
-    pub fn parse_in(dialect: Dialect, fields: &Fields, json: &str, key_of_id: KeyOfId) -> Result<Self> {
+    pub fn parse_in(
+        dialect: Dialect,
+        fields: &Fields,
+        json: &str,
+        key_of_id: KeyOfId,
+    ) -> Result<Self> {
         Self::build(dialect, fields, &Self::read_json(json)?, key_of_id, false)
     }
 
@@ -133,7 +138,7 @@ impl Filter {
             key_of_id,
             is_for_write,
             fields,
- nested_in: String::new(),
+            nested_in: String::new(),
         };
         parser.filter(json, 1)?;
         Ok(Self { nodes: parser.nodes })

@@ -99,9 +99,10 @@ impl Test {
     #[inline]
     pub fn is_decided_by_keys(&self, kind: FieldType, shapes: &Shapes) -> bool {
         match self {
-            Self::In(path, _) | Self::InOrCompound(path, _) | Self::InUuids(path, _) | Self::HasValue(path) => {
-                shapes.agree_with(path)
-            }
+            Self::In(path, _)
+            | Self::InOrCompound(path, _)
+            | Self::InUuids(path, _)
+            | Self::HasValue(path) => shapes.agree_with(path),
             Self::InGroups(path, _) => {
                 matches!(kind, FieldType::Keyword | FieldType::Integer | FieldType::Uuid)
                     && shapes.agree_with(path)

@@ -149,7 +149,9 @@ impl CollectionCall<'_> {
             Self::Exists => Ok(CollectionRequest::Exists),
             Self::Aliases => Ok(CollectionRequest::Aliases),
             Self::Delete => Ok(CollectionRequest::Delete),
-            Self::Update => body.parse::<Config>().await?.check_replication().map(|()| CollectionRequest::Tune),
+            Self::Update => {
+                body.parse::<Config>().await?.check_replication().map(|()| CollectionRequest::Tune)
+            }
             Self::Create => settings(body.parse().await?).map(CollectionRequest::Create),
             Self::CreateIndex => {
                 let NewIndex { field_name, field_schema } = body.parse().await?;

@@ -33,7 +33,11 @@ impl<'de> Deserialize<'de> for FilterJson {
 }
 
 impl FilterJson {
-    fn parse(&self, fields: &Fields, key_of: impl Fn(PointId) -> Result<PointKey>) -> Result<Parsed> {
+    fn parse(
+        &self,
+        fields: &Fields,
+        key_of: impl Fn(PointId) -> Result<PointKey>,
+    ) -> Result<Parsed> {
         Ok(Parsed::parse_in(Dialect::Qdrant, fields, &self.0, &|id| {
             let id = PointId::deserialize(id).map_err(|error| error.to_string())?;
             key_of(id).map_err(|error| error.message)

@@ -219,8 +219,8 @@ impl Partitions {
         let replica = self.replicas.get(&partition)?;
         let counts_ids = !replica.state.is_sealed();
         let columns = replica.state.index.read().columns.clone();
-        let counts_fields =
-            self.cx.format >= FormatVersion::EVIDENCE && columns.are_for(&replica.state.layout.fields);
+        let counts_fields = self.cx.format >= FormatVersion::EVIDENCE
+            && columns.are_for(&replica.state.layout.fields);
         Some(ReplicaFigures {
             field_counts: if counts_fields { columns.field_counts() } else { Vec::new() },
             ids: counts_ids.then(|| replica.state.count_ids()),

@@ -274,7 +274,11 @@ impl Catalog for Service {
         self.create_new_collection(name, settings).await
     }
 
-    async fn update_collection(&self, name: &str, mut update: CollectionUpdate) -> Result<Collection> {
+    async fn update_collection(
+        &self,
+        name: &str,
+        mut update: CollectionUpdate,
+    ) -> Result<Collection> {
         // Until then an index cannot keep the `[]` in its name, which does not change what it does.
         if self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
             let fields = update.fields.into_iter();

@@ -90,5 +90,8 @@ impl Service {
 
 fn uuid_fields(collection: &CollectionMetadata) -> Fields {
     let fields = collection.point_schema.fields.iter();
-    fields.filter(|field| *field.1 == FieldType::Uuid).map(|(path, &kind)| (path.clone(), kind)).collect()
+    fields
+        .filter(|field| *field.1 == FieldType::Uuid)
+        .map(|(path, &kind)| (path.clone(), kind))
+        .collect()
 }

@@ -71,7 +71,12 @@ impl<'a> Matches<'a> {
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
-            Ok((stored.schema.dim, id_type, given.parse(id_type, &stored.point_schema.fields)?, first))
+            Ok((
+                stored.schema.dim,
+                id_type,
+                given.parse(id_type, &stored.point_schema.fields)?,
+                first,
+            ))
         };
         let found = service.resolve(name, 1, |stored| ready(check(stored)));
         let (collection, (dim, id_type, filter, first)) =

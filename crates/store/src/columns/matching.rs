@@ -32,9 +32,9 @@ impl Columns {
     /// The field of a test, and the keys of which a point needs one, if that field has columns.
     #[inline]
     pub(super) fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
-        self.fields
-            .iter()
-            .find_map(|field| Some((field, test.needed_keys(&field.path, field.kind, &field.shapes)?)))
+        self.fields.iter().find_map(|field| {
+            Some((field, test.needed_keys(&field.path, field.kind, &field.shapes)?))
+        })
     }
 
     #[inline]

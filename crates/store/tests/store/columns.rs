@@ -153,6 +153,30 @@ proptest! {
 }
 
 #[test]
+fn a_column_of_uuids_decides_by_value_and_by_spelling_only_while_all_are_spelt_alike() {
+    let usual = "550e8400-e29b-41d4-a716-446655440000";
+    let fields = Fields::from([("owner".to_owned(), FieldType::Uuid)]);
+    let json = json!({"must": {"key": "owner", "match": {"value": usual}}}).to_string();
+    let [by_value, by_spelling] = [&fields, &Fields::new()]
+        .map(|fields| Filter::parse_in(Dialect::Own, fields, &json, &|_| unreachable!()).unwrap());
+    let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    let columns = index.begin_columns(&fields).run();
+    index.install_columns(columns);
+    for (owner, verdicts) in [
+        (usual.replace('5', "6"), [Verdict::No, Verdict::No]),
+        (usual.to_owned(), [Verdict::Yes, Verdict::Yes]),
+        (usual.to_uppercase(), [Verdict::Yes, Verdict::Maybe]),
+    ] {
+        let stored = Payload { id_text: "", json: &json!({"owner": owner}).to_string() }.encode();
+        let place = index.records.push(Record::new(1.into(), 1, &VECTOR, &stored));
+        let at = index.graph.insert(CellId(0), &[0.0; 2], place);
+        index.note_payload(at, &stored);
+        assert_eq!([&by_value, &by_spelling].map(|it| index.columns.verdict(it, at)), verdicts);
+    }
+    assert_eq!(index.columns.field_counts(), [3]);
+}
+
+#[test]
 fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
     let ends = [json!(1), json!([1]), json!([[1]]), json!(null), json!(1.5), json!({})];
     let members = Vec::from_iter(ends.iter().flat_map(|b| {

@@ -1,0 +1,19 @@
+# Bug 354: a `uuid` index compares spellings
+
+**Problem.** Qdrant's `uuid` index was declared as a `keyword`. Qdrant compares by value, so filters here missed upper-case and unhyphenated UUIDs, and a delete by `must_not` took points that Qdrant keeps.
+
+**What Qdrant's engine does** (qdrant-edge-py 0.10.0, on 11 values and 8 conditions). With no index it compares spellings, so comparing everything that looks like a UUID by value would be wrong too.
+Under the index, `value`, `any` and `except` go by value, and `except` matches only UUIDs. If a list has anything but UUIDs, it falls back to spellings for the whole list. Trellis copies all but that last rule.
+
+**Fix.** `uuid` is a type of field (format 9). A filter is parsed with the collection's fields, and a match on such a field becomes `Test::InUuids`. The test carries its meaning, so a replica whose columns are for
+other fields reads payloads and gives the same answer. The column holds the key of the usual spelling.
+
+- *Storing the usual spelling* would have changed users' payloads.
+- *Leaving other spellings out of the column* would have made every filter on hex digits read payloads. Instead the column notes whether it has seen any, and only then stops serving tests of spellings, as for groups.
+
+**A limit.** The server that parses a filter uses its own copy of the fields. One that was down or cut off during the declaration compares spellings until it has heard of it.
+
+**Text.** On 14 texts and 30 conditions with no index, the engine followed Trellis's documented rules, but for "grosse", which does not find "Große" there. That is [deliberate](bug-210-text-filters-break-words.md), and is now listed
+as a difference. A `text` index changes Qdrant's answers, since words may then come from different items of a list, and Trellis refuses to create one.
+
+**Tests.** `only_a_field_of_uuids_is_compared_by_value`, and `test_a_uuid_index_compares_values_in_every_call`.

@@ -100,6 +100,7 @@ impl Cluster {
         };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));
+        cluster.apply(MetadataCommand::Introduced(ServerId(zones.len() as u32))).unwrap();
         cluster
     }
 

@@ -5,6 +5,7 @@ Set SEEDS to try more of them.
 
 import json
 import os
+import uuid
 
 import pytest
 from pydantic_core import to_jsonable_python
@@ -28,6 +29,16 @@ def with_exact_payloads(value):
     return list(map(with_exact_payloads, value)) if isinstance(value, list) else value
 
 
+def scroll(remote, name, offset=None, **options):
+    """Trellis marks the UUIDs that it gives as offsets, and needs the mark if the point is absent."""
+    marked = uuid.UUID(offset).urn if isinstance(offset, str) else offset
+    points, following = remote.scroll(name, offset=marked, **options)
+    if isinstance(following, str):
+        assert following.startswith("urn:uuid:")
+        following = following.removeprefix("urn:uuid:")
+    return points, following
+
+
 @pytest.mark.filterwarnings("ignore:Local mode")
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", "3"))))
 def test_random_calls(cluster, seed):
@@ -36,7 +47,10 @@ def test_random_calls(cluster, seed):
 
     def compare(method, options):
         try:
-            found = getattr(remote, method)(name, **options)
+            if method == "scroll":
+                found = scroll(remote, name, **options)
+            else:
+                found = getattr(remote, method)(name, **options)
         except UnexpectedResponse as refusal:
             assert refusal.status_code == 400, (method, options)
             if b"a write needs" not in refusal.content:

@@ -276,3 +276,8 @@ fn only_a_field_of_uuids_is_compared_by_value() {
     // Here Qdrant gives up its index, and compares spellings.
     assert_eq!(found(FieldType::Uuid, &json!({"any": [one, "foo"]})), [0, 1, 2, 4, 6]);
 }
+
+#[test]
+fn golden_bytes_are_unchanged() {
+    trellis_golden::check::<Filter>();
+}

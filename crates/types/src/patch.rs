@@ -42,7 +42,7 @@ pub fn contents(patch: &[u8]) -> Result<String, PatchError> {
 }
 
 fn patched(json: &str, patch: &[u8]) -> Result<String, PatchError> {
-    let mut payload = Part::Text(if json.is_empty() { "{}" } else { json });
+    let mut payload = Part::Text(if json.is_empty() { "{}" } else { json.trim_ascii() });
     let changes = str::from_utf8(patch).ok().and_then(json_text::items);
     for change in changes.ok_or(PatchError::TooLarge)? {
         for (name, value) in json_text::members(change).ok_or(PatchError::TooLarge)? {

@@ -145,6 +145,7 @@ fn write_shape(conditions: Conditions, shape: &mut String) {
             Test::HasId(_) | Test::KeyWithin(..) => ("has_id", ""),
             Test::Nested(path) => ("nested", &**path),
             Test::In(path, _) | Test::InOrCompound(path, _) => ("value", &**path),
+            Test::InUuids(path, _) => ("value", &**path),
             Test::InGroups(path, _) => ("group", &**path),
             Test::Count(path, _) => ("count", &**path),
             Test::HasValue(path) => ("has_value", &**path),

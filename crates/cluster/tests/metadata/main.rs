@@ -100,7 +100,6 @@ impl Cluster {
         };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));
-        cluster.apply(MetadataCommand::Introduced(ServerId(zones.len() as u32))).unwrap();
         cluster
     }
 
@@ -142,8 +141,11 @@ impl Cluster {
         self.apply(MetadataCommand::LayOut { collection, router, owners: vec![0], placements })
     }
 
+    /// Without the note that all servers know each other, which follows every admission.
     fn plan(&self) -> Vec<MetadataCommand> {
-        planner::plan(self.metadata(), self, REBUILD_AFTER)
+        let mut plan = planner::plan(self.metadata(), self, REBUILD_AFTER);
+        plan.retain(|command| !matches!(command, MetadataCommand::Introduced(_)));
+        plan
     }
 
     fn follow_plans(&mut self) {

@@ -281,3 +281,27 @@ fn only_a_field_of_uuids_is_compared_by_value() {
 fn golden_bytes_are_unchanged() {
     trellis_golden::check::<Filter>();
 }
+
+#[test]
+fn an_exact_filter_stays_exact_when_it_is_sent() {
+    let doubles = [
+        0.9999999999999999,
+        6.958328667684436e-29,
+        6.864838541790798e41,
+        7.609477375418206e-29,
+        1.2088995980580642e-29,
+        3.0336851093291764e41,
+        12.5,
+    ];
+    for number in doubles.map(Value::from).into_iter().chain([json!((1u64 << 63) + 1)]) {
+        let matching = [json!({"value": number}), json!({"except": [number]})];
+        let matching = matching.map(|wanted| json!({"key": "t", "match": wanted}));
+        let ranges =
+            ["gte", "lte", "gt", "lt"].map(|bound| json!({"key": "t", "range": {bound: number}}));
+        for condition in matching.into_iter().chain(ranges) {
+            let parsed = parse(json!({"must": condition})).unwrap();
+            let sent = postcard::to_stdvec(&parsed).unwrap();
+            assert_eq!(postcard::from_bytes::<Filter>(&sent).unwrap(), parsed);
+        }
+    }
+}

@@ -30,7 +30,7 @@ def with_exact_payloads(value):
 
 
 def scroll(remote, name, offset=None, **options):
-    """Trellis marks the UUIDs that it gives as offsets, and needs the mark if the point is absent."""
+    """Trellis marks a UUID that is an offset, and needs the mark if the point is absent."""
     marked = uuid.UUID(offset).urn if isinstance(offset, str) else offset
     points, following = remote.scroll(name, offset=marked, **options)
     if isinstance(following, str):

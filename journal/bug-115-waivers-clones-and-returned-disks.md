@@ -46,4 +46,8 @@ and after ten minutes in any case, so a revival that is stuck does not cover the
 
 An empty server used to ignore `--revive`, lest it be left over. It now takes the order like any other, so a revival works in whichever order servers start.
 
+At first `trellis revive` called each server once. In 1 run of 20 a server was still starting, and the command succeeded while that one went on waiting. It now repeats the call until each has taken it.
+
+`--moved` stays a flag. Its server has exited, so there is nothing to call, and if it is left over it can cost only that one server's replicas.
+
 **Tests.** `node/tests/scenarios/waivers.rs`.

@@ -2,6 +2,7 @@
 //!
 //! A server that waits may have no majority, so the word goes straight to each server that needs it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -29,7 +30,7 @@ pub struct Revive {
     /// Servers that are gone for good, and are not to be waited for
     #[arg(long, value_name = "SERVER", value_delimiter = ',')]
     without: Vec<u32>,
-    /// How long to wait until every partition has a leader. The revival goes on either way
+    /// How long to wait until every server has the order, and every partition a leader. The revival goes on either way
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait_s: u64,
 }
@@ -50,28 +51,33 @@ pub async fn end_wait(EndWait { access, server, without }: EndWait) -> Result<()
 
 pub async fn revive(Revive { access, without, wait_s }: Revive) -> Result<()> {
     let named = Client::pinned(&access).await?;
-    let mut status = named.cluster().await?;
-    let mut has_told_any = false;
-    for server in status.servers.iter().filter(|server| !without.contains(&server.id)) {
-        let call = async |client: &Client| client.revive(server.id, &without).await;
-        match call_at(&named, &access, &status, server, call).await {
-            Ok(_) => has_told_any = true,
-            Err(error) => eprintln!("warning: {error:#}"),
+    let (deadline, mut told) = (Instant::now() + Duration::from_secs(wait_s), BTreeSet::new());
+    told.extend(without.iter().copied());
+    loop {
+        let mut status = named.cluster().await?;
+        let untold = Vec::from_iter(status.servers.iter().filter(|it| !told.contains(&it.id)));
+        if untold.is_empty() && is_led(&status) {
+            break;
         }
-    }
-    ensure!(has_told_any, "no server has taken the order");
-    let deadline = Instant::now() + Duration::from_secs(wait_s);
-    while !is_led(&status) {
+        // A server that is still starting is tried again.
+        let mut failures = Vec::new();
+        for server in untold {
+            let call = async |client: &Client| client.revive(server.id, &without).await;
+            match call_at(&named, &access, &status, server, call).await {
+                Ok(_) => _ = told.insert(server.id),
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
         if Instant::now() >= deadline {
+            status.warnings.extend(failures);
             bail!(
-                "not everything has a leader yet. The servers keep trying for ten minutes, and log \
-                 why they are `not reviving the group`. Start any that is down, and repeat this \
-                 command.\n{}",
+                "the revival has not finished. The servers keep trying for ten minutes, and log \
+                 why they are `not reviving the group`. Start any that is down, or name it with \
+                 --without, and repeat this command.\n{}",
                 status.warnings.join("\n")
             );
         }
         tokio::time::sleep(ASK_EVERY).await;
-        status = named.cluster().await?;
     }
     print("Every partition has a leader. Now run `trellis check` on each collection.")
 }

@@ -10,7 +10,7 @@ use trellis_client::{Access, Client, SearchParts, SlowLog, SlowSearch, Stall};
 use crate::output::{print, table};
 
 const SEARCH_HEADER: &str =
-    "ENDED SERVER COLLECTION FILTER OUTCOME MOSTLY K MS QUEUE GATE WALK DISK HANDOFF";
+    "ENDED SERVER COLLECTION FILTER OUTCOME MOSTLY K RUNG MS QUEUE GATE WALK DISK HANDOFF";
 const STALL_HEADER: &str = "ENDED SERVER THREAD CAUSE MS";
 
 #[derive(clap::Args)]
@@ -81,7 +81,11 @@ fn search_row(search: &SlowSearch) -> Vec<String> {
     };
     let mut row = vec![time_of_day(span.end_us), span.server.to_string()];
     row.extend([&span.collection, &span.filter, &span.outcome].map(String::clone));
-    row.extend([mostly, span.k.to_string()]);
+    row.extend([
+        mostly,
+        span.k.to_string(),
+        span.rung.map(|rung| rung.to_string()).unwrap_or_default(),
+    ]);
     let sum = |name| parts.iter().filter(|(part, ..)| *part == name).map(|(.., ms)| ms).sum();
     let sums = SearchParts::default().named().map(|(name, _)| sum(name));
     row.extend([span.ms()].into_iter().chain(sums).map(|ms| format!("{ms:.1}")));

@@ -172,6 +172,7 @@ impl Spans {
                 collection: name_of(asked.collection)
                     .unwrap_or_else(|| format!("@{}", asked.collection.0)),
                 k: asked.k as u32,
+                rung: result.as_ref().ok().and_then(|it| Some(it.trace.rung?.index() as u32)),
                 filter: asked.filter.map(|filter| filter.shape()).unwrap_or_default(),
                 ..self.entry(ticket, times, failure.unwrap_or("full"), end_us)
             };

@@ -35,8 +35,9 @@ impl<B: Backend> Points<'_, B> {
         let (selection, mmr) = (request.take_selection()?, request.take_mmr());
         let search = self.search_for(request, form).await?;
         let (hits, groups) = if search.near.is_some() && mmr.is_none() {
-            let found = self.search(search, limit, Some(grouping), &selection).await?;
-            (hits_of(self.target.metric, found.points), found.groups)
+            let mut found = self.search(search, limit, Some(grouping), &selection).await?;
+            let groups = std::mem::take(&mut found.groups);
+            (hits_of(self.target.metric, found), groups)
         } else {
             let (groups, needed) = (Groups::new(grouping, limit), selection.with_member(&key));
             let all = (limits::MAX_K, limits::MAX_K);

@@ -5,7 +5,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use trellis_api::{Error, Id, Metric, Result, StoredPoint, limits};
-use trellis_query::{Found, FoundPoint, Grouping, Near, Query, Selection};
+use trellis_query::{Found, Grouping, Near, Query, Selection};
 
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
@@ -158,13 +158,14 @@ impl Hit {
     }
 }
 
-pub fn hits_of(metric: Metric, points: Vec<FoundPoint>) -> Vec<Hit> {
-    let hit = |FoundPoint { hit, vector, .. }| {
-        let trellis_api::Hit { id, string_id, distance, payload } = hit;
+pub fn hits_of(metric: Metric, Found { reply, vectors, .. }: Found) -> Vec<Hit> {
+    let mut vectors = vectors.into_iter();
+    let hit = |trellis_api::Hit { id, string_id, distance, payload }| {
+        let vector = vectors.next().unwrap_or_default();
         let point = StoredPoint { id, string_id, payload, vector, ..StoredPoint::default() };
         Hit { distance, score: scores::score(metric, distance), point }
     };
-    points.into_iter().map(hit).collect()
+    reply.hits.into_iter().map(hit).collect()
 }
 
 impl<B: Backend> Points<'_, B> {
@@ -202,7 +203,7 @@ impl<B: Backend> Points<'_, B> {
             let found = Box::pin(self.first_matches(&search.filter, None, k, selection)).await?;
             return Ok(found.into_iter().map(Hit::unranked).collect());
         }
-        Ok(hits_of(self.target.metric, self.search(search, k, None, selection).await?.points))
+        Ok(hits_of(self.target.metric, self.search(search, k, None, selection).await?))
     }
 
     /// Runs a search that has a query. A client could not tell a partial reply from a full one.

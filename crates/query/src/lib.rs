@@ -9,9 +9,8 @@ mod selection;
 use std::time::Duration;
 
 use serde_json::Value;
-use trellis_api::{Error, GivenFilter, Hit, Id, Result, SearchReply, SearchRequest, Trace, limits};
+use trellis_api::{Error, GivenFilter, Id, Result, SearchReply, SearchRequest, limits};
 use trellis_filter::{Dialect, GroupBy};
-use trellis_types::PointKey;
 
 pub use self::groups::{Grouping, Groups};
 pub use self::selection::Selection;
@@ -96,28 +95,11 @@ impl TryFrom<SearchRequest> for Query {
     }
 }
 
-/// The result of a [`Query`].
+/// The result of a [`Query`]. A hit's distance, payload and vector are all of one version of its point.
 pub struct Found {
-    /// Nearest first.
-    pub points: Vec<FoundPoint>,
-    /// Each group's name, and the positions of its `points`. Only [named](GroupBy::has_names) groups are listed.
+    pub reply: SearchReply,
+    /// One for each hit, if vectors were [selected](Selection).
+    pub vectors: Vec<Vec<f32>>,
+    /// Each group's name, and the positions of its hits. Only [named](GroupBy::has_names) groups are listed.
     pub groups: Vec<(Value, Vec<usize>)>,
-    pub partial: bool,
-    pub missing_partitions: Vec<u32>,
-    pub trace: Option<Trace>,
-}
-
-/// A hit, with the [selected](Selection) parts of its point. They are all of one version.
-pub struct FoundPoint {
-    pub key: PointKey,
-    pub hit: Hit,
-    pub vector: Vec<f32>,
-}
-
-/// Encodes a result for Trellis's own API.
-impl From<Found> for SearchReply {
-    fn from(Found { points, partial, missing_partitions, trace, .. }: Found) -> Self {
-        let hits = points.into_iter().map(|point| point.hit).collect();
-        Self { hits, partial, missing_partitions, trace }
-    }
 }

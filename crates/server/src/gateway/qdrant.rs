@@ -321,7 +321,8 @@ impl Backend for OwnCalls<'_> {
         let own = self.service.target(CollectionId(id), Schema { dim, metric, datatype }, id_type);
         let searches = Searches::on(self.service, self.call, &target.name, own);
         let (found, _charge) = self.counted(searches.run(query).await, |_| true)?;
-        self.hold(found.points.iter().map(|it| (it.vector.len(), it.hit.payload()))).map(|()| found)
+        let floats = found.vectors.first().map_or(0, Vec::len);
+        self.hold(found.reply.hits.iter().map(|hit| (floats, hit.payload()))).map(|()| found)
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {

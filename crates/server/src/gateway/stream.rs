@@ -200,7 +200,7 @@ impl Starter {
     }
 
     fn answer(self: &Arc<Self>, tag: u64, found: Result<Found>, charge: Option<Charge>) {
-        let answer = TaggedAnswer::new(tag, found.map(Into::into));
+        let answer = TaggedAnswer::new(tag, found.map(|found| found.reply));
         self.answers.send((answer, charge, self.clone())).ok();
     }
 }

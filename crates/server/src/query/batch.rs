@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use trellis_api::{BatchSearchReply, BatchSearchRequest, Result, SearchReply, SearchRequest};
+use trellis_api::{BatchSearchReply, BatchSearchRequest, Result, SearchRequest};
 
 use super::collector::HIT_BYTES;
 use super::reply_memory::ReplyMemory;
@@ -40,7 +40,7 @@ impl Service {
         memory.grow(bytes)?;
         let memory = Mutex::new(memory);
         let run = async |search: SearchRequest| {
-            let reply = SearchReply::from(searches.run(search.try_into()?).await?.0);
+            let reply = searches.run(search.try_into()?).await?.0.reply;
             memory.lock().grow(PAYLOAD_COPIES * reply.text_bytes()).map(|()| reply)
         };
         let run = |(position, search)| run(search).map(move |reply| (position, reply));

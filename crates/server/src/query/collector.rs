@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trellis_api::{Hit, Result, Trace};
-use trellis_query::{Found, FoundPoint, Groups, Query};
+use trellis_api::{Hit, Result, SearchReply, Trace};
+use trellis_query::{Found, Groups, Query};
 use trellis_search::{Answer, EngineHit};
-use trellis_types::PointKey;
 use trellis_types::payload::MAX_REPLY_BYTES;
+use trellis_types::{IdType, PointKey};
 
 use super::plan::{Plan, Round};
 use crate::handle::from_node;
@@ -20,7 +20,9 @@ pub struct Collector<'a> {
     query: &'a Query,
     plan: &'a Plan,
     pub groups: Option<Groups>,
-    points: Vec<FoundPoint>,
+    hits: Vec<Hit>,
+    /// Each hit's key and vector, if it was [offered](Self::offer).
+    beside: Vec<(PointKey, Vec<f32>)>,
     payload_bytes: usize,
     /// That of the string ids and the vectors.
     other_bytes: usize,
@@ -29,7 +31,15 @@ pub struct Collector<'a> {
 impl<'a> Collector<'a> {
     pub fn new(query: &'a Query, plan: &'a Plan) -> Self {
         let groups = query.grouping.clone().map(|grouping| Groups::new(grouping, query.k));
-        Self { query, plan, groups, points: Vec::new(), payload_bytes: 0, other_bytes: 0 }
+        Self {
+            query,
+            plan,
+            groups,
+            hits: Vec::new(),
+            beside: Vec::new(),
+            payload_bytes: 0,
+            other_bytes: 0,
+        }
     }
 
     /// Begins a round for the hits that are lacking. `None` if its filter would be too large.
@@ -43,11 +53,11 @@ impl<'a> Collector<'a> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.points.is_empty()
+        self.hits.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.groups.as_ref().map_or(self.points.len() == self.query.k, Groups::is_done)
+        self.groups.as_ref().map_or(self.hits.len() == self.query.k, Groups::is_done)
     }
 
     /// Whether a candidate may be a hit, as far as can be told without its payload.
@@ -74,14 +84,29 @@ impl<'a> Collector<'a> {
     pub fn can_take_as_it_is(&self, answer: &Answer) -> bool {
         let mut wanted = answer.hits.iter().filter(|hit| self.wants(hit)).take(self.query.k);
         (self.query.may_be_partial || !answer.partial)
-            && wanted.all(|hit| self.at_hand(hit, answer).is_some())
+            && (self.needs_only_keys() || wanted.all(|hit| self.at_hand(hit, answer).is_some()))
     }
 
+    fn needs_only_keys(&self) -> bool {
+        let Query { selection, .. } = self.query;
+        self.plan.target.id_type == IdType::Integer
+            && !selection.has_payload
+            && !selection.has_vector
+    }
+
+    /// Takes the hits of the only walk of a search with no groups.
     pub fn take(&mut self, answer: &Answer) -> Result<()> {
-        self.points.reserve(answer.hits.len());
+        self.hits.reserve(answer.hits.len());
+        let needs_only_keys = self.needs_only_keys();
         for hit in &answer.hits {
-            if self.wants(hit) && !self.is_full() {
-                self.offer(hit, self.at_hand(hit, answer).unwrap_or_default(), Vec::new())?;
+            if !self.wants(hit) || self.hits.len() == self.query.k {
+                continue;
+            }
+            if needs_only_keys {
+                let (id, distance) = (hit.id.to_integer(), hit.distance);
+                self.hits.push(Hit { id, distance, string_id: None, payload: None });
+            } else {
+                self.add(hit, self.at_hand(hit, answer).unwrap_or_default())?;
             }
         }
         Ok(())
@@ -89,41 +114,55 @@ impl<'a> Collector<'a> {
 
     /// Adds the next nearest candidate, unless its groups have no place for it.
     pub fn offer(&mut self, candidate: &EngineHit, stored: &[u8], vector: Vec<f32>) -> Result<()> {
-        let &EngineHit { id: key, distance, .. } = candidate;
-        if self.groups.as_mut().is_some_and(|groups| !groups.offer(key, distance, stored)) {
+        let &EngineHit { id, distance, .. } = candidate;
+        if self.groups.as_mut().is_some_and(|groups| !groups.offer(id, distance, stored)) {
             return Ok(());
         }
+        let vector = if self.query.selection.has_vector { vector } else { Vec::new() };
+        self.other_bytes += size_of_val(&vector[..]);
+        self.beside.push((id, vector));
+        self.add(candidate, stored)
+    }
+
+    fn add(
+        &mut self,
+        &EngineHit { id: key, distance, .. }: &EngineHit,
+        stored: &[u8],
+    ) -> Result<()> {
         let Query { selection, grouping, .. } = self.query;
         let (id, json) = unpack(key, self.plan.target.id_type, stored)?;
         let (id, string_id) = id.into_fields();
         let payload = json.and_then(|json| selection.of_payload(json));
         let hit = Hit { id, string_id, distance, payload };
-        let vector = if selection.has_vector { vector } else { Vec::new() };
         self.payload_bytes += hit.payload().len();
-        self.other_bytes += hit.string_id().len() + size_of_val(&vector[..]);
+        self.other_bytes += hit.string_id().len();
         // Replies with vectors or named groups are limited only by the memory that the server can spare.
         let is_limited = || !selection.has_vector && !grouping.iter().any(|it| it.by.has_names());
         if self.payload_bytes > MAX_REPLY_BYTES && is_limited() {
             return Err(from_node(trellis_node::Error::TooLarge));
         }
-        self.points.push(FoundPoint { key, hit, vector });
+        self.hits.push(hit);
         Ok(())
     }
 
     /// What it holds, and what the reply will.
     pub fn memory_bytes(&self) -> usize {
-        HIT_BYTES * self.points.len()
+        HIT_BYTES * self.hits.len()
             + PAYLOAD_COPIES * (self.payload_bytes + self.other_bytes)
             + self.groups.as_ref().map_or(0, Groups::memory_bytes)
     }
 
     /// The result, given the last round's answer.
     pub fn finish(self, Answer { partial, missing_partitions, trace, .. }: Answer) -> Found {
-        let Self { query, groups, mut points, .. } = self;
-        points.sort_by(|a, b| a.hit.distance.total_cmp(&b.hit.distance));
+        let Self { query, groups, mut hits, mut beside, .. } = self;
+        if !hits.is_sorted_by_key(|hit| hit.distance) && !beside.is_empty() {
+            let mut points = Vec::from_iter(hits.into_iter().zip(beside));
+            points.sort_by(|(a, _), (b, _)| a.distance.total_cmp(&b.distance));
+            (hits, beside) = points.into_iter().unzip();
+        }
         let named = groups.filter(|_| query.grouping.iter().any(|it| it.by.has_names()));
         let groups = named.map_or_else(Vec::new, |groups| {
-            let places = BTreeMap::from_iter(points.iter().map(|point| point.key).zip(0..));
+            let places = BTreeMap::from_iter(beside.iter().map(|(key, _)| *key).zip(0..));
             let place = |keys: Vec<PointKey>| keys.iter().map(|key| places[key]).collect();
             groups.finish().into_iter().map(|(name, keys)| (name, place(keys))).collect()
         });
@@ -137,7 +176,8 @@ impl<'a> Collector<'a> {
             servers: trace.servers.iter().map(|server| server.0).collect(),
         });
         let missing_partitions = missing_partitions.iter().map(|partition| partition.0).collect();
-        Found { points, groups, partial, missing_partitions, trace }
+        let vectors = beside.into_iter().map(|(_, it)| it).filter(|it| !it.is_empty()).collect();
+        Found { reply: SearchReply { hits, partial, missing_partitions, trace }, vectors, groups }
     }
 }
 

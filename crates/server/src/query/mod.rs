@@ -87,7 +87,7 @@ impl Service {
         let query = Query::try_from(search)?;
         let (found, charge) = Searches::of(self, call, name, query.time).run(query).await?;
         call.keep(charge);
-        Ok(found.into())
+        Ok(found.reply)
     }
 }
 
@@ -173,7 +173,9 @@ impl Searches {
             memory::note_carried(&self.service, query, plan, &answer);
             collector.take(&answer).map(|()| answer)
         });
-        if charge.resize(collector.memory_bytes()).is_err() {
+        // Giving a little back would cost a turn at the pool's lock.
+        let least_bytes = if query.needs_payloads() { 0 } else { charge.bytes() };
+        if charge.resize(collector.memory_bytes().max(least_bytes)).is_err() {
             return Continue(None);
         }
         Break(self.finish(plan, answer.map(|answer| (collector, answer))))

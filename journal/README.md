@@ -131,6 +131,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
+- [fast-ci.md](fast-ci.md): running the tests in lanes and with caches, and what the flaky ones turned out to be.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [slow-log.md](slow-log.md): recording where slow searches' time goes, and giving each burst of them a cause.
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
@@ -458,6 +459,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period (open).
 - [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter holds up drains (open).
 - [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization holds up drains (open).
+- [bug-635-reply-to-the-old-boot.md](bug-635-reply-to-the-old-boot.md): the first write through a restarted server could end as unknown.
 - [bug-119-scrubbed-before-loading.md](bug-119-scrubbed-before-loading.md): a survivor that would have loaded was given up, if the scrub found its damage first.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use trellis_store::{
     BlobId, Blobs, Component, Fate, Manifest, Record, Remains, Result, UnlistedBlobs,
 };
-use trellis_types::{PartitionId, format};
+use trellis_types::{PartitionId, Schema, format};
 
 use super::Salvage;
 use crate::checkpoint::Sidecar;
@@ -49,10 +49,9 @@ impl Salvage {
         replicas: &[ReplicaFiles],
     ) -> Result<()> {
         let mut doubts = Vec::from_iter(replicas.is_empty().then_some(Doubt::NoReplica));
-        let mut read_segments = Vec::new();
         for (age, files) in replicas.iter().enumerate() {
             let mut own = Vec::new();
-            self.read_replica(partition, files, age > 0, &mut read_segments, &mut own)?;
+            self.read_replica(partition, files, age > 0, &mut own)?;
             let is_flawless = own.is_empty();
             if age == 0 {
                 doubts = own;
@@ -70,42 +69,10 @@ impl Salvage {
         partition: PartitionId,
         files: &ReplicaFiles,
         is_older: bool,
-        read_segments: &mut Vec<BlobId>,
         doubts: &mut Vec<Doubt>,
     ) -> Result<()> {
         let (blobs, schema) = (&files.blobs, self.layout.schema);
-        let manifest = files.manifest.as_ref().filter(|bytes| !bytes.is_empty());
-        let manifest = manifest.map(|bytes| Manifest::decode(bytes)).transpose()?;
-        let mut has_all_files = files.manifest.is_some();
-        let mut checkpoints = Vec::new();
-        if let Some(manifest) = manifest {
-            let names = blobs.file_names()?;
-            for id in manifest.blobs() {
-                has_all_files &= names.contains(&id.file_name());
-                if blobs.open(&id).is_ok_and(|blob| blob.verify().is_err()) {
-                    _ = blobs.correct(&id);
-                }
-            }
-            read_segments.extend(manifest.segments.iter().map(|segment| segment.blob));
-            checkpoints.push(manifest);
-        }
-        if !files.is_log_whole {
-            doubts.push(Doubt::LostEntries);
-        }
-        // A checkpoint removes the files of the one before, so the log may have lost a later one.
-        if !files.is_log_whole {
-            let UnlistedBlobs { mut manifest, others, unknown } =
-                UnlistedBlobs::find(blobs, &schema, read_segments)?;
-            if !has_all_files || !manifest.segments.is_empty() {
-                doubts.push(Doubt::NoManifest);
-                doubts.extend(unknown.into_iter().map(Doubt::UnknownFile));
-            }
-            manifest.components = newest_components(blobs, &others);
-            checkpoints.push(manifest);
-        }
-        if checkpoints.is_empty() {
-            checkpoints.push(Manifest::empty());
-        }
+        let checkpoints = checkpoints(files, &schema, doubts)?;
         for (number, manifest) in checkpoints.iter().enumerate() {
             let mut remains = Remains::read(blobs, schema, manifest);
             doubts.extend(
@@ -189,6 +156,46 @@ impl Salvage {
             self.directories.insert(partition, (directory, protocol));
         }
     }
+}
+
+/// The checkpoint that the log names, with flipped bits corrected. If the log may have lost a later one, what can
+/// be found of that follows.
+fn checkpoints(
+    files: &ReplicaFiles,
+    schema: &Schema,
+    doubts: &mut Vec<Doubt>,
+) -> Result<Vec<Manifest>> {
+    let blobs = &files.blobs;
+    let listed = match &files.manifest {
+        Some(bytes) if !bytes.is_empty() => Manifest::decode(bytes)?,
+        _ => Manifest::empty(),
+    };
+    for id in listed.blobs().filter(|id| blobs.open(id).is_ok_and(|blob| blob.verify().is_err())) {
+        _ = blobs.correct(&id);
+    }
+    if files.is_log_whole {
+        return Ok(vec![listed]);
+    }
+    doubts.push(Doubt::LostEntries);
+    let segments = Vec::from_iter(listed.segments.iter().map(|segment| segment.blob));
+    let UnlistedBlobs { manifest: mut found, others, unknown } =
+        UnlistedBlobs::find(blobs, schema, &segments)?;
+    found.components = newest_components(blobs, &others);
+    let (names, sidecar) =
+        (blobs.file_names()?, |of: &Manifest| of.component(Component::Sidecar).ok().copied());
+    let is_latest = match sidecar(&listed) {
+        // Any other segments are then older, and would add only rows that have been removed.
+        Some(own) => {
+            sidecar(&found) == Some(own) && listed.blobs().all(|id| names.contains(&id.file_name()))
+        }
+        None => names.is_empty(),
+    };
+    if is_latest {
+        return Ok(vec![listed]);
+    }
+    doubts.push(Doubt::NoManifest);
+    doubts.extend(unknown.into_iter().map(Doubt::UnknownFile));
+    Ok(if files.manifest.is_some() { vec![listed, found] } else { vec![found] })
 }
 
 /// The newest sidecar among these blobs, and its directory's table.

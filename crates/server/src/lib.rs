@@ -141,6 +141,7 @@ fn start(
     let node = std::thread::scope(|scope| scope.spawn(open).join())
         .expect("a panic ends the process")
         .with_context(|| format!("cannot start from {}", data_dir.display()))?;
+    volume.save_note(&disk);
 
     let poll = mio::Poll::new()?;
     let handle =

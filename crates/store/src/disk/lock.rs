@@ -2,36 +2,50 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
-/// An empty file that is never removed. [`Disk::list`](super::Disk::list) leaves it out.
+/// An empty file. [`Disk::list`](super::Disk::list) leaves it out.
 pub const LOCK_FILE: &str = "trellis.lock";
 
 /// Locks on a directory and on a file in it. Network file systems pass on only the file's lock to other hosts.
 /// The directory's holds even if the file is deleted, and is the only one that builds of format 8 take.
-pub struct DirectoryLock(Vec<fs::File>);
+#[derive(Default)]
+pub struct DirectoryLock {
+    locked: Vec<fs::File>,
+    /// The file, if it was made for this lock. It goes again, so a start that is refused changes nothing.
+    created: Option<PathBuf>,
+}
 
 impl DirectoryLock {
     pub fn take(path: &Path) -> Result<Self, TryLockError> {
-        let mut lock = Self(Vec::new());
+        let mut lock = Self::default();
         lock.add(fs::File::open(path), fs::File::try_lock)?;
-        let mut options = fs::File::options();
+        let (name, mut options) = (path.join(LOCK_FILE), fs::File::options());
+        let is_new = !name.exists();
         // NFS grants an exclusive lock only on a file that is open for writing.
-        match options.write(true).create(true).mode(0o600).open(path.join(LOCK_FILE)) {
+        match options.write(true).create(true).mode(0o600).open(&name) {
             // A server must start on a full disk, to delete points. Nobody holds a file that does not exist.
             Err(error) if is_full(&error) => tracing::warn!(
                 "{} has no room for `{LOCK_FILE}`, so it is locked only against servers on this host",
                 path.display()
             ),
-            file => lock.add(file, fs::File::try_lock)?,
+            file => {
+                lock.add(file, fs::File::try_lock)?;
+                // Its last holder may have removed it meanwhile, and another server made a new one.
+                let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
+                if inode(lock.locked[1].metadata()) != inode(name.metadata()) {
+                    return Err(TryLockError::WouldBlock);
+                }
+                lock.created = is_new.then_some(name);
+            }
         }
         Ok(lock)
     }
 
     /// Keeps servers out, and lets other readers in. It creates nothing.
     pub fn share(path: &Path) -> Result<Self, TryLockError> {
-        let mut lock = Self(Vec::new());
+        let mut lock = Self::default();
         lock.add(fs::File::open(path), fs::File::try_lock_shared)?;
         if let Ok(file) = fs::File::open(path.join(LOCK_FILE)) {
             lock.add(Ok(file), fs::File::try_lock_shared)?;
@@ -46,7 +60,7 @@ impl DirectoryLock {
     ) -> Result<(), TryLockError> {
         let file = opened.map_err(TryLockError::Error)?;
         try_lock(&file)?;
-        self.0.push(file);
+        self.locked.push(file);
         Ok(())
     }
 }
@@ -57,9 +71,10 @@ pub fn is_full(error: &io::Error) -> bool {
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
+        self.created.iter().for_each(|name| _ = fs::remove_file(name));
         // Closing is not enough. A process that another thread is just starting has a copy of the
         // descriptors, which would hold the locks a little longer.
-        self.0.iter().for_each(|file| _ = file.unlock());
+        self.locked.iter().for_each(|file| _ = file.unlock());
     }
 }
 
@@ -71,6 +86,7 @@ mod tests {
     #[test]
     fn either_lock_alone_keeps_a_server_out_and_a_server_holds_both() {
         let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(LOCK_FILE), b"").unwrap();
         for locked in [directory.path().join(LOCK_FILE), directory.path().into()] {
             let disk = RealDisk::open(directory.path()).unwrap();
             assert_eq!(disk.list().unwrap(), [""; 0]);
@@ -87,8 +103,9 @@ mod tests {
     fn a_directory_is_free_once_its_lock_is_dropped_though_a_child_has_the_descriptors() {
         let directory = tempfile::tempdir().unwrap();
         let lock = DirectoryLock::take(directory.path()).unwrap();
-        let _inherited = Vec::from_iter(lock.0.iter().map(|file| file.try_clone().unwrap()));
+        let _inherited = Vec::from_iter(lock.locked.iter().map(|file| file.try_clone().unwrap()));
         drop(lock);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
         RealDisk::open(directory.path()).unwrap();
     }
 }

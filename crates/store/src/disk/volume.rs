@@ -31,13 +31,13 @@ pub struct VolumeIdentity {
     pub root: u64,
     /// A hash of that, the file system's UUID and the device's name.
     pub whole: u64,
+    /// What the directory's note should say, if it says otherwise.
+    new_note: Option<[[u8; 8]; 2]>,
 }
 
 impl VolumeIdentity {
-    /// `disk` is the directory's, and gets a note of the result.
-    ///
-    /// A snapshot is often restored to a new device. For one start it keeps the identity in its note, so that its
-    /// peers take it for the same volume gone back. Otherwise they would wait for the original.
+    /// A snapshot is often restored to a new device. For one start it keeps the identity in the directory's [note](Self::save_note),
+    /// so that its peers take it for the same volume gone back. Otherwise they would wait for the original.
     pub fn of(directory: &Path, disk: &Arc<dyn Disk>) -> io::Result<Self> {
         let path = directory.canonicalize()?;
         let has_lasting_id = HAVE_LASTING_IDS.contains(&(statfs(&path)?.f_type as u32));
@@ -50,15 +50,17 @@ impl VolumeIdentity {
         let file_system = xxh3_64_with_seed(&uuid.to_le_bytes(), root);
         let present = [file_system, xxh3_64_with_seed(device, file_system)].map(u64::to_le_bytes);
         let note = read_small_file(disk, NOTE).ok().flatten().unwrap_or_default();
-        if note != present.as_flattened() {
-            // A server must start on a full disk.
-            _ = write_small_file(disk, NOTE, present.as_flattened());
-        }
+        let new_note = (note != present.as_flattened()).then_some(present);
         let whole = match *note.as_chunks().0 {
             [file_system, whole] if file_system == present[0] => whole,
             _ => present[1],
         };
-        Self { root, whole: u64::from_le_bytes(whole) }
+        Self { root, whole: u64::from_le_bytes(whole), new_note }
+    }
+
+    /// Call this once the server has accepted the directory. A full disk goes without the note.
+    pub fn save_note(&self, disk: &Arc<dyn Disk>) {
+        self.new_note.iter().for_each(|note| _ = write_small_file(disk, NOTE, note.as_flattened()));
     }
 }
 
@@ -135,7 +137,11 @@ mod tests {
     #[test]
     fn an_empty_twin_is_another_volume_and_a_restored_snapshot_is_at_first_the_same() {
         let empty = || Arc::new(MemoryDisk::new()) as Arc<dyn Disk>;
-        let identity = |uuid, device, disk: &_| VolumeIdentity::noted(7, uuid, device, disk).whole;
+        let identity = |uuid, device, disk: &_| {
+            let identity = VolumeIdentity::noted(7, uuid, device, disk);
+            identity.save_note(disk);
+            identity.whole
+        };
         let disk = empty();
         let own = identity(1, b"a", &disk);
         assert_eq!(identity(1, b"a", &empty()), own);

@@ -84,8 +84,8 @@ func (n *Node) start(bootstrapServer bool) error {
 	args := append(n.withOwnJoinList(n.arguments(bootstrapServer)), n.Flags...)
 	p := &process{Cmd: n.command(string(binary), args...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log
-	// With no marker, only the witnesses can notice an old disk.
-	p.Env = append(append(os.Environ(), "TRELLIS_MARKER_DIR=off"), n.clockEnvironment()...)
+	// With no marker, only the witnesses can notice an old disk. The caller's own variable comes later, and wins.
+	p.Env = append(append([]string{"TRELLIS_MARKER_DIR=off"}, os.Environ()...), n.clockEnvironment()...)
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.Start(); err != nil {
 		return err

@@ -60,7 +60,9 @@ fn surplus(
     }
     let is_idle = |server| !health.serves(server, group);
     let is_draining = |server| metadata.draining.contains(&server);
-    if voters.iter().any(|&server| is_idle(server)) {
+    // A full disk has no lease, but it has its replica and its vote. So it does not go ahead of a drain.
+    let has_drain = replaceable.clone().any(is_draining);
+    if voters.iter().any(|&server| is_idle(server) && !(has_drain && is_full(health, server))) {
         let dead = voters.iter().copied().find(|&server| is_dead(health, server, rebuild_after));
         let is_unfit = |server| is_draining(server) || !can_receive(health, server);
         return dead.or_else(|| replaceable.find(|&server| is_idle(server) && is_unfit(server)));
@@ -100,6 +102,11 @@ fn blocks_a_replacement(
 /// Whether a server has been down for `after`, and so is to be given up on.
 pub(crate) fn is_dead(health: &impl ClusterHealth, server: ServerId, after: Duration) -> bool {
     health.down_for(server).is_some_and(|span| span >= after)
+}
+
+/// Whether a server runs, but is short of disk. Its replicas then hold no leases, and so do not count as serving.
+fn is_full(health: &impl ClusterHealth, server: ServerId) -> bool {
+    health.down_for(server).is_none() && !health.has_room(server)
 }
 
 /// Whether a server is down and should be replaced without more waiting: it is dead or draining.
@@ -159,9 +166,10 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
             sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)
-                && is_step_towards(metadata, id, wanted, receiver)
+                && (is_step_towards(metadata, id, wanted, receiver)
+                    || stands_in_for_full(metadata, health, id, wanted, receiver))
                 && room.fits(metadata, id, receiver)
-                && is_at_rest(metadata, health, id, awaited(metadata, id, receiver))
+                && is_at_rest(metadata, health, id, awaited(metadata, health, id, receiver))
         })?;
         let group = *waiting.remove(next).0;
         *sending.entry(sender(group)).or_default() += 1;
@@ -175,14 +183,38 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
 /// The servers that must be at rest before a partition begins a move to `receiver`. A draining server
 /// is not among them, since it may be drained for being too slow to serve, unless it is a voter that
 /// `receiver` may not replace. That move could not finish without it, and would block its repair.
+/// Nor does a partition that has a draining voter wait for a full server.
 fn awaited(
     metadata: &Metadata,
+    health: &impl ClusterHealth,
     id: PartitionId,
     receiver: ServerId,
 ) -> impl Iterator<Item = ServerId> {
     let voters = metadata.voters(id);
     let kept = voters.iter().copied().filter(move |&old| !metadata.may_move(voters, old, receiver));
-    metadata.staying_servers().chain(kept)
+    let is_urgent = voters.iter().any(|voter| metadata.draining.contains(voter));
+    let spares_full = is_urgent && health.has_reached_placement(id);
+    metadata.staying_servers().chain(kept).filter(move |&s| !(spares_full && is_full(health, s)))
+}
+
+/// Whether `receiver` may take a draining server's replica, because those that were meant to are full.
+fn stands_in_for_full(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    id: PartitionId,
+    wanted: &[ServerId],
+    receiver: ServerId,
+) -> bool {
+    let voters = metadata.voters(id);
+    let can_replace = |&old: &ServerId| {
+        metadata.draining.contains(&old) && metadata.may_move(voters, old, receiver)
+    };
+    !voters.contains(&receiver)
+        && voters.iter().any(can_replace)
+        && wanted
+            .iter()
+            .filter(|server| !voters.contains(server))
+            .all(|&server| is_full(health, server))
 }
 
 /// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that
@@ -237,9 +269,10 @@ pub(crate) fn remove_drained(
     let without_vote = |&server: &ServerId| {
         let to: Vec<_> = from.iter().copied().filter(|&voter| voter != server).collect();
         // Another metadata voter is added afterwards, if the cluster has a server to spare.
-        let is_safe = to.len() >= REPLICAS
-            && (health.down_for(server).is_some()
-                || to.iter().all(|&voter| health.serves(voter, METADATA_GROUP)));
+        let is_sound =
+            |&voter: &ServerId| health.serves(voter, METADATA_GROUP) || is_full(health, voter);
+        let is_safe =
+            to.len() >= REPLICAS && (health.down_for(server).is_some() || to.iter().all(is_sound));
         (to.len() < from.len() && is_safe).then(|| MetadataCommand::Place {
             group: METADATA_GROUP,
             from: from.clone(),
@@ -247,16 +280,18 @@ pub(crate) fn remove_drained(
         })
     };
     // A placement says only where replicas should be. A server is removed only when every group is
-    // observed to have its voters, and to do without that server. A voter that is down is not
+    // observed to have its voters, and to do without that server. A voter that is down or full is not
     // waited for, if its group is known to have the voters of its placement.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
             && stale::awaited_by_drain(metadata, health, server).is_empty()
+            && stale::relying_on(metadata, health, server).is_empty()
             && (health.down_for(server).is_some() || health.is_empty(server))
             && metadata.groups().all(|group| {
                 let concerned = metadata.voters(group).iter().copied().chain([server]);
                 let is_known = health.has_reached_placement(group);
-                let is_awaited = |&s: &ServerId| !is_known || health.down_for(s).is_none();
+                let is_awaited =
+                    |&s: &ServerId| !is_known || health.down_for(s).is_none() && health.has_room(s);
                 is_at_rest(metadata, health, group, concerned.filter(is_awaited))
             })
     };

@@ -35,6 +35,10 @@ pub trait ClusterHealth {
     fn knows_all_servers(&self, _server: ServerId) -> bool {
         true
     }
+    /// Whether the server is up, and has yet to say that it can do without this draining notary.
+    fn needs_notary(&self, _server: ServerId, _notary: ServerId) -> bool {
+        false
+    }
     /// The memory that a replica of the partition takes, if any of its servers has reported that.
     fn replica_bytes(&self, partition: PartitionId) -> Option<u64>;
     /// Whether the server is up, and reports that it has no replica of any partition.

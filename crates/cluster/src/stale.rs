@@ -1,4 +1,4 @@
-//! Keeps witnesses for the servers that do not know of all others.
+//! Keeps a drain from taking away witnesses that other servers still need.
 //!
 //! A server that missed a join is **stale**. An old disk that starts beside it waits only for the servers that
 //! those two know, and excuses any that are empty. So a drain, after which a disk may be emptied, must leave two
@@ -32,6 +32,20 @@ pub fn awaited_by_drain(
         return Vec::new();
     }
     metadata.staying_servers().filter(|&server| !health.knows_all_servers(server)).collect()
+}
+
+/// The servers that must replace `leaver` as their notary before it may be removed. That takes a quorum of their
+/// present notaries, because one that is removed while it is cut off would go on vouching for old disks.
+pub fn relying_on(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    leaver: ServerId,
+) -> Vec<ServerId> {
+    // A server whose disk hangs never learns of the drain.
+    let relies = |&server: &ServerId| {
+        health.needs_notary(server, leaver) && health.disk_hung_for(server).is_none()
+    };
+    metadata.staying_servers().filter(relies).collect()
 }
 
 impl Metadata {

@@ -38,14 +38,15 @@ pub struct Config {
     /// The identity of the place where the directory is: a number that differs on another volume, and
     /// stays when the directory is emptied or rolled back.
     pub volume: u64,
+    /// The identity of the host's clock: a number that differs once the machine has rebooted. If it stays when
+    /// only the process restarts, peers can tell from that clock that they have not gone back to a snapshot.
+    pub clock: u64,
     /// How much of a group's log a replica keeps in RAM for members that lag. If no member lags, it
     /// keeps a sixteenth of this. A leader keeps up to eight times this for a member that is
     /// catching up.
     pub tail_bytes: u64,
     /// Groups are asked for checkpoints so as to keep the log at about this size.
     pub log_bytes: u64,
-    /// How long the cluster waits for a server that is down before it gives up on it.
-    pub dead_after: Duration,
 }
 
 impl Config {
@@ -54,15 +55,14 @@ impl Config {
     }
 
     pub fn new(server: ServerId, seed: u64) -> Self {
-        let dead_after = Duration::from_secs(300);
         Self {
             server,
             seed,
             directory: 0,
             volume: 0,
+            clock: seed,
             tail_bytes: 16 << 20,
             log_bytes: 256 << 20,
-            dead_after,
         }
     }
 }

@@ -8,13 +8,15 @@
 //! - **Read leases** (`lease`) let every replica answer searches without asking anyone. In return
 //!   a write is acknowledged only once it is *settled*: applied by every replica that may answer.
 //! - **Notaries** (`witness`, `notaries`, `probation`) notice a server that comes back with an old
-//!   disk. An entry or a vote that some voter lacks counts only once it is notarised.
+//!   disk. An entry or a vote that some voter lacks counts only once it is notarised. A server
+//!   that may have gone back with its memory is treated like one that has restarted (`continuity`).
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
 //! - **Peer latency** (`peer_latency`): a member that is much slower than a majority gets no grants
 //!   and cannot lead.
 
 mod config;
+mod continuity;
 mod disk_waits;
 mod effects;
 mod group;
@@ -36,6 +38,7 @@ mod wire;
 mod witness;
 
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
+pub use continuity::{HeldBack, Pass};
 pub use group::LogTip;
 pub use groups::{FIRST_ENTRY, Groups};
 pub use log::{BadLog, LoggedReplica, Recovery};

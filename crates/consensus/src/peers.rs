@@ -366,6 +366,16 @@ impl Peers {
         }
     }
 
+    pub fn heartbeat_soon(&mut self, server: ServerId) {
+        self.heartbeats_due.insert(server);
+    }
+
+    /// How often a server is sent a heartbeat.
+    pub fn heartbeat_period(&self, server: ServerId) -> Duration {
+        let is_near = self.peers.get(&server).is_some_and(|peer| peer.shares_group);
+        if is_near { TICK } else { TICK * distant_heartbeat_ticks(self.peers.len()).into() }
+    }
+
     pub fn heartbeat_all_soon(&mut self) {
         self.heartbeats_due.extend(self.peers.keys());
     }
@@ -523,6 +533,10 @@ impl Peers {
                 verdict: peer.verdict,
                 hearsay: None,
                 outages: Vec::new(),
+                clock: None,
+                wants_answer: false,
+                digest: None,
+                is_firsthand: false,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };

@@ -14,9 +14,9 @@
 //! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
 //!
-//! A second disk may be old too. The notaries that the log calls absent know nothing of what followed, so
-//! the quorum could then rest on that disk alone. So two of the others must vouch, or one that takes part
-//! itself. And all peers are given a moment, counting from the first reply.
+//! A second disk may be old too, and be that of a witness. So each write quorum needs a **spare**: a second server
+//! that vouches, unless the first has run without a break since it last heard this one take part. If no such
+//! server is silent, none is waited for. And all peers are given a moment, counting from the first reply.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +65,17 @@ impl Jury<'_> {
     }
 }
 
+/// What is known of a witness as it vouches.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Word {
+    /// Its claim about its own disk.
+    pub claim: Claim,
+    /// That claim shows an old disk.
+    pub is_old: bool,
+    /// It knows this server's position from memory, and not from a disk that may be old.
+    pub is_firsthand: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Probation {
     /// If the directory is a copy, the servers that share a group with it. Copies are often restored
@@ -72,7 +83,9 @@ pub(crate) struct Probation {
     partners_of_copy: BTreeSet<ServerId>,
     /// The claim with which each server last vouched, or `None` if its own disk was old.
     vouched: BTreeMap<ServerId, Option<Claim>>,
-    /// The boot in which each did so.
+    /// Those of them that need a spare.
+    secondhand: BTreeSet<ServerId>,
+    /// The boot in which each vouched.
     boots: BTreeMap<ServerId, BootId>,
     /// The incarnations of other servers that the disk had heard of, each with its last boot.
     known: BTreeMap<(ServerId, Incarnation), BootId>,
@@ -87,6 +100,12 @@ impl Probation {
         known: BTreeMap<(ServerId, Incarnation), BootId>,
     ) -> Self {
         Self { partners_of_copy, known, ..Self::default() }
+    }
+
+    /// Forgets who has vouched, since that may have been long ago.
+    pub fn begin_again(&mut self) {
+        *self =
+            Self::new(std::mem::take(&mut self.partners_of_copy), std::mem::take(&mut self.known));
     }
 
     pub fn hear_of_other_incarnation(&mut self) {
@@ -107,8 +126,12 @@ impl Probation {
             .map_or(self.known.contains_key(&(server, life)), |logged| logged == life)
     }
 
-    /// `claim` is the witness's own, and `is_old` says that it shows an old disk.
-    pub fn vouch(&mut self, witness: ServerId, claim: Claim, is_old: bool) {
+    pub fn vouch(&mut self, witness: ServerId, Word { claim, is_old, is_firsthand }: Word) {
+        if is_firsthand {
+            self.secondhand.remove(&witness);
+        } else {
+            self.secondhand.insert(witness);
+        }
         self.vouched.insert(witness, (!is_old).then_some(claim));
         self.boots.insert(witness, claim.boot_id);
     }
@@ -139,46 +162,60 @@ impl Probation {
             && !(jury.is_removed)(server)
     }
 
-    /// The notaries and deputies of which more must vouch, even if the `assumed` ones do.
-    fn lacking(&self, jury: &Jury, assumed: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+    /// The notaries and deputies of which more must vouch, even if the `assumed` ones do. The `doubted` one
+    /// does not count.
+    fn lacking(
+        &self,
+        jury: &Jury,
+        doubted: Option<ServerId>,
+        assumed: impl Fn(ServerId) -> bool,
+    ) -> Vec<ServerId> {
         let lacking_in = |committee: &Committee| {
-            let counts = |id| self.word_of(id, committee).is_some() && !(jury.is_removed)(id);
+            let counts = |id| {
+                Some(id) != doubted
+                    && self.word_of(id, committee).is_some()
+                    && !(jury.is_removed)(id)
+            };
             committee
                 .lacking(|id| counts(id) || assumed(id), |id| jury.required.waived.contains(&id))
         };
         jury.committees.into_iter().flat_map(Committees::both).flat_map(lacking_in).collect()
     }
 
-    /// The notaries that were up when the disk last ran, unless their word so far would stand even if one
-    /// of them had an old disk.
-    fn unconfirmed_notaries(&self, committees: &Committees) -> Vec<ServerId> {
-        let Committees { current, absent, .. } = committees;
-        let present = || current.servers().filter(|notary| !absent.contains(notary));
-        let vouched = || present().filter_map(|notary| self.word_of(notary, current));
-        let is_confirmed = absent.is_empty()
-            || vouched().count() >= 2
-            || vouched().any(|claim| claim.synced > claim.started_at);
-        if is_confirmed { Vec::new() } else { present().collect() }
+    /// The witnesses that need a spare, but only one of any that count alike in every quorum.
+    fn doubted(&self, jury: &Jury) -> impl Iterator<Item = ServerId> {
+        let role = |&id: &ServerId| {
+            let role_in = |of: &Committee| {
+                (
+                    self.word_of(id, of).is_some(),
+                    of.members.contains_key(&id),
+                    of.large_zone.contains(&id),
+                )
+            };
+            Vec::from_iter(jury.committees.into_iter().flat_map(Committees::both).map(role_in))
+        };
+        let counted = self.secondhand.iter().filter(|&&id| !(jury.is_removed)(id));
+        BTreeMap::from_iter(counted.map(|id| (role(id), *id))).into_values()
     }
 
     /// Whether the disk is sure to have all that was notarised, without any word from an operator.
     pub fn is_proven(&self, jury: Jury) -> bool {
         let jury = Jury { required: &RequiredWitnesses::default(), ..jury };
-        jury.committees.is_some() && self.lacking(&jury, |_| false).is_empty()
+        jury.committees.is_some() && self.lacking(&jury, None, |_| false).is_empty()
     }
 
     fn waits_for_all(&self, jury: &Jury) -> bool {
         jury.has_only_vote
             || self.is_forgotten(jury)
             || jury.committees.is_none()
-            || !self.lacking(jury, |server| self.is_silent(server, jury)).is_empty()
+            || !self.lacking(jury, None, |server| self.is_silent(server, jury)).is_empty()
     }
 
     /// The servers of which some or all must still vouch for the disk, with no time-out.
     pub fn awaited(&self, jury: &Jury) -> BTreeSet<ServerId> {
         let mut needed = &self.partners_of_copy | &jury.required.servers;
-        needed.extend(self.lacking(jury, |_| false));
-        needed.extend(jury.committees.into_iter().flat_map(|all| self.unconfirmed_notaries(all)));
+        needed.extend(self.lacking(jury, None, |_| false));
+        needed.extend(self.doubted(jury).flat_map(|id| self.lacking(jury, Some(id), |_| false)));
         if self.waits_for_all(jury) {
             needed.extend(jury.peers.listed());
         }

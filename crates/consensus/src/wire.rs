@@ -7,10 +7,12 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::Since;
+use trellis_types::format::{FormatVersion, Since};
 
 use crate::GroupId;
+use crate::continuity::Pass;
 use crate::lease::{Grant, LeaseReport, Stamp};
+use crate::log::Digest;
 use crate::membership::{GroupMember, MemberId};
 use crate::notaries::Receipt;
 use crate::output::Snapshot;
@@ -28,9 +30,14 @@ pub(crate) const PACKET_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) claim: Claim,
-    pub(crate) heartbeat: Option<ServerHeartbeat>,
+    pub(crate) heartbeat: Option<Box<ServerHeartbeat>>,
     pub(crate) notes: Notes,
     pub(crate) envelopes: Vec<GroupEnvelope>,
+    #[serde(with = "Since::<9>")]
+    pub(crate) pass: Option<Pass>,
+    /// The hash of the batch at the claim's position.
+    #[serde(with = "Since::<9>")]
+    pub(crate) hash: Option<u32>,
 }
 
 /// What passes between a server and its notary. Each of two servers may be the other's.
@@ -42,13 +49,19 @@ pub(crate) struct Notes {
 }
 
 impl Packet {
-    pub(crate) fn of(claim: Claim, envelopes: Vec<GroupEnvelope>) -> Self {
-        Self { claim, heartbeat: None, notes: Notes::default(), envelopes }
-    }
-
     /// Whether this keeps leaders and leases alive, and so should go ahead of any data that is queued.
     pub fn is_urgent(&self) -> bool {
         self.has_urgent_part() && !self.envelopes.iter().any(GroupEnvelope::is_append)
+    }
+
+    /// This cannot be encoded in any older format.
+    pub fn format(&self) -> FormatVersion {
+        if self.pass.is_some() { FormatVersion::EVIDENCE } else { FormatVersion::PAYLOADS }
+    }
+
+    /// Whether this has nothing for a group or a notary.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.envelopes.is_empty() && !self.notes.wants_receipt && self.notes.receipt.is_none()
     }
 
     /// Notes count, since an election may be waiting for them.
@@ -61,20 +74,28 @@ impl Packet {
 
     /// Splits the packet so that no part is large, and so that no entries go with what is urgent.
     pub(crate) fn split(mut self, mut emit: impl FnMut(Self)) {
-        let claim = self.claim;
+        let Self { claim, pass, hash, .. } = self;
+        let part = |envelopes| Self {
+            claim,
+            heartbeat: None,
+            notes: Notes::default(),
+            envelopes,
+            pass,
+            hash,
+        };
         let is_mixed = self.has_urgent_part();
         let data = self.envelopes.extract_if(.., |envelope| !is_mixed || envelope.is_append());
         let (mut envelopes, mut bytes) = (Vec::new(), 0);
         for envelope in data {
             if bytes >= PACKET_BYTES {
-                emit(Self::of(claim, std::mem::take(&mut envelopes)));
+                emit(part(std::mem::take(&mut envelopes)));
                 bytes = 0;
             }
             bytes += envelope.bytes();
             envelopes.push(envelope);
         }
         if !envelopes.is_empty() {
-            emit(Self::of(claim, envelopes));
+            emit(part(envelopes));
         }
         if is_mixed {
             emit(self);
@@ -108,6 +129,18 @@ pub(crate) struct ServerHeartbeat {
     /// The servers that are down, each with for how many ticks. See [`crate::outages`].
     #[serde(with = "Since::<8>")]
     pub outages: Vec<(ServerId, u32)>,
+    /// Names the clock of `sent`. See [`Config::clock`](crate::Config::clock).
+    #[serde(with = "Since::<9>")]
+    pub clock: Option<u64>,
+    /// Asks for a heartbeat in return at once.
+    #[serde(with = "Since::<9>")]
+    pub wants_answer: bool,
+    /// What the sender remembers of the addressee's log.
+    #[serde(with = "Since::<9>")]
+    pub digest: Option<Digest>,
+    /// The sender has heard the addressee take part since its own start, so its verdict rests on no old disk.
+    #[serde(with = "Since::<9>")]
+    pub is_firsthand: bool,
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat

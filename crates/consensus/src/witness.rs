@@ -13,7 +13,7 @@ use trellis_types::ServerId;
 use trellis_types::format::Since;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::log::Doubt;
+use crate::log::{Digest, Doubt, LogRecord};
 
 /// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
 /// that were replaced long ago.
@@ -26,7 +26,7 @@ const INCARNATIONS_REMEMBERED: usize = 64;
 )]
 pub struct Incarnation(pub u64);
 
-/// Names one execution of a server, from its start to its end or the end of its incarnation.
+/// Names one execution of a server, from its start until it ends, wakes or begins a new incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct BootId(pub u64);
 
@@ -84,6 +84,10 @@ pub(crate) struct DiskVerdict {
 pub(crate) struct Witness {
     claims: BTreeMap<ServerId, Vec<Claim>>,
     unsaved: BTreeSet<ServerId>,
+    digests: BTreeMap<ServerId, Digest>,
+    unsaved_digests: BTreeSet<ServerId>,
+    /// The incarnation in which each peer was last heard taking part during this boot.
+    heard_running: BTreeMap<ServerId, Incarnation>,
 }
 
 impl Witness {
@@ -157,16 +161,55 @@ impl Witness {
         self.claims.insert(server, incarnations);
     }
 
+    /// Notes the claim of a server that has not gone back with its memory.
+    pub fn note_heard(&mut self, server: ServerId, claim: Claim) {
+        if claim.synced > claim.started_at {
+            self.heard_running.insert(server, claim.incarnation);
+        }
+    }
+
+    pub fn has_heard_run(&self, server: ServerId, incarnation: Incarnation) -> bool {
+        self.heard_running.get(&server) == Some(&incarnation)
+    }
+
+    pub fn begin_boot(&mut self) {
+        self.heard_running.clear();
+    }
+
+    /// Remembers what a server's log has. The server must have seen the digest that this replaces.
+    pub fn note_digest(&mut self, server: ServerId, digest: Digest) {
+        let is_known = |known: &Digest| {
+            known.incarnation == digest.incarnation && known.position >= digest.position
+        };
+        if !self.digests.get(&server).is_some_and(is_known) {
+            self.digests.insert(server, digest);
+            self.unsaved_digests.insert(server);
+        }
+    }
+
+    pub fn digest_of(&self, server: ServerId) -> Option<Digest> {
+        self.digests.get(&server).copied()
+    }
+
+    pub fn restore_digest(&mut self, server: ServerId, digest: Digest) {
+        self.digests.insert(server, digest);
+    }
+
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
         self.claims.keys().copied()
     }
 
     pub fn mark_all_unsaved(&mut self) {
         self.unsaved.extend(self.claims.keys());
+        self.unsaved_digests.extend(self.digests.keys());
     }
 
-    pub fn take_unsaved(&mut self) -> impl Iterator<Item = (ServerId, Vec<Claim>)> {
-        let servers = std::mem::take(&mut self.unsaved);
-        servers.into_iter().map(|server| (server, self.claims[&server].clone()))
+    pub fn take_unsaved(&mut self) -> impl Iterator<Item = LogRecord> {
+        let claims = std::mem::take(&mut self.unsaved).into_iter();
+        let digests = std::mem::take(&mut self.unsaved_digests).into_iter();
+        let claim =
+            |server| LogRecord::Witnessed { server, incarnations: self.claims[&server].clone() };
+        let digest = |server| LogRecord::Digest { server, digest: self.digests[&server] };
+        claims.map(claim).chain(digests.map(digest))
     }
 }

@@ -18,6 +18,8 @@ pub struct Config {
     pub volume_in_format_8: Option<u64>,
     /// How far the log has been notarised, kept apart from the data.
     pub marker: Arc<Marker>,
+    /// The identity of the host's clock. It must change when the clock starts again, and should not otherwise.
+    pub clock: u64,
     /// What the metadata is to record. It is not in `server`, which older builds must be able to read.
     pub certificate: Option<Arc<[u8]>>,
     /// Whether two servers on different hosts have one private key. Only the host can read certificates.
@@ -90,6 +92,7 @@ impl Config {
             volume: 0,
             volume_in_format_8: None,
             marker: Arc::default(),
+            clock: 0,
             certificate: None,
             share_a_key: |_, _| false,
             join: Vec::new(),

@@ -244,9 +244,9 @@ fn open_log(
         seed,
         directory,
         volume,
+        clock: config.clock,
         log_bytes,
         tail_bytes,
-        dead_after: config.rebuild_after,
     };
     Ok((log, Groups::new(consensus, recovery, now).map_err(bad_log)?))
 }

@@ -12,11 +12,11 @@ use trellis_cluster::{
     ClusterId, CommandOutcome, Endpoint, HistoryMark, Metadata, MetadataCommand, ProposalTicket,
     ServerMetadata,
 };
-use trellis_consensus::{Incarnation, LogTip, Packet};
+use trellis_consensus::{Incarnation, LogTip, Packet, Pass};
 use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, PartitionSummary, ReplicaFigures};
 use trellis_store::BlobId;
-use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::format::{self, Format, FormatVersion, Since};
 use trellis_types::{
     CellId, ClockReading, CollectionId, Grantors, LayoutVersion, PartitionId, ServerId,
 };
@@ -138,11 +138,25 @@ pub enum Message {
     PeerCheckpoint(PeerCheckpointMessage),
     Growth(GrowthMessage),
     Usage(Usage),
-    StatusPoll { round: u64 },
-    Summary { round: u64, summary: ServerSummary },
+    StatusPoll {
+        round: u64,
+    },
+    Summary {
+        round: u64,
+        summary: ServerSummary,
+    },
     Summaries(SummaryMessage),
     Refounding(RefoundingMessage),
     History(HistoryMessage),
+    /// From format 9 on, this carries the messages that may change something.
+    WithPass(Pass, Change),
+}
+
+/// A message that would do harm if it came from a server that has gone back to a snapshot of its memory.
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Replica(trellis_replica::ReplicaPacket),
+    Propose(ProposalTicket, MetadataCommand),
 }
 
 impl Format for Message {
@@ -371,6 +385,12 @@ pub struct Condition {
     pub is_admitted: bool,
     /// The disk counts as full, but the log still has room for deletes.
     pub takes_deletes: bool,
+    /// The draining servers that it does not need as notaries.
+    #[serde(with = "Since::<9>")]
+    pub spared_leavers: Vec<ServerId>,
+    /// If the disk is full: the newest server in the last metadata that it could save.
+    #[serde(with = "Since::<9>")]
+    pub last_saved_server: Option<ServerId>,
 }
 
 /// A server's answer to a status poll.

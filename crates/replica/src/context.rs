@@ -127,6 +127,10 @@ impl WriteContext {
         self.next_number
     }
 
+    pub fn skip_numbers(&mut self, count: u64) {
+        self.next_number += count;
+    }
+
     pub fn output(&mut self, output: Output) {
         self.outputs.push(output);
     }

@@ -122,18 +122,19 @@ fn start(
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
     let volume = trellis_store::VolumeIdentity::of(data_dir, &disk)?;
+    let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let node_config = trellis_node::Config {
         gate: gate.clone(),
         marker: config.marker(data_dir),
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),
+        clock: clock::identity(seed),
         certificate: transport.certificate(),
         share_a_key: revocation::share_a_key,
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();
     memory::tune_for(server.memory_bytes, server.threads);
-    let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
     // are applied, and mimalloc returns freed memory to the thread that allocated it. If that
     // thread lived on and allocated no more, the memory would never be reused.

@@ -49,7 +49,6 @@ fn main() -> ExitCode {
 
     let failures = failures.into_inner();
     let total = |field: fn(&RunSummary) -> u64| passed.iter().map(field).sum::<u64>();
-    println!("{} seeds passed and {failures} failed in {:.0?}", passed.len(), start.elapsed());
     println!(
         "{} simulated seconds, {} events, {} faults, {} generations",
         total(|run| run.simulated.as_secs()),
@@ -96,12 +95,13 @@ fn main() -> ExitCode {
     println!(
         "disks: {} volumes were rolled back, {} of them with every witness down, {} to the \
          cluster's growth and {} into a split; {} failed to mount; \
-         {} writes to blobs and {} to logs were lost",
+         {} machines went back with their memory; {} writes to blobs and {} to logs were lost",
         total(|run| run.losses.rollbacks),
         total(|run| run.losses.unwitnessed_rollbacks),
         total(|run| run.losses.early_rollbacks),
         total(|run| run.losses.rollbacks_into_splits),
         total(|run| run.losses.unmounted_volumes),
+        total(|run| run.losses.reverted_memories),
         total(|run| run.losses.blob_writes),
         total(|run| run.losses.log_writes),
     );
@@ -114,5 +114,6 @@ fn main() -> ExitCode {
     let hash = |run: &RunSummary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);
     let digest = passed.iter().map(hash).fold(0, u64::wrapping_add);
     println!("digest of the passing seeds' traces: {digest:016x}");
+    println!("{} seeds passed and {failures} failed in {:.0?}", passed.len(), start.elapsed());
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

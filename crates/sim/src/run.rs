@@ -53,16 +53,40 @@ pub struct RunSummary {
 
 /// Runs one seed. The same seed always gives the same result.
 pub fn run(seed: u64) -> Result<RunSummary, Breach> {
-    let mut world = World::new(seed);
-    world.workload.has_payloads = seed % 3 == 1;
-    world.scenario.has_alias = matches!(seed % 12, 1 | 2 | 3 | 5);
-    run_world(world)
+    let new_world = || {
+        let mut world = World::new(seed);
+        world.workload.has_payloads = seed % 3 == 1;
+        world.scenario.has_alias = matches!(seed % 12, 1 | 2 | 3 | 5);
+        world
+    };
+    let world = new_world();
+    // That is safe from format 9 on, which a run with upgrades reaches only in the end.
+    let goes_back = seed % 29 >= 19 && !world.scenario.upgrades;
+    run_beside(world, goes_back.then(new_world))
 }
 
-pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
+#[cfg(test)]
+pub(crate) fn run_world(world: World) -> Result<RunSummary, Breach> {
+    run_beside(world, None)
+}
+
+/// If there is a `twin` of the world, one machine goes back with its memory to a snapshot that is taken from it.
+fn run_beside(mut world: World, twin: Option<World>) -> Result<RunSummary, Breach> {
     tracing::info!("{:?}", world.scenario);
     let mut nemesis = Nemesis::default();
-    let played = without_panic(&mut world, |world| play(world, &mut nemesis));
+    let played = without_panic(&mut world, |world| {
+        begin(world, &mut nemesis)?;
+        if let Some(mut twin) = twin {
+            nemesis.approach_snapshot(world)?;
+            let mut twins_nemesis = Nemesis::default();
+            tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), || {
+                begin(&mut twin, &mut twins_nemesis)?;
+                twins_nemesis.approach_snapshot(&mut twin)
+            })?;
+            nemesis.go_back_with_memory(world, twin)?;
+        }
+        play(world, &mut nemesis)
+    });
     // Safety is checked first, because a wrong answer is the graver breach, and often the cause of
     // whatever stopped the run.
     let lasting = world.workload.collection;
@@ -97,7 +121,8 @@ fn without_panic<T>(
     })
 }
 
-fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
+/// Forms the cluster, and starts its clients.
+fn begin(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     if world.scenario.grows_from_one {
         nemesis.grow_and_roll_back(world)?;
     } else {
@@ -115,6 +140,10 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     if !world.workload.is_running {
         world.start_clients();
     }
+    Ok(())
+}
+
+fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     if world.scenario.unwitnessed_rollback {
         world.owner.is_active = true;
         nemesis.roll_back_unwitnessed(world)?;

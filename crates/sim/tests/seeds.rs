@@ -26,6 +26,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(losses().any(|run| run.early_rollbacks > 0));
     assert!(losses().any(|run| run.rollbacks_into_splits > 0));
     assert!(losses().any(|run| run.unmounted_volumes > 0));
+    assert!(losses().any(|run| run.reverted_memories > 0));
     assert!(losses().any(|run| run.blob_writes > 0));
     let life_cycles = || runs.iter().map(|run| run.life_cycles);
     assert!(life_cycles().any(|run| run.creates > 1 && run.imports > 0 && run.drops > 1));

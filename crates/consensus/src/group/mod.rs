@@ -25,7 +25,6 @@ use std::sync::Arc;
 
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
-use trellis_types::format::FormatVersion;
 use trellis_types::{Grantors, Moment, ServerId};
 
 use self::checkpoints::SavedCheckpoint;
@@ -60,8 +59,6 @@ pub(crate) struct Group {
     id: GroupId,
     me: MemberId,
     boot_id: BootId,
-    /// The format that the cluster had finalized at the last tick.
-    pub format: FormatVersion,
     node: RawNode<LogTail>,
     /// The membership as of the last applied entry.
     membership: Membership,
@@ -157,7 +154,6 @@ impl Group {
             id,
             me: durable.member,
             boot_id,
-            format: FormatVersion::FLOOR,
             membership: durable.checkpoint.membership.clone(),
             terms: durable.checkpoint.terms_so_far(),
             desired: None,
@@ -204,6 +200,18 @@ impl Group {
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
         group
+    }
+
+    /// Forgets what a restart would have: its role, its leases, and the votes and replies that are under way.
+    pub fn wake(&mut self, boot_id: BootId, now: Moment, effects: &mut Effects) {
+        self.boot_id = boot_id;
+        self.step_down();
+        self.track_leadership(effects);
+        self.leases = Leases::after_restart(self.me, self.applied(), self.last_index(), now);
+        self.is_lease_steady = false;
+        self.publish_lease(Moment::ZERO, effects);
+        (self.held, self.ballots, self.notarising, self.owed) = Default::default();
+        self.expect_leader_soon();
     }
 
     /// Tells the host that this replica has been removed.
@@ -275,23 +283,12 @@ impl Group {
         if self.revise_grantors(now) || until != self.published_lease {
             self.publish_lease(until, effects);
         }
-        // With two voters, the grantors depend on the log too.
-        self.is_lease_steady =
-            self.membership.voters().count() > 2 && !self.leases.awaits_entries();
+        self.is_lease_steady = !self.leases.awaits_entries();
     }
 
     /// Returns whether they have changed, and so must be published.
     fn revise_grantors(&mut self, now: Moment) -> bool {
-        // Two voters settle nothing without each other, and change no membership unless both have
-        // logged that. So neither can be left behind, whatever the clocks do.
-        let is_indispensable = self.membership.voters().count() <= 2
-            && self.membership.is_voter(self.me)
-            && !self.membership.is_joint()
-            && !self.has_unapplied_membership();
-        let grantors = match is_indispensable {
-            true => Grantors::default(),
-            false => self.leases.grantors(&self.membership, now),
-        };
+        let grantors = self.leases.grantors(&self.membership, now);
         let is_new = grantors != *self.grantors;
         if is_new {
             self.grantors = Arc::new(grantors);

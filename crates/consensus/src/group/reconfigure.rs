@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use raft::StateRole;
 use trellis_types::ServerId;
-use trellis_types::format::{self, FormatVersion};
+use trellis_types::format;
 use trellis_types::timing::{LINGER_TICKS, TICKS_PER_SECOND};
 
 use super::leader::Leadership;
@@ -220,9 +220,7 @@ impl Group {
 
     fn propose_change(&mut self, change: Change) {
         let mut next = self.membership.after(change.clone());
-        if self.format >= FormatVersion::PRECONDITIONS {
-            next.note_removals(&self.membership);
-        }
+        next.note_removals(&self.membership);
         let data = format::encode(&next).into();
         let entry = LogEntry { term: 0, is_membership: true, data };
         // If the group is busy, the next tick tries again.

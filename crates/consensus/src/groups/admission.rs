@@ -2,18 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use trellis_types::timing::TICK;
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Groups;
 use crate::group::{Group, MAX_HELD_MESSAGES};
-use crate::log::LogRecord;
-use crate::notaries::{Candidates, Notaries, Receipt};
+use crate::log::{Digest, LogRecord};
+use crate::notaries::{Candidates, Committees, Notaries, Receipt};
 use crate::output::Removal;
-use crate::probation::{Jury, Probation, RequiredWitnesses};
+use crate::probation::{Jury, Probation, RequiredWitnesses, Word};
 use crate::wire::Packet;
-use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
+use crate::witness::{Claim, DiskVerdict, Incarnation};
 
 pub(super) enum Admission {
     /// A new incarnation, which sends nothing until this batch, its first, is synced.
@@ -53,6 +52,20 @@ impl Groups {
     /// The servers that a restart would ask about this one's disk.
     pub fn notaries(&self) -> BTreeSet<ServerId> {
         self.notaries.committees().map(|committees| committees.servers()).unwrap_or_default()
+    }
+
+    /// The draining servers whose removal would leave this one a quorum with which to replace its notaries.
+    pub fn spared_leavers(&self) -> Vec<ServerId> {
+        let RequiredWitnesses { draining, waived, .. } = &self.required;
+        let stays = |id| self.peers.is_up(id) && !draining.contains(&id) && !(self.is_removed)(id);
+        let committees = self.notaries.committees().into_iter().flat_map(Committees::both);
+        let short = Vec::from_iter(
+            committees.filter(|one| !draining.is_empty() && !one.may_retire(stays, waived)),
+        );
+        let is_spared = |id: &ServerId| {
+            waived.contains(id) || short.iter().all(|one| one.incarnation_of(*id).is_none())
+        };
+        draining.iter().copied().filter(is_spared).collect()
     }
 
     /// Whether too few of its notaries and deputies are up for a write that a replica misses.
@@ -95,7 +108,7 @@ impl Groups {
 
     /// Acts on all that a packet says about disks. Returns `false` if its sender's is old.
     pub(super) fn judge_disks(&mut self, from: ServerId, packet: &Packet) -> bool {
-        let Packet { claim, heartbeat, notes, .. } = packet;
+        let Packet { claim, heartbeat, pass, .. } = packet;
         let verdict = self.witness.judge(from, *claim);
         self.peers.set_verdict(from, verdict);
         let hearsay = heartbeat.as_ref().and_then(|beat| beat.hearsay.as_deref());
@@ -108,8 +121,23 @@ impl Groups {
         }
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
-        if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
-            self.handle_verdict(from, *claim, verdict.lacks.is_some(), own);
+        if let Some(beat) = heartbeat
+            && let Some((digest, own)) = beat.digest.zip(beat.verdict)
+            && own.boot_id == self.boot_id
+        {
+            self.handle_digest(from, digest);
+        }
+        // Until the sender trusts this boot's clock, it may have gone back and not know it yet.
+        let may_vouch = verdict.lacks.is_some()
+            || pass.is_none_or(|pass| pass.reading.is_some_and(|it| it.boot_id == self.boot_id));
+        if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict)
+            && (may_vouch || own.lacks.is_some())
+        {
+            // Format 8 cannot say that, so there it is enough that the witness takes part.
+            let is_firsthand = heartbeat.as_ref().is_some_and(|beat| beat.is_firsthand)
+                || pass.is_none() && claim.synced > claim.started_at;
+            let word = Word { claim: *claim, is_old: verdict.lacks.is_some(), is_firsthand };
+            self.handle_verdict(from, word, own);
         }
         if verdict.lacks.is_some() {
             return false;
@@ -119,6 +147,17 @@ impl Groups {
             && server != self.config.server
         {
             self.witness.overhear(server, claim);
+        }
+        true
+    }
+
+    /// Does a notary's part with a packet whose sender has not gone back.
+    pub(super) fn handle_notes(&mut self, from: ServerId, packet: &Packet) {
+        let Packet { claim, notes, hash, .. } = *packet;
+        self.witness.note_heard(from, claim);
+        if let Some(hash) = hash {
+            let digest = Digest { incarnation: claim.incarnation, position: claim.synced, hash };
+            self.witness.note_digest(from, digest);
         }
         let receipt = Receipt { boot_id: claim.boot_id, position: claim.synced };
         if notes.wants_receipt
@@ -130,17 +169,21 @@ impl Groups {
         if let Some(receipt) = notes.receipt.filter(|receipt| receipt.boot_id == self.boot_id) {
             self.notaries.handle_receipt(from, receipt.position);
         }
-        true
     }
 
-    /// `claim` is that of the witness, and `is_old` says that its own disk is old.
-    fn handle_verdict(
-        &mut self,
-        witness: ServerId,
-        claim: Claim,
-        is_old: bool,
-        verdict: DiskVerdict,
-    ) {
+    /// As with a verdict, a witness is no longer believed about the time before the notaries vouched.
+    fn handle_digest(&mut self, witness: ServerId, digest: Digest) {
+        let is_waiting = matches!(self.admission, Admission::Restarted(_));
+        if digest.incarnation == self.incarnation
+            && (is_waiting || digest.position > self.started_at)
+            && self.effects.log.digests.contradict(digest)
+        {
+            tracing::warn!(%witness, "this server's disk is old: its replicas will be rebuilt");
+            self.begin_new_incarnation();
+        }
+    }
+
+    fn handle_verdict(&mut self, witness: ServerId, word: Word, verdict: DiskVerdict) {
         if verdict.boot_id != self.boot_id {
             return;
         }
@@ -154,7 +197,7 @@ impl Groups {
             self.begin_new_incarnation();
         } else if let (Admission::Restarted(probation), None) = (&mut self.admission, verdict.lacks)
         {
-            probation.vouch(witness, claim, is_old);
+            probation.vouch(witness, word);
             self.admit_if_vouched_for();
         }
     }
@@ -210,12 +253,9 @@ impl Groups {
         self.retired.clear();
         self.notaries = Notaries::default();
         self.doubt = None;
-        self.effects.discard_unsent();
-        self.boot_id = BootId::new(self.boot_id.0, self.config.volume);
+        self.begin_new_boot();
         self.incarnation = Incarnation(self.boot_id.draw("life"));
         self.admission = Admission::New(self.effects.log.await_witness());
-        self.roles_stale = true;
-        self.peers.heartbeat_all_soon();
     }
 
     pub(super) fn revise_notaries(&mut self, is_leaving: bool) {
@@ -227,10 +267,8 @@ impl Groups {
             partners: voters.map(|voter| voter.server).collect(),
             required,
             is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
-            dead_ticks: config.dead_after.div_duration_f32(TICK) as u32,
             outages,
             is_leaving,
-            format: self.format,
         };
         self.notaries.revise(&candidates, &mut self.effects.log);
         self.notaries.advance(&mut self.effects.log);

@@ -20,11 +20,19 @@ use crate::witness::BootId;
 const KEPT_OUTPUTS: usize = 256;
 
 impl Groups {
-    pub fn handle_packet(&mut self, from: ServerId, packet: Packet, now: Moment) {
-        if from == self.config.server || !self.judge_disks(from, &packet) {
+    pub fn handle_packet(&mut self, from: ServerId, mut packet: Packet, now: Moment) {
+        if from == self.config.server {
             return;
         }
-        if let Some(heartbeat) = packet.heartbeat {
+        self.continuity.read_own_clock(now);
+        if let Some(heartbeat) = &packet.heartbeat {
+            self.follow_clock(from, heartbeat, now);
+        }
+        let stale_pass = packet.pass.filter(|&pass| !self.check_pass(from, pass));
+        if self.continuity.must_wake || !self.judge_disks(from, &packet) {
+            return;
+        }
+        if let Some(heartbeat) = packet.heartbeat.take() {
             let received = Stamp { boot_id: self.boot_id, at: now };
             if self.peers.shows_clock_stopped(from, &heartbeat, now, self.effects.clock_stopped_at)
             {
@@ -33,11 +41,28 @@ impl Groups {
                 self.groups.values_mut().for_each(Group::replace_lease);
             }
             let was_up = self.peers.is_up(from);
-            self.peers.handle_heartbeat(from, packet.claim.incarnation, heartbeat, received);
+            self.peers.handle_heartbeat(from, packet.claim.incarnation, *heartbeat, received);
             if !was_up && self.peers.is_up(from) && self.is_admitted() {
                 self.revise_notaries(false);
             }
         }
+        while let Some(earlier) = self.held_packets.release(from, &self.continuity) {
+            self.act_on(from, earlier, now);
+        }
+        if stale_pass.is_some() {
+            if packet.is_empty() {
+                return;
+            }
+            self.continuity.asked.insert(from);
+        }
+        let stale = stale_pass.map(|pass| (pass, now));
+        if let Some(packet) = self.held_packets.screen(from, packet, stale) {
+            self.act_on(from, packet, now);
+        }
+    }
+
+    fn act_on(&mut self, from: ServerId, packet: Packet, now: Moment) {
+        self.handle_notes(from, &packet);
         if self.is_admitted() {
             for envelope in packet.envelopes.into_iter().filter(|e| e.from.server == from) {
                 self.deliver(packet.claim.boot_id, envelope, now);
@@ -137,7 +162,8 @@ impl Groups {
 
     /// Does nothing before [`next_tick`](Self::next_tick). Missed ticks are not made up for.
     pub fn handle_tick(&mut self, now: Moment) {
-        if now < self.next_tick {
+        self.continuity.read_own_clock(now);
+        if now < self.next_tick || self.continuity.must_wake {
             return;
         }
         self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
@@ -147,6 +173,7 @@ impl Groups {
         let members = self.groups.values().flat_map(|group| group.membership().ids());
         let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
         self.peers.tick(self.ticks, &neighbours);
+        self.continuity.tick(|server| self.peers.is_up(server));
         self.peers.judge_steadiness(now);
         self.outages.tick(self.ticks == 1, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.
@@ -186,7 +213,6 @@ impl Groups {
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
         let senders = self.groups.values().filter(|group| group.is_sending()).count();
         for group in self.groups.values_mut() {
-            group.format = self.format;
             group.tick_windows(senders);
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
@@ -229,6 +255,7 @@ impl Groups {
             // start, which is still in the cache.
             self.effects.outputs.shrink_to(KEPT_OUTPUTS);
             self.effects.outputs.clear();
+            self.continuity.read_own_clock(now);
             if self.is_admitted() {
                 self.notaries.advance(&mut self.effects.log);
             }
@@ -238,6 +265,10 @@ impl Groups {
                 self.advance_groups(now);
             }
             self.seal_batch(now);
+            if self.continuity.must_wake {
+                self.wake(now);
+                self.advance_groups(now);
+            }
             self.send_packets(now);
         }
         self.effects.outputs.pop_front()
@@ -288,8 +319,8 @@ impl Groups {
     }
 
     fn save_witness(&mut self) {
-        for (server, incarnations) in self.witness.take_unsaved() {
-            self.effects.log.push(LogRecord::Witnessed { server, incarnations });
+        for record in self.witness.take_unsaved() {
+            self.effects.log.push(record);
         }
     }
 
@@ -336,7 +367,12 @@ impl Groups {
         }
         let (claim, boot_id) = (self.claim(), self.boot_id);
         let disk_wait = self.disk_wait(now);
+        let asked = std::mem::take(&mut self.continuity.asked);
+        asked.iter().for_each(|&server| self.peers.heartbeat_soon(server));
         let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
+        if !heartbeats.is_empty() {
+            self.continuity.note_heartbeats(now);
+        }
         if !heartbeats.is_empty()
             && let Some(hearsay) = self.hearsay(now)
         {
@@ -346,8 +382,15 @@ impl Groups {
             let other =
                 beat.verdict.and_then(|on| self.witness.first_known_instead(to, on.boot_id));
             beat.hearsay = other.map(|claim| Box::new((to, claim))).or(beat.hearsay.take());
-            if self.format >= FormatVersion::PRECONDITIONS {
-                beat.outages = self.outages.report();
+            beat.outages = self.outages.report();
+            if self.format >= FormatVersion::EVIDENCE {
+                beat.clock = Some(self.config.clock);
+                beat.wants_answer = asked.contains(&to);
+                beat.is_firsthand = self
+                    .peers
+                    .status(to)
+                    .is_some_and(|peer| self.witness.has_heard_run(to, peer.incarnation));
+                beat.digest = self.witness.digest_of(to);
             }
         }
         if matches!(self.admission, Admission::Left) {
@@ -361,8 +404,10 @@ impl Groups {
         }
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
             let (heartbeat, notes) =
-                (heartbeats.remove(&to), notes.remove(&to).unwrap_or_default());
-            let packet = Packet { claim, heartbeat, notes, envelopes };
+                (heartbeats.remove(&to).map(Box::new), notes.remove(&to).unwrap_or_default());
+            let pass = self.pass_for(to);
+            let hash = pass.and_then(|_| self.effects.log.digests.hash_at(claim.synced));
+            let packet = Packet { claim, heartbeat, notes, envelopes, pass, hash };
             packet.split(|packet| self.effects.emit(Output::Send { to, packet }));
         }
     }

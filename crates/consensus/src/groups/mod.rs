@@ -3,6 +3,7 @@
 mod admission;
 mod events;
 mod marker;
+mod waking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use trellis_types::{ClockReading, Moment, ServerId};
 use self::admission::Admission;
 use crate::GroupId;
 use crate::config::Config;
+use crate::continuity::{Continuity, HeldBack};
 use crate::effects::Effects;
 use crate::group::{Group, LogTip};
 use crate::log::{BadLog, Doubt, LogRecord, Recovery};
@@ -26,6 +28,7 @@ use crate::output::{
 };
 use crate::peers::{PeerStatus, Peers};
 use crate::probation::{Probation, RequiredWitnesses};
+use crate::wire::Packet;
 use crate::witness::{BootId, Incarnation, Witness};
 
 /// The index of the entry with which a group's first leader begins.
@@ -52,6 +55,8 @@ pub struct Groups {
     /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
+    continuity: Continuity,
+    held_packets: HeldBack<Packet>,
     outages: Outages,
     effects: Effects,
     /// This server's receipts as a notary, each with the batch that must be synced first.
@@ -109,6 +114,8 @@ impl Groups {
             groups,
             retired,
             peers,
+            continuity: Continuity::default(),
+            held_packets: HeldBack::default(),
             outages: Outages::default(),
             effects: Effects::new(log),
             owed_receipts: VecDeque::new(),
@@ -563,7 +570,7 @@ impl Groups {
         self.incarnation
     }
 
-    /// Names the clock by which this server's grants end.
+    /// Names the clock by which this server's grants end. It changes if the server may have gone back to a snapshot.
     pub fn boot_id(&self) -> u64 {
         self.boot_id.0
     }

@@ -4,11 +4,13 @@
 //! except the entries, by logging it again. Older batches are then needed only for entries that no
 //! checkpoint covers yet. Entries that no checkpoint can cover are logged again when they get old.
 
+mod digests;
 mod former;
 mod recovery;
 mod remains;
 mod writer;
 
+pub(crate) use digests::Digest;
 pub(crate) use former::Doubt;
 use former::WitnessList;
 pub(crate) use recovery::RecoveredGroup;
@@ -33,7 +35,7 @@ struct RecordBatch {
     /// batches.
     incarnation: Incarnation,
     /// The log's position, which witnesses remember: one more than the number of the last batch
-    /// that held anything but `Witnessed` records. See also `LogBatcher::is_position_frozen`
+    /// that held anything but records about peers. See also `LogBatcher::is_position_frozen`
     /// and `LogBatcher::leap`.
     position: u64,
     records: Vec<LogRecord>,
@@ -79,6 +81,16 @@ pub(crate) enum LogRecord {
     Doubt(#[serde(with = "Since::<4>")] Option<Doubt>),
     /// This replaces the servers that a restart must ask.
     Notaries(#[serde(with = "Since::<7>")] Committees),
+    /// What a peer's log has at the position that it last claimed. It is written from format 9 on.
+    Digest { server: ServerId, digest: Digest },
+}
+
+impl LogRecord {
+    /// Such records do not advance the position. If they did, each would give the peers a new claim to
+    /// save, and idle servers would never stop writing.
+    fn is_about_a_peer(&self) -> bool {
+        matches!(self, Self::Witnessed { .. } | Self::Digest { .. })
+    }
 }
 
 /// Raft's durable variables. The commit index is saved only along with something else.
@@ -102,14 +114,15 @@ pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
     trellis_types::format::encode(&batch)
 }
 
-/// Returns the batch with the record that formats 4 to 6 had for these witnesses.
+/// Returns a batch to follow this one, with the record that formats 4 to 6 had for these witnesses.
 #[cfg(test)]
 pub(crate) fn add_former_witnesses(
     record: &[u8],
     confirmed: std::collections::BTreeMap<ServerId, Incarnation>,
 ) -> Vec<u8> {
     let mut batch: RecordBatch = trellis_types::format::decode(record).unwrap();
-    batch.records.push(LogRecord::Witnesses(WitnessList { confirmed, ..Default::default() }));
+    batch.number += 1;
+    batch.records = vec![LogRecord::Witnesses(WitnessList { confirmed, ..Default::default() })];
     trellis_types::format::encode(&batch)
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Unreadable};
 
+use super::digests::Digests;
 use super::{BatchOpening, Doubt, HardState, LogBatcher, LogRecord, RecordBatch};
 use crate::GroupId;
 use crate::membership::{MemberId, Membership};
@@ -35,6 +36,7 @@ pub struct Recovery {
     first_batch: u64,
     batch_bytes: Vec<u32>,
     position: u64,
+    digests: Digests,
     pub(crate) groups: BTreeMap<GroupId, Fragments>,
     pub(crate) retired: BTreeMap<GroupId, u32>,
     pub(crate) witness: Witness,
@@ -95,6 +97,7 @@ impl Recovery {
         }
         self.batch_bytes.push(u32::try_from(record.len()).unwrap_or(u32::MAX));
         self.position = batch.position;
+        self.digests.note(batch.number, batch.position, record);
         if self.incarnation.replace(batch.incarnation) != Some(batch.incarnation) {
             self.groups.clear();
             self.retired.clear();
@@ -137,6 +140,7 @@ impl Recovery {
             LogRecord::Directory(identity) => self.directory = Some(identity),
             LogRecord::Witnesses(list) => self.committees = Some(list.into_committees()),
             LogRecord::Notaries(committees) => self.committees = Some(committees),
+            LogRecord::Digest { server, digest } => self.witness.restore_digest(server, digest),
             LogRecord::Doubt(doubt) => self.doubt = doubt,
             LogRecord::Witnessed { server, incarnations } => {
                 self.witness.restore(server, incarnations)
@@ -157,7 +161,10 @@ impl Recovery {
 
     /// A batcher that carries on where the replayed log ends.
     pub(crate) fn resume_log(&self, log_bytes: u64) -> LogBatcher {
-        LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes)
+        let mut log =
+            LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes);
+        log.digests = self.digests.clone();
+        log
     }
 }
 

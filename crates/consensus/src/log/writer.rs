@@ -6,6 +6,7 @@ use std::time::Duration;
 use trellis_types::Moment;
 use trellis_types::format;
 
+use super::digests::Digests;
 use super::{LogRecord, RecordBatch};
 use crate::output::Output;
 use crate::witness::Incarnation;
@@ -18,7 +19,7 @@ const RESTATEMENTS_PER_LOG: u64 = 16;
 /// may take a page of the disk however small it is.
 const BATCHES_PER_LOG: u64 = 1 << 15;
 /// The low bits of a position count batches, and the others count boots. See [`LogBatcher::leap`].
-const BATCH_BITS: u32 = 40;
+pub(super) const BATCH_BITS: u32 = 40;
 
 /// A batch that is on its way to the disk.
 #[derive(Debug)]
@@ -43,6 +44,7 @@ pub(crate) struct LogBatcher {
     /// remember, and be mistaken for a current disk after a second restart.
     pub is_position_frozen: bool,
     synced_position: u64,
+    pub digests: Digests,
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: u64,
     target_bytes: u64,
@@ -81,12 +83,7 @@ impl LogBatcher {
     /// That one may have written much that nobody heard of, before its volume was rolled back. If the
     /// volume is later rolled forward again, it must not pass for the longer log.
     pub fn leap(&mut self) {
-        self.leaps += 1;
-    }
-
-    /// Makes the next step pass every position that an old disk could reach, even in many boots.
-    pub fn leap_far(&mut self) {
-        self.leaps += 256;
+        self.leaps = (self.position >> BATCH_BITS) + 1;
     }
 
     /// The position that this boot's first step passes.
@@ -134,6 +131,11 @@ impl LogBatcher {
     /// How far this server may claim that its log goes.
     pub fn synced_position(&self) -> u64 {
         self.synced_position
+    }
+
+    /// The position that the batches on their way to the disk will reach.
+    pub fn sealed_position(&self) -> u64 {
+        self.position
     }
 
     /// Whether the disk is so far behind that no more entries should be taken.
@@ -216,15 +218,13 @@ impl LogBatcher {
         self.is_restatement_wanted = false;
         let number = self.next_batch;
         self.next_batch += 1;
-        // `Witnessed` records do not advance the position. If they did, each would give the peers a
-        // new claim to save, and idle servers would never stop writing.
-        let advances_position = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
-        if !self.is_position_frozen && self.records.iter().any(advances_position) {
+        if !self.is_position_frozen && !self.records.iter().all(LogRecord::is_about_a_peer) {
             self.position = self.leap_position() + self.next_batch;
         }
         let (position, records) = (self.position, std::mem::take(&mut self.records));
         let mut record = Vec::with_capacity(records.len() * USUAL_RECORD_BYTES);
         format::append(&RecordBatch { number, incarnation, position, records }, &mut record);
+        self.digests.note(number, position, &record);
         let bytes = record.len() as u64;
         if !std::mem::take(&mut self.repeats_entries) && frees_before.is_none() {
             self.count_batch(bytes);
@@ -250,6 +250,6 @@ impl LogBatcher {
 
     /// Drops the open batch's records, which belong to an incarnation that has ended.
     pub fn discard_open_batch(&mut self) {
-        self.records.retain(|record| matches!(record, LogRecord::Witnessed { .. }));
+        self.records.retain(LogRecord::is_about_a_peer);
     }
 }

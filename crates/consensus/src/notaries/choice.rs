@@ -2,29 +2,27 @@
 //! this server wait.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use trellis_types::ServerId;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::SILENCE_TICKS;
 
-use super::Committee;
+use super::committee::{Committee, FULL_SIZE};
 use crate::outages::Outages;
 use crate::peers::Peers;
 use crate::probation::RequiredWitnesses;
 
-/// With five notaries, writes and restarts both do without any two.
-const MAX_NOTARIES: usize = 5;
-/// So a zone, or the metadata's voters, can be lost if they include no more than this.
+/// A committee has deputies if it has at least this many members. It is of full size only if that leaves one,
+/// so that any minority of the cluster may still die.
+const LEAST_WITH_DEPUTIES: usize = FULL_SIZE - 1;
+/// In a cluster of at least this size, a restart does without one zone of three.
+const SPARES_A_ZONE_FROM: usize = 12;
+/// A zone, or the metadata's voters, can be lost if they include no more than this.
 const MAX_LOST_TOGETHER: usize = 2;
 /// A notary that is down gives way to a running server after this long.
 const BRIEF_TICKS: u32 = 2;
-/// It is logged as absent after this long, and a deputy is dropped. That is more than a power cut takes to
-/// reach every server.
+/// A deputy is dropped after this long. That is more than a power cut takes to reach every server.
 const AWAY_TICKS: u32 = 5;
-/// So is one whose disk is full, or has taken this long over one sync.
-const HUNG_AFTER: Duration = Duration::from_secs(2);
-/// With nobody to take its place it is kept for this long, since it may return as another fails.
+/// With nobody to take its place a notary is kept for this long, since it may return as another fails.
 const LONG_TICKS: u32 = 100;
 
 /// What is known of the other servers at one tick.
@@ -37,12 +35,9 @@ pub(crate) struct Candidates<'a> {
     pub required: &'a RequiredWitnesses,
     /// Whether a server has been removed, or an operator says that it is gone for good.
     pub is_gone: &'a dyn Fn(ServerId) -> bool,
-    /// After this long, the cluster gives up on a server that is down.
-    pub dead_ticks: u32,
     pub outages: &'a Outages,
     /// This server is about to stop.
     pub is_leaving: bool,
-    pub format: FormatVersion,
 }
 
 /// For how many ticks a notary has been down, and unable to save, while this server has taken part.
@@ -92,20 +87,15 @@ impl Choice {
             None => (server, current.incarnation_of(server).unwrap_or_default()),
         };
         let mut best = Committee::of(chosen.iter().copied().map(incarnation).collect());
-        if chosen.len() == MAX_NOTARIES && candidates.format >= FormatVersion::PRECONDITIONS {
+        if chosen.len() >= LEAST_WITH_DEPUTIES {
             let running = peers.listed().filter(|&server| peers.is_up(server));
             let others = running.chain(current.everyone().filter(|&server| !self.is_away(server)));
             let deputies = others.filter(|id| !chosen.contains(id) && !(candidates.is_gone)(*id));
             best.deputies = deputies.map(incarnation).collect();
+            leave_out_tying_deputy(&mut best, peers);
             best.large_zone = large_zone(&best, peers);
         }
         best
-    }
-
-    /// Whether a notary's disk is missing what this server does.
-    pub fn is_absent(&self, server: ServerId, peers: &Peers) -> bool {
-        self.is_away(server)
-            || peers.disk_waits().any(|(id, wait)| id == server && wait >= HUNG_AFTER)
     }
 
     fn is_away(&self, server: ServerId) -> bool {
@@ -133,19 +123,21 @@ impl Choice {
         let stays = |id| partners.contains(&id) || is_kept && current.members.contains_key(&id);
         pool.retain(|&id| !is_gone(id) && (!draining.contains(&id) || stays(id)));
 
+        let size = if pool.len() > FULL_SIZE { FULL_SIZE } else { LEAST_WITH_DEPUTIES };
         // Partners give way to other servers only if that lets the dispensable ones be lost.
         let spared = pool.difference(dispensable).count();
         let allowances = [MAX_LOST_TOGETHER, 0].into_iter();
-        let pick = |allowance| self.pick(pool.clone(), allowance, current, candidates);
-        (allowances.filter(|_| spared >= MAX_NOTARIES - MAX_LOST_TOGETHER).map(pick))
+        let pick = |allowance| self.pick(pool.clone(), size, allowance, current, candidates);
+        (allowances.filter(|_| spared >= size - MAX_LOST_TOGETHER).map(pick))
             .find(|chosen| count_among(chosen, dispensable) <= MAX_LOST_TOGETHER)
-            .unwrap_or_else(|| pick(MAX_NOTARIES))
+            .unwrap_or_else(|| pick(size))
     }
 
-    /// The best of `pool`, in order. After `allowance` dispensable servers, others come first.
+    /// The best `size` of `pool`, in order. After `allowance` dispensable servers, others come first.
     fn pick(
         &self,
         mut pool: BTreeSet<ServerId>,
+        size: usize,
         allowance: usize,
         current: &Committee,
         candidates: &Candidates,
@@ -153,7 +145,7 @@ impl Choice {
         let Candidates { me, peers, partners, required, .. } = candidates;
         let RequiredWitnesses { draining, dispensable, .. } = required;
         let mut chosen = Vec::new();
-        while chosen.len() < MAX_NOTARIES {
+        while chosen.len() < size {
             let at_risk = count_among(&chosen, dispensable);
             let drawbacks = |server: &ServerId| {
                 let Outage { down_ticks, unable_ticks } = self.outage(*server);
@@ -185,28 +177,42 @@ impl Choice {
         let (peers, down_ticks) = (candidates.peers, self.outage(server).down_ticks);
         match size {
             ..=1 => false,
-            // One fewer leaves the write quorum as it is, and spares a restart one answer. A server
-            // whose connection has closed has probably stopped.
-            2 | 4 if candidates.is_leaving => !peers.is_heard(server),
-            2 | 4 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
-            // Three are the fewest of which a restart can do without any one.
-            3 => candidates.outages.down_ticks(server) >= candidates.dead_ticks.max(LONG_TICKS),
-            _ => down_ticks >= LONG_TICKS,
+            // After a power cut, a restart would wait for every one of so few. A server whose
+            // connection has closed has probably stopped.
+            2..=4 if candidates.is_leaving => !peers.is_heard(server),
+            2..=4 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
+            _ => candidates.outages.down_ticks(server) >= LONG_TICKS,
         }
     }
 }
 
-/// The servers of a zone that a restart could do without, were it not a write quorum with deputies.
-fn large_zone(committee: &Committee, peers: &Peers) -> BTreeSet<ServerId> {
+fn zones_of(
+    committee: &Committee,
+    peers: &Peers,
+) -> impl Iterator<Item = BTreeSet<ServerId>> + use<> {
     let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
     for (zone, server) in committee.everyone().filter_map(|id| Some((peers.zones.get(&id)?, id))) {
-        zones.entry(zone).or_default().insert(server);
+        zones.entry(zone.clone()).or_default().insert(server);
     }
+    zones.into_values()
+}
+
+/// If a zone and one more server are exactly half, as among thirteen servers, a restart without that zone would
+/// have no witness to spare. With one deputy fewer from that zone, it has.
+fn leave_out_tying_deputy(committee: &mut Committee, peers: &Peers) {
+    let size = committee.everyone().count();
+    let ties = |zone: &BTreeSet<_>| size + 1 >= SPARES_A_ZONE_FROM && 2 * (zone.len() + 1) == size;
+    let tying = zones_of(committee, peers).find(ties).unwrap_or_default();
+    tying.iter().rev().find_map(|server| committee.deputies.remove(server));
+}
+
+/// The servers of a zone that a restart could do without, were it not a write quorum with deputies.
+fn large_zone(committee: &Committee, peers: &Peers) -> BTreeSet<ServerId> {
     let is_large = |zone: &BTreeSet<ServerId>| {
         let is_inside = |server| zone.contains(&server);
         committee.has_quorum_with_deputies(is_inside) && !committee.has_quorum_of_members(is_inside)
     };
-    zones.into_values().find(is_large).unwrap_or_default()
+    zones_of(committee, peers).find(is_large).unwrap_or_default()
 }
 
 fn count_among(servers: &[ServerId], set: &BTreeSet<ServerId>) -> usize {

@@ -8,8 +8,12 @@ use trellis_types::format::Since;
 
 use crate::witness::Incarnation;
 
-/// A write quorum is half of the members, or half of the members and deputies together. A restart
-/// [hears from](Self::lacking) a server of every write quorum.
+/// With this many members, four of whom must save a position, writes and restarts both do without any two,
+/// and a restart still has a witness to spare.
+pub(super) const FULL_SIZE: usize = 6;
+
+/// A write quorum is half of the members, or four of six, or else half of the members and deputies together.
+/// A restart [hears from](Self::lacking) a server of every write quorum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Committee {
     /// Each with the incarnation in which it was last heard. A later one has forgotten what it saved.
@@ -27,7 +31,9 @@ pub(crate) struct Committee {
 
 impl Committee {
     pub fn of(members: BTreeMap<ServerId, Incarnation>) -> Self {
-        Self { write_quorum: members.len().div_ceil(2) as u8, members, ..Self::default() }
+        let write_quorum =
+            if members.len() == FULL_SIZE { 4 } else { members.len().div_ceil(2) as u8 };
+        Self { write_quorum, members, ..Self::default() }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + Clone {
@@ -84,14 +90,15 @@ impl Committee {
         }
     }
 
-    /// Whether enough members have saved the record that names this committee's successor. If too few
-    /// are left for a quorum, all of the `heirs` must have.
+    /// Whether enough members have saved the record that names this committee's successor. If the
+    /// `waived` ones leave too few for a quorum, all of the rest must have.
     pub fn may_retire(
         &self,
         has_saved: impl Fn(ServerId) -> bool,
-        heirs: &BTreeSet<ServerId>,
+        waived: &BTreeSet<ServerId>,
     ) -> bool {
-        heirs.iter().all(|&server| has_saved(server)) || self.has_write_quorum(has_saved)
+        self.servers().all(|server| has_saved(server) || waived.contains(&server))
+            || self.has_write_quorum(has_saved)
     }
 
     /// Whether every write quorum of `next` is one of this committee too.
@@ -110,9 +117,9 @@ impl Committee {
 pub(crate) struct Committees {
     pub current: Committee,
     pub next: Option<Committee>,
-    /// The current members that are down or cannot save, if this server goes on without them.
+    /// No longer used. Format 8 listed the members that were down or could not save.
     #[serde(with = "Since::<8>")]
-    pub absent: BTreeSet<ServerId>,
+    absent: BTreeSet<ServerId>,
 }
 
 impl Committees {

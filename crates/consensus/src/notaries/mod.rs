@@ -1,6 +1,6 @@
 //! Making a position of the log safe from a rollback of the disk.
 //!
-//! A server logs a [`Committee`] of up to five others, its **notaries**. A position is **notarised**
+//! A server logs a [`Committee`] of up to six others, its **notaries**. A position is **notarised**
 //! once a write quorum of them has saved it. After a restart a read quorum must vouch for the disk
 //! (see `probation`), so a disk from before a notarised position is always found to be old.
 //!
@@ -9,7 +9,8 @@
 //!
 //! A committee is replaced in two steps. The log first names both, and once both have saved that
 //! record's position it names only the new one. So whichever committee an old disk names, that one
-//! either has every later notarised position, or knows of the record that replaced it.
+//! either has every later notarised position, or knows of the record that replaced it. That holds for
+//! removed notaries too: one that was cut off knows nothing of its removal, and would vouch for an old disk.
 //!
 //! journal/notaries.md has the whole argument, and what the rule costs.
 
@@ -20,7 +21,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::FormatVersion;
 
 pub(crate) use self::choice::Candidates;
 use self::choice::Choice;
@@ -68,10 +68,8 @@ pub(crate) struct Notaries {
     record: Record,
     choice: Choice,
     progress: BTreeMap<ServerId, Progress>,
-    /// The servers that can retire the committee together, even if they are no quorum. See `name_heirs`.
-    heirs: BTreeSet<ServerId>,
-    /// The removed notaries for want of which the log has leapt.
-    leapt_for: BTreeSet<ServerId>,
+    /// An operator has said that these are gone for good, so a committee can be retired without them.
+    waived: BTreeSet<ServerId>,
     notarised: u64,
     /// For how long messages have waited without any further position's being notarised.
     waited_ticks: u32,
@@ -79,8 +77,7 @@ pub(crate) struct Notaries {
 
 impl Notaries {
     pub fn new(committees: Option<Committees>) -> Self {
-        let heirs = committees.iter().flat_map(|both| both.current.servers()).collect();
-        Self { committees, heirs, ..Self::default() }
+        Self { committees, ..Self::default() }
     }
 
     pub fn committees(&self) -> Option<&Committees> {
@@ -114,14 +111,14 @@ impl Notaries {
         let is_up = |server| candidates.peers.is_up(server);
         let current = self.committees.as_ref().map(|both| both.current.clone()).unwrap_or_default();
         let best = self.choice.successor(&current, candidates);
-        self.name_heirs(&current, candidates, log);
+        self.waived = candidates.required.waived.iter().copied().filter(|&id| !is_up(id)).collect();
 
         // A change that cannot end would only give a restart more servers to wait for.
-        let can_end = best.has_write_quorum(is_up) && current.may_retire(is_up, &self.heirs);
+        let can_end = best.has_write_quorum(is_up) && current.may_retire(is_up, &self.waived);
         // To drop a notary in one step may be safe, but only two show that the rest have working disks.
         let is_immediate = current.covers(&best)
             && (best.members.len() == current.members.len() || candidates.is_leaving);
-        let mut revised = match &self.committees {
+        let revised = match &self.committees {
             None if !can_end => return,
             None => {
                 // A disk from before the first committee never leaps, so however long it runs alone,
@@ -133,40 +130,8 @@ impl Notaries {
             Some(_) if is_immediate => Committees::new(best, None),
             Some(_) => Committees::new(current, Some(best)),
         };
-        let was_absent =
-            |id| self.committees.as_ref().is_some_and(|last| last.absent.contains(&id));
-        let is_absent = |&id: &ServerId| {
-            !candidates.peers.can_save(id)
-                && (was_absent(id) || self.choice.is_absent(id, candidates.peers))
-        };
-        // A notary misses nothing unless this server goes on without it. So of servers that stop in turn,
-        // the last ones restart with no second opinion, and then give one to the others.
-        let goes_on = !candidates.is_leaving && revised.current.has_write_quorum(is_up);
-        if goes_on && candidates.format >= FormatVersion::PRECONDITIONS {
-            revised.absent = revised.current.servers().filter(is_absent).collect();
-        }
         if self.committees.as_ref() != Some(&revised) {
             (self.committees, self.record) = (Some(revised), Record::Unlogged);
-        }
-    }
-
-    /// The heirs are the notaries that are not gone. But one that was removed may only be cut off, know nothing
-    /// of that, and vouch for an old disk. So if the rest are no quorum, every server is an heir, and saves a
-    /// position by which it will refuse that disk although it takes part.
-    fn name_heirs(&mut self, current: &Committee, candidates: &Candidates, log: &mut LogBatcher) {
-        let Candidates { peers, required, is_gone, .. } = candidates;
-        let is_left = |&id: &ServerId| peers.is_up(id) || !is_gone(id);
-        self.heirs = current.servers().filter(is_left).collect();
-        let removed = current.servers().filter(|id| !is_left(id) && !required.waived.contains(id));
-        let removed = BTreeSet::from_iter(removed);
-        if removed.is_empty() || current.has_write_quorum(|id| peers.is_up(id)) {
-            return self.heirs.extend(removed);
-        }
-        self.heirs.extend(peers.listed().filter(|&id| !is_gone(id)));
-        if !removed.is_subset(&self.leapt_for) {
-            self.leapt_for.extend(removed);
-            log.leap_far();
-            self.record = Record::Unlogged;
         }
     }
 
@@ -174,12 +139,11 @@ impl Notaries {
     /// boot.
     pub fn advance(&mut self, log: &mut LogBatcher) {
         let has_saved = |id| matches!(self.record, Record::SyncedAt(at) if self.saved_by(id) >= at);
-        if let Some(Committees { current, next: Some(next), absent }) = &self.committees
-            && current.may_retire(has_saved, &self.heirs)
+        if let Some(Committees { current, next: Some(next), .. }) = &self.committees
+            && current.may_retire(has_saved, &self.waived)
             && next.has_write_quorum(has_saved)
         {
-            self.committees =
-                Some(Committees { current: next.clone(), next: None, absent: absent.clone() });
+            self.committees = Some(Committees::new(next.clone(), None));
             self.record = Record::Unlogged;
             self.count_receipts();
         }
@@ -214,7 +178,6 @@ impl Notaries {
         let mut notaries = committees.servers();
         if are_too_few || self.waited_ticks >= DEPUTIES_TICKS {
             notaries.extend(committees.both().flat_map(Committee::everyone));
-            notaries.extend(&self.heirs);
         }
         notaries.retain(|&notary| {
             let progress = self.progress.entry(notary).or_default();
@@ -246,8 +209,8 @@ impl Notaries {
     /// If messages have long been waiting, the servers of which more must answer.
     pub fn awaited(&self) -> Vec<ServerId> {
         let stuck = self.committees.iter().filter(|_| self.waited_ticks >= STUCK_TICKS);
-        let asked = stuck.flat_map(|both| both.current.everyone().chain(self.heirs.clone()));
-        let notaries = BTreeSet::from_iter(asked.filter(|id| !self.leapt_for.contains(id)));
-        notaries.into_iter().filter(|&notary| self.saved_by(notary) <= self.notarised).collect()
+        let asked = stuck.flat_map(|both| both.current.everyone());
+        let awaited = asked.filter(|&notary| self.saved_by(notary) <= self.notarised);
+        Vec::from_iter(BTreeSet::from_iter(awaited))
     }
 }

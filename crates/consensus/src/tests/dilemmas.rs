@@ -86,11 +86,11 @@ fn servers_that_joined_while_one_was_away_do_not_know_what_it_saved() {
 }
 
 #[test]
-fn three_notaries_that_do_not_return_from_a_power_cut_may_be_alone_in_knowing() {
+fn four_notaries_that_do_not_return_from_a_power_cut_may_be_alone_in_knowing() {
     for is_harmful in [false, true] {
         let mut cluster = at_rest(9, None, 1);
         let old = cluster.servers[0].disk.clone();
-        let ignorant = [2, 5, 6, 7, 8];
+        let ignorant = [2, 6, 7, 8];
         ignorant.into_iter().for_each(|server| cluster.kill(server));
         if is_harmful {
             cluster.write();
@@ -99,7 +99,7 @@ fn three_notaries_that_do_not_return_from_a_power_cut_may_be_alone_in_knowing() 
         cluster.run_for(ms(100));
         cluster.restart_with(0, old);
         ignorant.into_iter().for_each(|server| cluster.start(server));
-        cluster.assert_waits(0, &[1, 3, 4]);
+        cluster.assert_waits(0, &[1, 3, 4, 5]);
         assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful);
     }
 }

@@ -274,12 +274,12 @@ fn with_a_voter_down_a_write_among_five_servers_depends_on_no_one_outside_its_gr
 
 #[test]
 fn a_restarted_majority_waits_for_enough_notaries_and_not_for_the_third_replica() {
-    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
     cluster.run_for(ms(13_000));
-    (0..5).for_each(|server| cluster.kill(server));
-    (1..4).for_each(|server| cluster.start(server));
+    (0..6).for_each(|server| cluster.kill(server));
+    (1..5).for_each(|server| cluster.start(server));
     cluster.keep("nobody serves", ms(40_000), nobody_serves);
-    cluster.start(4);
+    cluster.start(5);
     assert!(cluster.write() < ms(2000));
 }
 
@@ -369,10 +369,13 @@ fn a_lost_disk_that_comes_back_as_its_member_is_removed_gives_no_stale_answer() 
 
     cluster.restart_with(2, original);
     cluster.wait_until("0 has vouched", |c| c.groups(2).awaited_witnesses().len() == 1);
-    cluster.cuts.extend([(0, 2), (2, 0)]);
+    cluster.cuts.insert((0, 1));
+    cluster.start(1);
+    let trusts = |c: &Cluster| c.groups(2).pass_for(ServerId(1)).unwrap().reading.is_some();
+    cluster.wait_until("it can trust 1 without 0", |c| trusts(c));
+    cluster.cuts = [(0, 2), (2, 0)].into();
     // This keeps the removal from committing until the grant has been given.
     cluster.servers[0].link_delay = ms(60);
-    cluster.start(1);
     cluster.wait_until("it answers", |c| c.answers(2));
     cluster.isolate(2);
     cluster.servers[0].link_delay = ms(0);

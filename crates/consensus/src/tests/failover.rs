@@ -74,25 +74,6 @@ fn a_server_that_was_paused_with_its_clock_stops_answering_once_it_hears_a_peer(
 }
 
 #[test]
-fn one_of_two_voters_needs_no_confirmation_until_it_has_logged_a_change_of_members() {
-    let needs_nobody = |cluster: &Cluster, server: usize| {
-        let process = cluster.servers[server].process.as_ref().unwrap();
-        process.replicas[&GROUP].grantors.are_confirmed_by(&[])
-    };
-    let mut cluster = Cluster::with_group(3, &[0, 1]);
-    cluster.run_for(ms(1000));
-    assert!(needs_nobody(&cluster, 0) && needs_nobody(&cluster, 1));
-
-    // The follower logs a change, and is not heard, so the change is never applied.
-    let leader = cluster.leaders(GROUP)[0];
-    cluster.cuts.insert((1 - leader, leader));
-    let servers = [0, 1, 2].map(ServerId);
-    cluster.act(leader, |process| process.groups.set_replicas(GROUP, 1, &servers, &[]));
-    cluster.run_for(2 * TICK);
-    assert!(cluster.answers(1 - leader) && !needs_nobody(&cluster, 1 - leader));
-}
-
-#[test]
 fn a_lease_that_is_in_doubt_is_renewed_in_one_round_trip() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     for server in (0..3).cycle().take(10) {
@@ -664,9 +645,13 @@ fn stalls_of_a_busy_host_cost_no_lease_and_no_election() {
 fn a_deposed_leader_neither_answers_nor_reads() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.freeze(0, ms(3000));
+    // Its clock stands still too, or it would step down at once.
+    let woken_at = cluster.now + ms(3000);
     cluster.isolate(0);
     cluster.write();
     assert!(!cluster.answers(0));
+    cluster.run_for(woken_at - cluster.now - ms(1));
+    cluster.servers[0].clock_lag = ms(1900);
 
     // It wakes up still believing that it leads.
     cluster.wait_until("it wakes", |c| c.is_running(0));

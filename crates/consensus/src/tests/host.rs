@@ -1,7 +1,6 @@
 //! A toy host for [`Groups`], whose state machine is a running hash of its entries.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,8 +8,6 @@ use trellis_types::{Grantors, Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Config, GroupId, Groups, Recovery};
-
-const DEAD_AFTER: Duration = Duration::from_secs(12);
 
 /// The synced records of a log.
 pub type Disk = VecDeque<(u64, Vec<u8>)>;
@@ -63,7 +60,7 @@ impl Process {
         server: ServerId,
         seed: u64,
         disk: &Disk,
-        (directory, volume): (u64, u64),
+        (directory, volume, clock): (u64, u64, u64),
         tail_bytes: u64,
         now: Moment,
     ) -> Self {
@@ -72,8 +69,8 @@ impl Process {
             assert_eq!(recovery.replay(record), Ok(*batch));
         }
         // Small enough that tests outgrow the log.
-        let (log_bytes, dead_after) = (64 << 10, DEAD_AFTER);
-        let config = Config { tail_bytes, log_bytes, server, seed, directory, volume, dead_after };
+        let log_bytes = 64 << 10;
+        let config = Config { tail_bytes, log_bytes, server, seed, directory, volume, clock };
         let groups = Groups::new(config, recovery, now).unwrap();
         let replicas = groups.checkpoints().map(|(group, checkpoint)| {
             let state = State::from_manifest(&checkpoint.manifest);

@@ -1,6 +1,7 @@
 //! A live majority serves by itself: the table of faults in docs/guarantees.md, for every choice of the
 //! servers that fail.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
@@ -22,9 +23,11 @@ pub fn at_rest(size: usize, zones: Option<usize>, seed: u64) -> Cluster {
     cluster
 }
 
-/// Strikes clusters of each size with `fault`, which is given two servers and a pause, and checks that a
-/// write is saved if two voters can still save.
-fn assert_serves(sizes: &[usize], fault: fn(&mut Cluster, usize, usize, Duration)) {
+type Fault = fn(&mut Cluster, usize, usize, Duration);
+
+/// Strikes clusters of each size with `fault`, which is given two servers and a pause. If two voters can still
+/// save, `check` is then given the cluster and the case's description.
+fn strike(sizes: &[usize], fault: Fault, mut check: impl FnMut(&mut Cluster, &str)) {
     for &size in sizes {
         let pairs = (0..size).flat_map(|a| (0..size).map(move |b| (a, b))).filter(|(a, b)| a != b);
         let cases = pairs.flat_map(|pair| [ms(0), ms(600), LONG].map(|pause| (pair, pause)));
@@ -34,19 +37,53 @@ fn assert_serves(sizes: &[usize], fault: fn(&mut Cluster, usize, usize, Duration
             let can_save =
                 |&s: &usize| cluster.is_running(s) && cluster.servers[s].sync_time < LONG;
             if (0..3).filter(can_save).count() >= 2 {
-                let is_saved = cluster.try_write(GROUP, RESUMES_WITHIN).is_some();
-                assert!(is_saved, "servers {a} and {b} of {size}, with a pause of {pause:?}");
+                check(
+                    &mut cluster,
+                    &format!("servers {a} and {b} of {size}, with a pause of {pause:?}"),
+                );
             }
         }
     }
 }
 
+fn assert_serves(sizes: &[usize], fault: Fault) {
+    strike(sizes, fault, |cluster, case| {
+        assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{case}")
+    });
+}
+
+/// For clusters that are too small to have a witness to spare. Each size must wait in some case.
+fn assert_may_wait(sizes: &[usize], fault: Fault) {
+    for size in sizes {
+        let mut has_waited = false;
+        strike(&[*size], fault, |cluster, case| has_waited |= cluster.serves_or_says_why(case));
+        assert!(has_waited, "{size} servers always serve");
+    }
+}
+
 impl Cluster {
+    /// Checks that a write is saved, or else that some replica waits for servers that are down, and that a write is
+    /// saved once those have started. Returns whether any was waited for.
+    pub fn serves_or_says_why(&mut self, case: &str) -> bool {
+        if self.try_write(GROUP, RESUMES_WITHIN).is_some() {
+            return false;
+        }
+        let waiting = (0..3).filter(|&s| self.is_running(s) && !self.groups(s).is_admitted());
+        let awaited = BTreeSet::from_iter(waiting.flat_map(|s| self.groups(s).awaited_witnesses()));
+        assert!(!awaited.is_empty(), "{case}");
+        for server in awaited.into_iter().map(|id| id.0 as usize) {
+            assert!(!self.is_running(server), "{case}");
+            self.start(server);
+        }
+        assert!(self.try_write(GROUP, RESUMES_WITHIN).is_some(), "{case}");
+        true
+    }
+
     /// Restarts the running servers together, apart from those that go missing.
     pub fn cut_power(&mut self, is_missing: impl Fn(usize) -> bool) {
         let running = Vec::from_iter((0..self.servers.len()).filter(|&s| self.is_running(s)));
         running.iter().for_each(|&server| self.kill(server));
-        running.into_iter().filter(|&server| !is_missing(server)).for_each(|s| self.start(s));
+        running.into_iter().filter(|&server| !is_missing(server)).for_each(|s| self.reboot(s));
     }
 }
 
@@ -63,36 +100,45 @@ fn stop_in_turn(
     others.for_each(|server| cluster.start(server));
 }
 
+fn end_in_turn(cluster: &mut Cluster, first: usize, last: usize, pause: Duration) {
+    stop_in_turn(cluster, first, last, |cluster, server| {
+        cluster.hang_up(server);
+        cluster.run_for(pause.clamp(ms(300), ms(3000)));
+    });
+}
+
 #[test]
 fn it_serves_without_the_last_of_servers_that_ended_in_turn() {
-    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
-        stop_in_turn(cluster, a, b, |cluster, server| {
-            cluster.hang_up(server);
-            cluster.run_for(pause.clamp(ms(300), ms(3000)));
-        });
-    });
+    assert_serves(&[6], end_in_turn);
+    assert_serves(&[9], |cluster, a, b, pause| end_in_turn(cluster, a, b, pause.min(ms(600))));
+    // The last of nine to stop have by then given up the first, and are a small cluster.
+    assert_may_wait(&[4, 5, 9], end_in_turn);
 }
 
 #[test]
 fn it_serves_without_the_last_of_servers_that_fell_silent_in_turn() {
-    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+    let fault: Fault = |cluster, a, b, pause| {
         stop_in_turn(cluster, a, b, |cluster, server| {
             cluster.kill(server);
             cluster.run_for(ms(400 + 150 * a as u64) + pause.min(ms(1200)));
         });
-    });
+    };
+    assert_serves(&[6, 9], fault);
+    assert_may_wait(&[4, 5], fault);
 }
 
 #[test]
 fn it_serves_without_one_after_an_orderly_stop_of_all_beside_a_server_that_was_down() {
-    assert_serves(&[4, 5, 6], |cluster, a, b, pause| {
+    let fault: Fault = |cluster, a, b, pause| {
         stop_in_turn(cluster, a, b, |cluster, server| {
             cluster.act(server, |process| process.groups.leave());
             cluster.run_for(ms(10));
             cluster.hang_up(server);
             cluster.run_for(if server == a { pause.min(ms(3000)) } else { ms(0) });
         });
-    });
+    };
+    assert_serves(&[6], fault);
+    assert_may_wait(&[4, 5], fault);
 }
 
 #[test]
@@ -135,11 +181,13 @@ fn it_serves_after_a_disk_hangs_while_another_server_is_down() {
 
 #[test]
 fn it_serves_after_two_power_cuts_from_which_a_server_does_not_return() {
-    assert_serves(&[4, 5, 6, 9], |cluster, a, _, pause| {
+    let fault: Fault = |cluster, a, _, pause| {
         cluster.cut_power(|server| server == a);
         cluster.run_for(pause);
         cluster.cut_power(|_| false);
-    });
+    };
+    assert_serves(&[6, 9], fault);
+    assert_may_wait(&[4, 5], fault);
 }
 
 fn cut_power_while_one_is_down(cluster: &mut Cluster, down: usize, lost: usize, pause: Duration) {
@@ -151,18 +199,32 @@ fn cut_power_while_one_is_down(cluster: &mut Cluster, down: usize, lost: usize, 
 
 #[test]
 fn it_serves_after_a_power_cut_that_brings_one_server_back_and_loses_another() {
-    assert_serves(&[5, 6, 9], cut_power_while_one_is_down);
+    assert_serves(&[6, 9], cut_power_while_one_is_down);
+    assert_may_wait(&[4, 5], cut_power_while_one_is_down);
 }
 
 #[test]
-#[should_panic(expected = "of 4, with a pause")]
-fn known_issue_627_four_serve_after_a_power_cut_that_brings_one_back_and_loses_another() {
-    assert_serves(&[4], cut_power_while_one_is_down);
+fn twelve_or_more_serve_after_two_power_cuts_from_which_a_zone_or_a_server_does_not_return() {
+    for (size, lost) in (12..=19).chain([40]).flat_map(|size| (0..3).map(move |lost| (size, lost)))
+    {
+        for (period, pause) in [(3, ms(0)), (3, ms(600)), (3, RESUMES_WITHIN), (size, ms(600))] {
+            let mut cluster = at_rest(size, Some(3), lost as u64);
+            cluster.cut_power(|server| server % period == lost);
+            cluster.run_for(pause);
+            cluster.cut_power(|_| false);
+            let is_saved = cluster.try_write(GROUP, RESUMES_WITHIN).is_some();
+            let waits = |s| cluster.is_running(s) && !cluster.groups(s).is_admitted();
+            assert!(
+                is_saved && !(0..size).any(waits),
+                "{lost} in {period} of {size}, after {pause:?}"
+            );
+        }
+    }
 }
 
 #[test]
-fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
-    assert_serves(&[6, 7, 8, 9], |cluster, a, _, pause| {
+fn a_small_cluster_may_wait_after_power_cuts_from_which_a_zone_does_not_return() {
+    assert_may_wait(&[6, 7, 8, 9], |cluster, a, _, pause| {
         cluster.cut_power(|server| server % 3 == a % 3);
         cluster.run_for(pause);
         cluster.cut_power(|_| false);
@@ -171,9 +233,9 @@ fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
 
 #[test]
 fn it_serves_after_a_power_cut_from_which_two_servers_do_not_return() {
-    assert_serves(&[6, 7, 9], |cluster, a, b, _| {
-        cluster.cut_power(|server| [a, b].contains(&server))
-    });
+    let fault: Fault = |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server));
+    assert_serves(&[8, 9], fault);
+    assert_may_wait(&[6, 7], fault);
 }
 
 #[test]
@@ -247,11 +309,13 @@ fn known_issue_606_three_serve_after_one_hangs_up_for_a_moment_and_another_dies(
 
 #[test]
 fn it_serves_after_two_end_and_all_others_restart_a_moment_later() {
-    assert_serves(&[5, 6, 9], |cluster, a, b, _| {
+    let fault: Fault = |cluster, a, b, _| {
         [a, b].into_iter().for_each(|server| cluster.hang_up(server));
         cluster.run_for(ms(300));
         cluster.cut_power(|_| false);
-    });
+    };
+    assert_serves(&[9], fault);
+    assert_may_wait(&[5, 6], fault);
 }
 
 #[test]
@@ -271,6 +335,8 @@ fn it_serves_among_nine_without_any_three_voters_of_the_metadata_even_after_a_re
         cluster.run_for(ms(1000));
         dead.into_iter().for_each(|server| cluster.kill(server));
         assert!(cluster.write() < RESUMES_WITHIN);
+        // Until the dead deputies have been dropped, there is no witness to spare.
+        cluster.run_for(ms(2000));
         cluster.cut_power(|_| false);
         assert!(cluster.write() < RESUMES_WITHIN);
     }

@@ -12,6 +12,7 @@ mod host;
 mod lease_model;
 mod majorities;
 mod membership;
+mod memory_snapshots;
 mod quorums;
 mod random;
 mod replication;

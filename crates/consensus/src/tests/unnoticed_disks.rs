@@ -2,7 +2,7 @@
 
 use trellis_types::ServerId;
 
-use super::cluster::{Cluster, GROUP, ms};
+use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
 use crate::{RequiredWitnesses, Urgency};
 
@@ -134,8 +134,7 @@ fn a_volume_that_came_back_empty_and_then_as_itself_is_remembered_as_itself() {
 
 /// The three disks are just what a power cut would leave, from which server 1 does not return.
 #[test]
-#[should_panic(expected = "it waits")]
-fn known_issue_109_two_old_disks_from_the_moment_that_a_third_server_stopped_go_unnoticed() {
+fn two_old_disks_from_the_moment_that_a_third_server_stopped_do_not_vouch_for_each_other() {
     let mut cluster = four_at_rest();
     let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
     cluster.hang_up(2);
@@ -143,14 +142,29 @@ fn known_issue_109_two_old_disks_from_the_moment_that_a_third_server_stopped_go_
 }
 
 #[test]
-fn a_notary_that_has_run_all_along_needs_no_second_beside_one_that_was_away() {
+fn notaries_that_have_run_all_along_need_no_spare() {
     let mut cluster = four_at_rest();
-    for server in [2, 0, 1] {
-        cluster.hang_up(server);
-        cluster.run_for(ms(1000));
-    }
-    [0, 2].into_iter().for_each(|server| cluster.start(server));
+    [0, 1].into_iter().for_each(|server| cluster.kill(server));
+    cluster.reboot(0);
     assert!(cluster.write() < ms(3000));
+}
+
+/// Server 3 is admitted although it has forgotten server 0's position, as it is if its own has not moved.
+#[test]
+fn an_old_disk_that_takes_part_again_is_no_better_a_witness() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
+    cluster.run_for(ms(3000));
+    let snapshots = [0, 3].map(|server| cluster.servers[server].disk.clone());
+    cluster.cut_off(&[2, 5]);
+    cluster.write();
+    (0..6).for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    cluster.cuts.clear();
+    [0, 3].into_iter().zip(snapshots).for_each(|(at, disk)| cluster.restart_with(at, disk));
+    [2, 5].into_iter().for_each(|server| cluster.start(server));
+    cluster.do_without(3, &[1, 4]);
+    cluster.wait_until("it takes part", |c| c.groups(3).is_admitted());
+    cluster.assert_waits(0, &[1, 4]);
 }
 
 /// Server 1's volume fails to mount, and what is under its mount point is empty, an earlier copy of its
@@ -251,23 +265,29 @@ fn a_replica_that_knows_only_its_leaders_predecessor_catches_up() {
     }
 }
 
-/// Three of server 1's notaries are removed while they are cut off, so they never hear of it.
+/// Servers 3 and up are removed while they are cut off, so they never hear of it. Returns server 1's disk from before.
+fn remove_most_while_cut_off(cluster: &mut Cluster) -> Disk {
+    cluster.run_for(ms(3000));
+    let old = cluster.servers[1].disk.clone();
+    cluster.cut_off(&[0, 1, 2]);
+    for server in 0..3 {
+        cluster.act(server, |process| process.groups.set_removed_servers(|id| id.0 >= 3));
+    }
+    cluster.run_for(ms(14_000));
+    old
+}
+
 #[test]
 fn notaries_that_do_not_know_of_their_removal_let_no_old_disk_back_into_the_cluster() {
     for is_third_away in [true, false] {
         let mut cluster = Cluster::with_group(7, &[0, 1, 2]);
-        cluster.isolate(2);
-        cluster.run_for(ms(3000));
-        let old = cluster.servers[1].disk.clone();
-        cluster.cuts.clear();
-        cluster.cut_off(if is_third_away { &[0, 1] } else { &[0, 1, 2] });
-        for server in 0..3 {
-            cluster.act(server, |process| process.groups.set_removed_servers(|id| id.0 >= 3));
+        if is_third_away {
+            cluster.isolate(2);
         }
-        cluster.run_for(ms(14_000));
+        let old = remove_most_while_cut_off(&mut cluster);
         cluster.cut_off(&[0, 1]);
-        let is_saved = cluster.try_write(GROUP, ms(5000)).is_some();
-        let awaited = cluster.groups(1).awaited_witnesses();
+        assert_eq!(cluster.try_write(GROUP, ms(5000)), None);
+        assert!(cluster.groups(1).awaited_witnesses().ends_with(&ids(&[3, 4, 5, 6])));
 
         cluster.kill(1);
         cluster.run_for(ms(100));
@@ -281,28 +301,30 @@ fn notaries_that_do_not_know_of_their_removal_let_no_old_disk_back_into_the_clus
         cluster.run_for(ms(5000));
         cluster.cuts.clear();
         wait_for_three_voters(&mut cluster);
-        assert!(if is_third_away { awaited == [ServerId(2)] } else { is_saved }, "{awaited:?}");
     }
 }
 
-/// The old disk and the removed servers see only a cluster whose other servers are down.
+/// The old disk and the removed servers see only a cluster whose other servers are down, and go on.
 #[test]
-#[should_panic(expected = "would answer at")]
-fn known_issue_117_an_old_disk_that_meets_only_removed_servers_answers_with_them() {
+fn nothing_is_saved_that_an_old_disk_among_removed_servers_would_lack() {
     let mut cluster = Cluster::with_group(6, &[0, 1, 3]);
-    cluster.run_for(ms(3000));
-    let old = cluster.servers[1].disk.clone();
-    cluster.cut_off(&[0, 1, 2]);
-    for server in 0..3 {
-        cluster.act(server, |process| process.groups.set_removed_servers(|id| id.0 >= 3));
-    }
-    cluster.run_for(ms(14_000));
-    cluster.write();
+    let old = remove_most_while_cut_off(&mut cluster);
+    assert_eq!(cluster.try_write(GROUP, ms(10_000)), None);
 
     cluster.kill(1);
     cluster.run_for(ms(100));
     cluster.cuts.clear();
     cluster.cut_off(&[0, 2]);
     cluster.restart_with(1, old);
-    cluster.run_for(ms(10_000));
+    cluster.write();
+}
+
+#[test]
+fn only_an_operator_retires_a_committee_that_has_lost_its_quorum_to_removals() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 3]);
+    remove_most_while_cut_off(&mut cluster);
+    assert_eq!(Vec::from_iter(cluster.groups(1).notaries()), ids(&[0, 2, 3, 4, 5]));
+    (0..2).for_each(|server| cluster.do_without(server, &[3, 4, 5]));
+    cluster.write();
+    assert_eq!(Vec::from_iter(cluster.groups(1).notaries()), ids(&[0, 2]));
 }

@@ -97,10 +97,10 @@ fn servers_restart_singly_or_together_beside_one_that_has_long_been_dead() {
 
 #[test]
 fn a_restart_does_not_wait_for_a_server_that_shares_no_group() {
-    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
     cluster.run_for(LONG);
-    (0..4).for_each(|server| cluster.kill(server));
-    (0..3).for_each(|server| cluster.start(server));
+    (0..6).for_each(|server| cluster.kill(server));
+    (0..5).for_each(|server| cluster.start(server));
     assert!(cluster.write() < GRACE);
 }
 
@@ -287,8 +287,9 @@ fn the_first_start_after_a_migration_waits_for_every_former_witness_and_the_next
     let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
     let witnesses = [1, 2, 3].map(|s| (ServerId(s), cluster.groups(s as usize).incarnation()));
     [0, 3].into_iter().for_each(|server| cluster.kill(server));
-    let (_, last) = cluster.servers[0].disk.back_mut().unwrap();
-    *last = crate::log::add_former_witnesses(last, witnesses.into());
+    let (number, last) = cluster.servers[0].disk.back().unwrap();
+    let added = (number + 1, crate::log::add_former_witnesses(last, witnesses.into()));
+    cluster.servers[0].disk.push_back(added);
     cluster.start(0);
     cluster.assert_waits(0, &[3]);
     cluster.start(3);
@@ -316,12 +317,11 @@ fn a_witness_that_was_away_learns_the_claims_of_a_server_that_is_down() {
 
 #[test]
 fn a_current_disk_that_went_on_without_a_notary_is_not_taken_for_an_old_one() {
-    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
     cluster.create(PartitionId(1), &[1, 2, 3]);
     cluster.run_for(LONG);
     let incarnation = cluster.groups(1).incarnation();
-    (0..4).for_each(|server| cluster.kill(server));
-    (0..3).for_each(|server| cluster.start(server));
+    cluster.cut_power(|server| server == 3);
     assert!(cluster.write() < GRACE);
     // Server 3 hears the first boot, but its verdict is lost.
     cluster.cuts.insert((3, 1));

@@ -110,6 +110,13 @@ pub fn warnings(cx: &MemberContext) -> Vec<String> {
                  make room on its disk, or drain it if it is gone for good"
             )
         }));
+        warnings.extend(stale::relying_on(&cx.metadata, cx, leaver).iter().map(|server| {
+            format!(
+                "the drain of server {leaver} waits until server {server} has replaced it as a \
+                 notary; if too few of those are up, start them, or only if server {leaver} has \
+                 been stopped for good, run `trellis end-wait {server} --without {leaver}`"
+            )
+        }));
     }
     warnings.extend(memory::warnings(&cx.metadata, cx));
     // A move is over only when the group has given the new replica its vote.

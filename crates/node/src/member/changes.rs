@@ -57,6 +57,12 @@ impl MetadataChanges {
         }
     }
 
+    /// Gives up the proposals under way, since their tickets may have been used for others. See `passes`.
+    pub fn begin_boot(&mut self, cx: &mut MemberContext, seed: u64) {
+        self.next_ticket.number = seed;
+        self.fail_overdue(cx, Moment::NEVER);
+    }
+
     pub fn create(
         &mut self,
         cx: &mut MemberContext,

@@ -108,6 +108,7 @@ impl MemberContext {
         if to == self.me {
             self.loopback.push_back(message);
         } else {
+            let message = super::passes::add_pass(self.groups.pass_for(to), message);
             self.messenger.send(to, channel, &message);
         }
     }
@@ -205,6 +206,14 @@ impl ClusterHealth for MemberContext {
 
     fn knows_all_servers(&self, server: ServerId) -> bool {
         self.introductions.have_reached(server)
+    }
+
+    fn needs_notary(&self, server: ServerId, notary: ServerId) -> bool {
+        self.format >= FormatVersion::EVIDENCE
+            && self
+                .liveness
+                .condition(server)
+                .is_some_and(|of| !of.spared_leavers.contains(&notary))
     }
 
     fn replica_bytes(&self, partition: PartitionId) -> Option<u64> {

@@ -12,7 +12,7 @@ use trellis_types::{Moment, ServerId};
 use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::old_envelope::take_envelope;
-use crate::wire::{Envelope, Header, Message, MetadataMessage};
+use crate::wire::{Change, Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Reply, Request, RequestId};
 
 impl Member {
@@ -166,13 +166,18 @@ impl Member {
     }
 
     /// `is_new` is false if the message's envelope may have been received before.
-    fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
+    pub(super) fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
         let cx = &mut self.cx;
         match message {
-            Message::Consensus(packet) => cx.groups.handle_packet(from, packet, cx.now),
+            Message::Consensus(packet) => {
+                cx.groups.handle_packet(from, packet, cx.now);
+                self.release_changes(from)
+            }
             // A write that arrived twice could undo a later one. All else may safely be repeated.
             Message::Replica(what) if is_new => cx.partitions.handle_packet(from, what, cx.now),
             Message::Replica(_) => {}
+            Message::WithPass(_, Change::Replica(_)) if !is_new => {}
+            Message::WithPass(pass, change) => self.screen_change(from, pass, change),
             Message::Metadata(what) => self.handle_metadata_message(from, what),
             Message::Transfer(what) => self.transfers.handle(cx, &self.replicas, from, what),
             Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
@@ -251,6 +256,7 @@ impl Member {
                 self.handle_message(self.cx.me, message, true);
             }
             let Some(event) = self.cx.groups.poll(self.cx.now) else { break };
+            self.follow_boot();
             let cx = &mut self.cx;
             if let Event::Group(first, GroupEvent::Apply { data, .. }) = &event
                 && !std::mem::replace(&mut has_prepared, true)

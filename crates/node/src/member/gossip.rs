@@ -45,6 +45,8 @@ pub struct Gossip {
     is_saving: bool,
     /// Whether the version in use could not be saved.
     is_unsaved: bool,
+    /// The newest server in the last version that was saved.
+    pub last_saved_server: Option<ServerId>,
     /// The boot of each server that has offered a version from another history, and that version's revivals.
     shunned: BTreeMap<ServerId, (u64, u32)>,
     /// The latest about a server of another history, and when it was logged.
@@ -55,6 +57,7 @@ impl Gossip {
     pub fn new(metadata: Arc<Metadata>) -> Self {
         Self {
             newest_heard: metadata.version,
+            last_saved_server: metadata.servers.keys().next_back().copied(),
             newest: metadata,
             ask_at: Moment::ZERO,
             is_saving: false,
@@ -167,6 +170,9 @@ impl Gossip {
     pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
         self.is_saving = false;
         self.is_unsaved = !is_saved;
+        if is_saved {
+            self.last_saved_server = cx.metadata.servers.keys().next_back().copied();
+        }
         if self.newest.version > cx.metadata.version {
             self.save(cx);
         }

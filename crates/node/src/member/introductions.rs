@@ -8,7 +8,7 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_types::ServerId;
 
 use super::MemberContext;
-use crate::wire::Header;
+use crate::wire::{Condition, Header};
 
 pub struct Introductions {
     /// The first version seen here that lists every present server.
@@ -33,11 +33,14 @@ pub fn follow_metadata(cx: &mut MemberContext, former: &Metadata) {
     }
 }
 
-/// A server uses a version only once it has saved it, unless its disk is full.
+/// A server uses a version only once it has saved it, unless its disk is full. It then says what it has saved.
 pub fn hear(cx: &mut MemberContext, header: &Header) {
+    let has_saved_all =
+        |of: &Condition| of.last_saved_server.as_ref() >= cx.metadata.servers.keys().next_back();
     if cx.metadata.may_have_stale_servers()
         && header.metadata_version >= cx.introductions.since_version
-        && cx.has_room(header.from)
+        && (cx.has_room(header.from)
+            || cx.liveness.condition(header.from).is_some_and(has_saved_all))
     {
         cx.introductions.informed.insert(header.from);
     }

@@ -57,6 +57,15 @@ impl Lookups {
         Self { next_number: seed, waiting, reads, renewals }
     }
 
+    /// Has the lookups under way confirmed anew, under numbers that cannot have been used. See `passes`.
+    pub fn begin_boot(&mut self, seed: u64) {
+        self.next_number = seed;
+        for lookup in std::mem::take(&mut self.waiting).into_values() {
+            self.waiting.insert(self.next_number, MetadataLookup { version: None, ..lookup });
+            self.next_number = self.next_number.wrapping_add(1);
+        }
+    }
+
     pub fn next_timeout(&self) -> Moment {
         self.waiting.values().map(|lookup| lookup.deadline).min().unwrap_or(Moment::NEVER)
     }

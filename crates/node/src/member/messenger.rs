@@ -75,6 +75,11 @@ impl Messenger {
         }
     }
 
+    /// Goes on as a restarted server would, so that no envelope that was meant for the last boot counts as new.
+    pub fn begin_boot(&mut self, boot_id: u64) {
+        self.boot_id = boot_id;
+    }
+
     pub fn set_metadata(&mut self, metadata: Arc<Metadata>) {
         self.metadata = metadata;
     }
@@ -107,7 +112,10 @@ impl Messenger {
         let is_urgent = matches!(message, Message::Consensus(packet) if packet.is_urgent());
         let to = Destination { server: to, channel, is_urgent };
         let envelope = self.envelope(to);
-        format::append(message, envelope);
+        match message {
+            Message::Consensus(packet) => format::append_from(packet.format(), message, envelope),
+            _ => format::append(message, envelope),
+        }
         if envelope.len() >= ENVELOPE_BYTES {
             let envelope = self.open.remove(&to).unwrap_or_default();
             self.close(to, envelope);
@@ -185,6 +193,11 @@ impl Messenger {
 
     /// Notes an envelope, and says whether it is certain not to have been seen before.
     pub fn receive(&mut self, header: &Header, now: Moment) -> bool {
+        if self.boot_id_of(header.from) != Some(header.boot_id) {
+            // Open envelopes are addressed to another boot. The peer would drop replies that joined them.
+            let open = self.open.extract_if(.., |to, _| to.server == header.from);
+            Vec::from_iter(open).into_iter().for_each(|(to, envelope)| self.close(to, envelope));
+        }
         let peer = self.peers.entry(header.from).or_default();
         let known = peer.boot_ids.iter().position(|&(boot_id, _)| boot_id == header.boot_id);
         let earlier = known.and_then(|at| peer.boot_ids.remove(at));
@@ -322,6 +335,25 @@ mod tests {
             !receiver.receive(&second, Moment::ZERO) && !receiver.receive(&first, Moment::ZERO)
         );
         assert!(!messenger(0, 11).receive(&second, Moment::ZERO));
+    }
+
+    #[test]
+    fn what_is_sent_after_a_peers_new_boot_was_heard_is_addressed_to_that_boot() {
+        let (mut server, mut restarted) = (messenger(0, 10), messenger(1, 21));
+        server.receive(&header(&mut messenger(1, 20), 0), Moment::ZERO);
+        restarted.receive(&header(&mut server, 1), Moment::ZERO);
+
+        // Within one turn the server writes to the old boot, hears the new one, and answers it.
+        server.greet(ServerId(1));
+        server.receive(&header(&mut restarted, 0), Moment::ZERO);
+        server.send(ServerId(1), Channel::Control, &Message::StatusPoll { round: 7 });
+        let mut outputs = Vec::new();
+        server.flush(&mut outputs);
+        let Some(Output::Send { message, .. }) = outputs.last() else { panic!("no envelope") };
+        let mut rest = &message[..];
+        let Ok(Envelope::Messages(header)) = format::take(&mut rest) else { panic!("no header") };
+        assert!(matches!(format::take(&mut rest), Ok(Message::StatusPoll { round: 7 })));
+        assert!(restarted.receive(&header, Moment::ZERO));
     }
 
     #[test]

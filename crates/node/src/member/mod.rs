@@ -43,6 +43,7 @@ mod lookups;
 mod marker;
 mod messenger;
 mod metadata_voter;
+mod passes;
 mod publish;
 mod readiness;
 mod refounding;
@@ -117,6 +118,7 @@ pub struct Member {
     addresses: addresses::Addresses,
     strangers: admission::Strangers,
     witnesses: witnesses::Witnesses,
+    passes: passes::Passes,
     lone_disk: lone_disk::LoneDisk,
     early_writes: early_writes::EarlyWrites,
     departure: departure::Departure,
@@ -167,6 +169,7 @@ impl Member {
             addresses,
             strangers: Default::default(),
             witnesses: Default::default(),
+            passes: passes::Passes::new(&cx),
             lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
             early_writes: Default::default(),
             departure: departure::Departure::new(is_new),

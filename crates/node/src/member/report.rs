@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LEASE;
 use trellis_types::{ClockReading, Grantors, Metric, PartitionId};
 
@@ -15,8 +16,10 @@ use crate::wire::{Condition, ReplicaSummary, ServerSummary};
 impl Member {
     pub(super) fn condition(&self) -> Condition {
         let unsavable = self.replicas.unsavable(&self.cx);
+        let disk_full = self.resource_monitor.is_short_of_room() || self.log.is_full();
+        let has_evidence = self.cx.format >= FormatVersion::EVIDENCE;
         Condition {
-            disk_full: self.resource_monitor.is_short_of_room() || self.log.is_full(),
+            disk_full,
             memory_full: self.resource_monitor.is_short_of_memory(),
             leaving: self.departure.has_begun(),
             empty: self.replicas.all().is_empty(),
@@ -30,6 +33,8 @@ impl Member {
             awaited_witnesses: self.cx.groups.awaited_witnesses(),
             is_admitted: self.cx.groups.is_admitted(),
             takes_deletes: self.resource_monitor.has_room_only_for_deletes() && !self.log.is_full(),
+            spared_leavers: if has_evidence { self.cx.groups.spared_leavers() } else { Vec::new() },
+            last_saved_server: self.gossip.last_saved_server.filter(|_| has_evidence && disk_full),
         }
     }
 

@@ -47,19 +47,19 @@ impl Cluster {
         cluster
     }
 
-    fn add(&mut self, addresses: &[&str], config: fn(&str) -> Config) {
+    pub fn add(&mut self, addresses: &[&str], config: fn(&str) -> Config) {
         for address in addresses {
             self.start(address, config(address), Arc::default());
             self.until_ready(address);
         }
     }
 
-    fn create_named(&mut self, name: &str) {
+    pub fn create_named(&mut self, name: &str) {
         let reply = self.ask("b", Request::Create(Settings { name: name.into(), ..settings() }));
         assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
     }
 
-    fn begin_drain(&mut self, address: &str) -> ServerId {
+    pub fn begin_drain(&mut self, address: &str) -> ServerId {
         let server = self.metadata("b").server_at(address).unwrap();
         let reply = self.ask("b", Request::Change(MetadataCommand::Drain(server)));
         assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
@@ -90,7 +90,7 @@ impl Cluster {
         panic!("{address} was not elected");
     }
 
-    fn drain(&mut self, address: &str) {
+    pub fn drain(&mut self, address: &str) {
         let server = self.begin_drain(address);
         self.until("it is removed", |cluster| cluster.metadata("b").has_removed(server));
     }

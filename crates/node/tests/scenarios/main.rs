@@ -5,6 +5,7 @@ mod cluster;
 mod copies;
 mod damaged_logs;
 mod dead_servers;
+mod drains;
 mod erasure;
 mod far_groups;
 mod freshness;

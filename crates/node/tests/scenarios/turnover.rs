@@ -8,7 +8,7 @@ use trellis_node::{Config, Reply, Request, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, config, reviving, settings, upsert};
+use crate::cluster::{Cluster, LONG_DEAD_S, config, reviving, settings, upsert};
 
 const ALL: [&str; 5] = ["a", "b", "c", "d", "e"];
 
@@ -110,6 +110,7 @@ fn a_stale_server_that_knows_two_others_holds_no_drain_up_even_after_a_power_cut
     cluster.kill("b");
     cluster.start("e", config("e"), Arc::default());
     cluster.until_ready("e");
+    cluster.run_for(LONG_DEAD_S);
     for address in ["a", "c", "d", "e"] {
         let disk = cluster.kill(address);
         start(&mut cluster, address, disk);

@@ -123,7 +123,8 @@ fn an_earlier_revival_does_not_shorten_the_wait_after_a_witness_has_lost_its_dis
     restart(&mut cluster, "b", config("b"));
     cluster.waive("b", reviving());
     cluster.run_for(LONG_DEAD_S);
-    let (of_b, _, of_f) = (cluster.kill("b"), cluster.kill("c"), cluster.kill("f"));
+    let (of_b, _) = (cluster.kill("b"), cluster.kill("c"));
+    cluster.cuts = ["a", "b", "c", "d"].iter().flat_map(|&at| [(at, "f"), ("f", at)]).collect();
     cluster.kill("e");
     cluster.start("c", config("c"), Arc::default());
     cluster.start("b", config("b"), of_b);
@@ -131,7 +132,7 @@ fn an_earlier_revival_does_not_shorten_the_wait_after_a_witness_has_lost_its_dis
     let awaited =
         |cluster: &Cluster| cluster.hosts["b"].node.inspect().unwrap().0.awaited_witnesses();
     assert_eq!(awaited(&cluster), [ServerId(4), ServerId(5)]);
-    cluster.start("f", config("f"), of_f);
+    cluster.cuts.clear();
     cluster.until("it waits no longer", |cluster| awaited(cluster).is_empty());
 }
 

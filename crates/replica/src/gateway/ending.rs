@@ -36,6 +36,14 @@ impl Gateway {
         }
     }
 
+    /// Ends every write as unknown, even one that has not been sent.
+    pub fn disown_writes(&mut self, cx: &mut WriteContext) {
+        let writes = self.items.iter().filter(|(_, item)| !item.is_read());
+        for number in Vec::from_iter(writes.map(|(&number, _)| number)) {
+            self.end_write(cx, number, WriteOutcome::Unknown, None);
+        }
+    }
+
     /// Gives up on the requests for a collection that is gone.
     pub fn forget(&mut self, cx: &mut WriteContext, layout: &WriteLayout) {
         let items = self.items.values().filter(|item| item.layout.collection == layout.collection);

@@ -187,6 +187,13 @@ impl Partitions {
         self.cx.resume_soon();
     }
 
+    /// Call this if the server may have gone back to a snapshot of its memory. Since then it may have sent the
+    /// writes that it holds, and used the numbers that come next.
+    pub fn begin_boot(&mut self, seed: u64) {
+        self.gateway.disown_writes(&mut self.cx);
+        self.cx.skip_numbers(seed >> 24);
+    }
+
     /// Starts or replaces a replica, from a checkpoint of the log up to `index`.
     pub fn start(&mut self, of: CollectionId, partition: PartitionId, index: u64, stored: Stored) {
         self.remove(partition);

@@ -9,3 +9,9 @@ pub fn now() -> Moment {
     let time = clock_gettime(ClockId::Boottime);
     Moment::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
+
+/// Names that clock, by the kernel's boot id. If that cannot be read, the clock counts as new to each process.
+pub fn identity(seed: u64) -> u64 {
+    let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
+    boot_id.map_or(seed, |id| xxhash_rust::xxh3::xxh3_64(&id))
+}

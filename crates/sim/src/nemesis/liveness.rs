@@ -13,7 +13,7 @@ use crate::run::wait_until_whole;
 use crate::world::{MAX_DRIFT, World};
 
 const RESUMES_WITHIN: Duration = Duration::from_secs(10);
-/// One of three servers that fell silent is needed for a restart until it has been so for this long, by
+/// In a cluster of up to five, a server that fell silent is needed for a restart until it has been so for this long, by
 /// the others' clocks.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(11);
 const POLL_EVERY: Duration = Duration::from_millis(200);
@@ -37,7 +37,7 @@ impl Nemesis {
             early_kinds.extend([Fault::Isolation, Fault::BrokenLinks, Fault::SlowDisk]);
         }
         tracing::info!(time = ?world.now(), victim, "a server is about to die for good");
-        let mut is_dead = false;
+        let (mut is_dead, boots) = (false, boot_ids(world));
         self.overlap(world, &early_kinds, |world| {
             is_dead |= world.rng.chance(0.4);
             if is_dead {
@@ -47,19 +47,34 @@ impl Nemesis {
         world.cut_power(victim);
         let silent_from = world.now().max(world.machines[victim].heard_until);
         let given_up_at = silent_from + GIVEN_UP_AFTER.div_f64(1.0 - MAX_DRIFT);
-        expect_service_without(world, victim)?;
-        if servers == 3 && !world.scenario.require_witness {
+        // A long pause counts as a restart. Of four or five servers, two that restart have no witness to spare.
+        let enough = match servers {
+            _ if servers == 3 || world.scenario.require_witness => 1,
+            4 | 5 => 2,
+            _ => usize::MAX,
+        };
+        let may_wait = |world: &World| {
+            let now = boot_ids(world);
+            (0..servers).filter(|&at| at != victim && now[at] != boots[at]).count() >= enough
+        };
+        let is_served = expect_service_without(world, victim, may_wait)?;
+        if is_served && servers <= 5 && !world.scenario.require_witness {
             serve_without(world, victim, world.now(), given_up_at);
             self.overlap(world, &kinds, |world| world.cut_power(victim))?;
-            expect_service_without(world, victim)?;
+            expect_service_without(world, victim, |_| false)?;
         }
         world.start(victim)?;
         wait_until_whole(world)
     }
 }
 
-/// Requests must succeed from a grace period after `status` first shows every partition served.
-fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach> {
+/// Requests must succeed from a grace period after `status` first shows every partition served. Returns
+/// `false` if instead a server `may_wait` for the victim, and does.
+fn expect_service_without(
+    world: &mut World,
+    victim: usize,
+    may_wait: impl Fn(&World) -> bool,
+) -> Result<bool, Breach> {
     let (began, servers) = (world.now(), world.scenario.servers);
     let limit = began + RESUMES_WITHIN;
     // Each late message prolongs its sender's penalty, so for a shunned server noise ends with the last of those.
@@ -70,7 +85,9 @@ fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach
     };
     while let Some(defect) = defect(world, victim)? {
         if world.now() > limit {
-            return broken(limit, defect);
+            let is_excused =
+                may_wait(world) && is_awaited(world, victim) && defect.contains("trellis end-wait");
+            return if is_excused { Ok(false) } else { broken(limit, defect) };
         }
         world.run_for(POLL_EVERY);
     }
@@ -94,7 +111,23 @@ fn expect_service_without(world: &mut World, victim: usize) -> Result<(), Breach
         world.run_for(POLL_EVERY);
     }
     serve_without(world, victim, from, world.now());
-    Ok(())
+    Ok(true)
+}
+
+fn boot_ids(world: &World) -> Vec<Option<u64>> {
+    let boot_id =
+        |at: usize| Some(world.machines[at].process.as_ref()?.node.inspect()?.0.boot_id());
+    (0..world.scenario.servers).map(boot_id).collect()
+}
+
+/// Whether some server takes no part for want of this one machine's word.
+fn is_awaited(world: &World, machine: usize) -> bool {
+    let waits = |at: usize| {
+        let (groups, _) = world.machines[at].process.as_ref()?.node.inspect()?;
+        let awaited = world.api_view(at)?.metadata.server_at(&machine.to_string())?;
+        Some(!groups.is_admitted() && groups.awaited_witnesses() == [awaited])
+    };
+    (0..world.scenario.servers).any(|at| waits(at) == Some(true))
 }
 
 fn serve_without(world: &mut World, victim: usize, from: Time, to: Time) {

@@ -6,6 +6,7 @@
 
 mod fault;
 mod liveness;
+mod memory;
 mod rollback;
 mod volumes;
 
@@ -40,6 +41,8 @@ pub struct DiskLosses {
     pub early_rollbacks: u64,
     /// Those that went back to when their server was cut off.
     pub rollbacks_into_splits: u64,
+    /// Machines that went back with their memory.
+    pub reverted_memories: u64,
     /// Starts in an empty directory, after which the data came back.
     pub unmounted_volumes: u64,
     pub blob_writes: u64,

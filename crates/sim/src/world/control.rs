@@ -78,6 +78,7 @@ impl World {
                 self.process(server).jobs.insert(number, job);
                 self.schedule_job(server, number);
             }
+            Output::Reply(id, _) if self.is_second_reply(server, id) => {}
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
                 self.wake_owner_for(id);

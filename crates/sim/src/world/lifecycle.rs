@@ -55,6 +55,7 @@ impl World {
         self.set_build(server, &mut config);
         config.server.zone = self.scenario.zones.map(|zones| (server % zones).to_string());
         config.volume = self.machines[server].volume;
+        config.clock = self.machines[server].clock.identity();
         config.rebuild_after = self.scenario.rebuild_after;
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;

@@ -71,6 +71,10 @@ impl Clock {
         Self { origin, booted: now, rate, pause: None }
     }
 
+    pub fn identity(&self) -> u64 {
+        self.origin.as_nanos()
+    }
+
     pub fn read(&self, now: Time) -> Moment {
         self.origin + (self.stopped_at().unwrap_or(now) - self.booted).mul_f64(self.rate)
     }

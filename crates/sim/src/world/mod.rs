@@ -12,6 +12,7 @@ mod network;
 mod owner;
 mod reshaping;
 mod search;
+mod snapshots;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -71,6 +72,7 @@ pub struct World {
     pub is_reviving: bool,
     /// The servers that those which start from now on are told to do without.
     pub without_witnesses: Vec<ServerId>,
+    reverted: Option<snapshots::Reverted>,
     upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.
     format: FormatVersion,
@@ -105,6 +107,7 @@ impl World {
             layout: None,
             is_reviving: false,
             without_witnesses: Vec::new(),
+            reverted: None,
             upgrade: UpgradeProgress::NotBegun,
             format: FormatVersion::FLOOR,
             event_queue: EventQueue::default(),

@@ -46,7 +46,7 @@ impl World {
         let process = self.process(server);
         let (view, Some(searcher)) = (&process.view, &mut process.searcher) else {
             if let SearchEvent::Request { operation, .. } = search {
-                self.respond(operation, Response::Failed("not a member".into()));
+                self.respond_from(server, operation, Response::Failed("not a member".into()));
             }
             return;
         };
@@ -182,7 +182,7 @@ impl World {
                 let operation = self.searcher(server).searches[&ticket];
                 let failed =
                     |error: trellis_search::SearchError| Response::Failed(error.to_string());
-                self.respond(operation, result.map_or_else(failed, Response::Hits));
+                self.respond_from(server, operation, result.map_or_else(failed, Response::Hits));
             }
             Output::Wake { .. } | Output::Confirming(_) => {}
         }

@@ -254,7 +254,7 @@ fn data_written_to_one_server_outlives_it_once_two_more_have_joined() {
 
 #[test]
 fn searches_and_writes_go_on_without_the_metadatas_majority() {
-    let mut cluster = Cluster::up(6);
+    let mut cluster = Cluster::up(10);
     // The first collection is placed on servers 0 to 2, so the second goes on the others.
     for name in ["first", "second"] {
         cluster.http(0).create(name, json!({"dim": 1})).ok();
@@ -276,12 +276,8 @@ fn searches_and_writes_go_on_without_the_metadatas_majority() {
     (0..3).for_each(|server| cluster.kill(server).unwrap());
     assert_serves(&cluster, 6);
 
-    // Half of a cluster cannot vouch for its own disks, so it needs an operator's word.
     cluster.kill_all().unwrap();
-    let _restarted = [3, 4, 5].map(|server| Manual::launch(&cluster, server, &[]));
-    for server in ["3", "4", "5"] {
-        succeed(&mut trellis(["end-wait", server, "--without=0,1,2", "--url", cluster.url(3)]));
-    }
+    let _restarted = Vec::from_iter((3..10).map(|server| Manual::launch(&cluster, server, &[])));
     assert_serves(&cluster, 7);
 }
 

@@ -115,13 +115,18 @@ pub fn encode(value: &impl Format) -> Vec<u8> {
 
 /// Encodes a value at the end of `bytes`.
 pub fn append<T: Format>(value: &T, bytes: &mut Vec<u8>) {
+    append_from(T::WRITTEN_FROM, value, bytes);
+}
+
+/// Like [`append`], for a value that is known to need at least version `least`. It is then encoded only once.
+pub fn append_from(least: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) {
     let start = bytes.len();
-    let needed = append_in(T::WRITTEN_FROM, value, bytes);
-    if needed > T::WRITTEN_FROM {
+    let needed = append_in(least, value, bytes);
+    if needed > least {
         bytes.truncate(start);
         append_in(needed, value, bytes);
-        NEWEST_ENCODED.set(NEWEST_ENCODED.get().max(needed));
     }
+    NEWEST_ENCODED.set(NEWEST_ENCODED.get().max(needed));
 }
 
 thread_local! {

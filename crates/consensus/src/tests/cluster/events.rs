@@ -244,7 +244,7 @@ impl Cluster {
         }
     }
 
-    fn would_be_confirmed(&self, server: usize, group: GroupId) -> bool {
+    pub fn would_be_confirmed(&self, server: usize, group: GroupId) -> bool {
         let read_clock = |other: usize| {
             let boot = self.servers[other].process.as_ref()?.groups.boot_id();
             Some(ClockReading { server: ServerId(other as u32), boot, at: self.clock(other) })

@@ -36,6 +36,8 @@ pub struct Server {
     pub tail_bytes: u64,
     /// Added to every packet that it sends or is sent.
     pub link_delay: Duration,
+    /// The identity of its clock, which changes when the machine reboots.
+    pub clock: u64,
     /// Its clock's speed, in hundredths of the true one.
     pub clock_rate: u64,
     /// For how long its clock has stood still.
@@ -101,6 +103,13 @@ pub struct Cluster {
     serial: u64,
 }
 
+/// Whether a machine's clock goes back with its memory, or leaps to the present.
+#[derive(Clone, Copy, Debug)]
+pub enum Revert {
+    WithClock,
+    WithoutClock,
+}
+
 pub fn ids(servers: &[usize]) -> Vec<ServerId> {
     servers.iter().map(|&server| ServerId(server as u32)).collect()
 }
@@ -115,6 +124,7 @@ impl Cluster {
             sync_time: SYNC,
             tail_bytes: 16 << 10,
             link_delay: Duration::ZERO,
+            clock: 0,
             clock_rate: 100,
             clock_lag: Duration::ZERO,
             is_misled: false,
@@ -189,9 +199,15 @@ impl Cluster {
 
     pub fn start(&mut self, server: usize) {
         let (id, now) = (ServerId(server as u32), self.clock(server));
-        let Server { disk, directory, volume, tail_bytes, .. } = &self.servers[server];
-        let mut process =
-            Process::start(id, self.rng.random(), disk, (*directory, *volume), *tail_bytes, now);
+        let Server { disk, directory, volume, clock, tail_bytes, .. } = &self.servers[server];
+        let mut process = Process::start(
+            id,
+            self.rng.random(),
+            disk,
+            (*directory, *volume, *clock),
+            *tail_bytes,
+            now,
+        );
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         process.groups.set_format(trellis_types::format::FormatVersion::NEWEST);
         let zone = |at: usize| Some((ServerId(at as u32), (at % self.zones?).to_string()));
@@ -212,10 +228,33 @@ impl Cluster {
         self.histories.values_mut().for_each(|h| h.reads.retain(|read| read.0 != server));
     }
 
+    /// Starts a server with a clock that its peers have never read.
+    pub fn reboot(&mut self, server: usize) {
+        self.kill(server);
+        self.servers[server].clock += 1;
+        self.start(server);
+    }
+
     pub fn restart_with(&mut self, server: usize, disk: Disk) {
         self.kill(server);
         self.servers[server].disk = disk;
         self.start(server);
+    }
+
+    /// Puts a server back as it is in `snapshot`, which is a cluster that has had the same past until then.
+    pub fn revert(&mut self, server: usize, mut snapshot: Self, how: Revert) {
+        let span = self.now - snapshot.now;
+        self.kill(server);
+        self.servers[server] = snapshot.servers.swap_remove(server);
+        if let Revert::WithClock = how {
+            self.servers[server].clock_lag += span;
+            self.servers[server].is_misled = true;
+        }
+        let is_own = |(at, boot, _): &(usize, Option<u64>, Event)| *at == server && boot.is_some();
+        self.events.retain(|_, event| !is_own(event));
+        for ((at, _), (.., event)) in snapshot.events.into_iter().filter(|(_, it)| is_own(it)) {
+            self.schedule(at - snapshot.now, server, event);
+        }
     }
 
     pub fn freeze(&mut self, server: usize, span: Duration) {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"trellis/audit/api"
 	"trellis/audit/cluster"
 )
 
@@ -30,15 +31,36 @@ func (s *strike) resumeWithout(gone ...*cluster.Node) {
 	s.awaitService(gone...)
 }
 
-// notAllReturn cuts all power twice. As many servers stay away as promise 8 allows: one, or in a
-// cluster of six or more a zone.
+// resumeOrExplain starts all but some servers, in a cluster that then has no witness to spare. It must serve, or
+// say that it waits, and must serve as soon as the others have started too.
+func (s *strike) resumeOrExplain(gone ...*cluster.Node) {
+	for _, node := range s.others(gone...) {
+		s.try(node.Start())
+	}
+	time.Sleep(dropWithin)
+	s.try(api.Await(serveWithin, func() error {
+		if s.namesWait(gone) {
+			return nil
+		}
+		return onEach(s.others(gone...), s.clients.Serves)
+	}))
+	s.wait()
+	s.resumeWithout()
+}
+
+// notAllReturn cuts all power twice. One server stays away, or in a cluster of six or more a zone.
 func notAllReturn(s *strike) {
 	gone := nodes{s.victims(s.Nodes...)[s.random.Intn(len(s.Nodes))]}
+	spareFrom := 6
 	if zoned(s.Options) && len(s.Nodes) >= 6 {
-		gone = s.zone(gone[0].Zone())
+		gone, spareFrom = s.zone(gone[0].Zone()), 12
 	}
 	s.blackOut(s.Nodes...)
 	s.during(func() {
+		if len(s.Nodes) < spareFrom {
+			s.resumeOrExplain(gone...)
+			return
+		}
 		if s.resumeWithout(gone...); s.err == nil {
 			s.pause(3000)
 			s.blackOut(s.others(gone...)...)

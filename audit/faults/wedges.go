@@ -63,12 +63,19 @@ func onEach(servers nodes, ask func(url string) error) error {
 
 // excuse says whether the status of an unharmed server owns up to a wait, which tells the known wedges from new ones.
 func (s *strike) excuse(harmed nodes) string {
-	for _, node := range s.others(harmed...) {
-		if status, err := api.GetStatus(node.URL()); err == nil && strings.Contains(strings.Join(status.Warnings, " "), "trellis end-wait") {
-			return "; the status says that a server waits for a witness"
-		}
+	if s.namesWait(harmed) {
+		return "; the status says that a server waits for a witness"
 	}
 	return "; the status names no wait"
+}
+
+func (s *strike) namesWait(harmed nodes) bool {
+	for _, node := range s.others(harmed...) {
+		if status, err := api.GetStatus(node.URL()); err == nil && strings.Contains(strings.Join(status.Warnings, " "), "trellis end-wait") {
+			return true
+		}
+	}
+	return false
 }
 
 // splitThenDeath cuts two servers off together. One dies for good, and the network heals.

@@ -84,16 +84,29 @@ def test_an_empty_server_of_an_old_build_says_that_its_cluster_has_a_newer_forma
 
 
 def test_servers_that_stopped_in_turn_do_without_the_last(lab):
+    lab.up(6, memory="256MiB")
+    lab.create()
+    lab.save("upsert", points([1]))
+    time.sleep(3)
+    for server in range(6):
+        lab.kill(server)
+        time.sleep(3)
+    for server in range(5):
+        lab.start(server)
+    promised(within(15, lambda: lab.is_ready(*range(5))))
+
+
+def test_three_of_four_say_that_they_wait_for_the_last_and_serve_once_it_starts(lab):
     lab.up(4)
     lab.create()
     lab.save("upsert", points([1]))
     time.sleep(3)
-    for server in range(4):
-        lab.kill(server)
-        time.sleep(3)
+    lab.kill(*range(4))
     for server in range(3):
         lab.start(server)
-    promised(within(15, lambda: lab.is_ready(0, 1, 2)))
+    eventually(lambda: "server 1 takes no part until server 3" in str(lab.status()["warnings"]))
+    lab.start(3)
+    promised(within(15, lambda: lab.is_ready(*range(4))))
 
 
 def test_searches_reach_servers_that_move_while_the_metadata_has_no_majority(lab):

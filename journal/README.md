@@ -270,15 +270,16 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-106-revival-over-a-majority.md](bug-106-revival-over-a-majority.md): a revival overruled intact majorities.
 - [bug-107-local-cluster-joined-a-real-one.md](bug-107-local-cluster-joined-a-real-one.md): a throw-away cluster joined a real one.
 - [bug-108-routers-not-scrubbed.md](bug-108-routers-not-scrubbed.md): routers were never scrubbed.
-- [bug-109-two-old-disks.md](bug-109-two-old-disks.md): two old volumes that shared no partition lost saved writes (partly open).
+- [bug-109-two-old-disks.md](bug-109-two-old-disks.md): two old volumes that shared no partition lost saved writes.
 - [bug-110-founders-first-snapshot.md](bug-110-founders-first-snapshot.md): the founder's first snapshot founded a second cluster.
 - [bug-111-survivor-without-files.md](bug-111-survivor-without-files.md): a revival chose a survivor with no files.
 - [bug-112-power-cut-emptied-cluster-json.md](bug-112-power-cut-emptied-cluster-json.md): a power cut emptied `cluster.json`.
 - [bug-113-lost-point-called-absent.md](bug-113-lost-point-called-absent.md): A point of a lost partition was called absent.
 - [bug-114-voters-that-nobody-chose.md](bug-114-voters-that-nobody-chose.md): a move passed through voters that nobody chose.
 - [bug-115-waivers-clones-and-returned-disks.md](bug-115-waivers-clones-and-returned-disks.md): leftover flags, returned disks, clones and `--alone`.
-- [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk (partly open).
+- [bug-117-drained-notaries.md](bug-117-drained-notaries.md): notaries that were drained while cut off vouched for an old disk.
 - [bug-118-emptied-drained-witness.md](bug-118-emptied-drained-witness.md): a drained server that returns empty is excused as a witness, and one old disk forks the log.
+- [bug-120-snapshot-with-memory.md](bug-120-snapshot-with-memory.md): a machine that went back with its memory lost saved writes.
 - [bug-121-twin-volumes.md](bug-121-twin-volumes.md): volumes that were formatted together, or cloned, had one identity.
 - [bug-122-lock-on-one-host.md](bug-122-lock-on-one-host.md): on NFS, two servers could write one log.
 - [bug-116-damaged-only-survivor.md](bug-116-damaged-only-survivor.md): a revival gives up a partition whose only survivor is damaged.
@@ -453,13 +454,13 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-624-create-on-disks-that-are-gone.md](bug-624-create-on-disks-that-are-gone.md): a create was acknowledged, and its collection never worked.
 - [bug-625-wait-called-overload.md](bug-625-wait-called-overload.md): a wait for notaries was called overload.
 - [bug-626-get-loses-its-place.md](bug-626-get-loses-its-place.md): a get of a busy point gave up its place early.
-- [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut (open).
+- [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut, as all small clusters now do.
 - [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted is taken for a stand-in on its own volume (open).
 - [bug-629-writes-before-the-first-heartbeats.md](bug-629-writes-before-the-first-heartbeats.md): a server that had just started refused writes.
 - [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period (open).
-- [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter holds up drains (open).
-- [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization holds up drains (open).
 - [bug-635-reply-to-the-old-boot.md](bug-635-reply-to-the-old-boot.md): the first write through a restarted server could end as unknown.
+- [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter held up drains.
+- [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization held up drains.
 - [bug-119-scrubbed-before-loading.md](bug-119-scrubbed-before-loading.md): a survivor that would have loaded was given up, if the scrub found its damage first.
 - [bug-619-slow-disks-blamed-on-the-majority.md](bug-619-slow-disks-blamed-on-the-majority.md): on slow disks a large batch is refused for want of a majority.
 - [bug-620-follower-never-caught-up.md](bug-620-follower-never-caught-up.md): a new leader did not catch up its only follower.

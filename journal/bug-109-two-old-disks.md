@@ -34,3 +34,26 @@ What remains is a set of disks that agree with each other, byte for byte as afte
 
 **That is wider than a moment.** An idle server's position stands still, so the snapshots may be from hours before R stopped, if nothing was logged meanwhile. A position that moved every second would narrow that. It was not built, because
 snapshots of an idle cluster that were taken a few seconds apart could then no longer be restored together: the last would call all others old.
+
+## A spare witness by default
+
+That no rule can tell the two runs apart shows only that one of them must wait, and a wait is allowed. So the list of absent notaries is gone, and one rule has replaced it:
+**every write quorum needs two servers that vouch, or one that knows at first hand** (`Probation::doubted`). If none of those that could be the second is silent, none is waited for.
+
+- **First hand means that the witness has heard this server take part since its own start.** The first trial asked only that the witness take part. But an old disk whose own position had not moved is admitted, and has still forgotten the others'.
+- **Five notaries are too few.** With three of five saving, a restart needs four, and a zone has two. Counting deputies does not help, since three notaries alone are a write quorum. With six, of which four must save,
+  writes and restarts both do without two. Clusters of eight or more now have six. Among seven, that would have stopped writes when three die.
+- **Deputies set the limit of twelve.** A zone and one more server must be fewer than half of the others. Among thirteen they are exactly half, so one deputy of that zone is left out.
+  Writes there may then wait if six servers die at once, three of them notaries.
+- **A third notary that is down is now given up like any other.** It was kept for `rebuild_after_s`, so that a restart could do without any one of three. After a power cut none can, and keeping it only made the restart wait for it.
+
+| After a power cut, these do not return | Served before | Served now |
+|---|---|---|
+| One server | from 4 servers | from 6 |
+| Two | from 6 | from 8 |
+| A zone of three | from 6 | from 12 |
+
+Those are from `majorities.rs`, in virtual time, for 4 to 9, 12 to 19, and 40 servers. A write that a replica misses now waits for four syncs of six, where it was three of five. That was not timed.
+[627](bug-627-power-cut-beside-an-absent-notary.md) is no longer a case of its own.
+
+**Option that lost:** no committees, and half of all servers for every such write. It is simpler, but among forty servers each would wait for twenty syncs.

@@ -15,3 +15,16 @@ The remaining servers cannot tell that from drained servers that are dead, besid
 **Cost.** A server that has lost its quorum to drains waits for every other server, as its restart already did.
 
 **Test.** `notaries_that_do_not_know_of_their_removal_let_no_old_disk_back_into_the_cluster`, seen to fail, and `known_issue_117_*` for what is left.
+
+## No committee is retired without a quorum
+
+The fix above was too weak. In virtual time the far side did not only answer: both sides acknowledged writes. And "cannot be had" showed only that the remaining servers must wait.
+
+So the heirs and the far leap are gone. A committee is retired by a write quorum, removed notaries included, or by an operator's word. A drain now ends only once every running server has said that it has a quorum without the draining ones.
+
+**Wrong first try.** Servers reported the notaries that they needed. Seven cut-off servers were then drained and removed before the first report had changed. Now they report those that they can spare, so a late report holds the drain up.
+
+**Cost.** Draining over half of a server's peers while they are out of reach needs `trellis end-wait`. A server that is down reports nothing. If most of its notaries are drained meanwhile, it needs that command after its return,
+before it can save a write that a replica misses. `status` says so.
+
+**Tests.** `nothing_is_saved_that_an_old_disk_among_removed_servers_would_lack`, and `drains_of_most_of_a_servers_notaries_wait_*`.

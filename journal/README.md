@@ -454,7 +454,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-624-create-on-disks-that-are-gone.md](bug-624-create-on-disks-that-are-gone.md): a create was acknowledged, and its collection never worked.
 - [bug-625-wait-called-overload.md](bug-625-wait-called-overload.md): a wait for notaries was called overload.
 - [bug-626-get-loses-its-place.md](bug-626-get-loses-its-place.md): a get of a busy point gave up its place early.
-- [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut, as all small clusters now do.
+- [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut, as all small clusters now do, and after long pauses too (open).
 - [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted is taken for a stand-in on its own volume (open).
 - [bug-629-writes-before-the-first-heartbeats.md](bug-629-writes-before-the-first-heartbeats.md): a server that had just started refused writes.
 - [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period (open).

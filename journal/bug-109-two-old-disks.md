@@ -54,6 +54,6 @@ That no rule can tell the two runs apart shows only that one of them must wait, 
 | A zone of three | from 6 | from 12 |
 
 Those are from `majorities.rs`, in virtual time, for 4 to 9, 12 to 19, and 40 servers. A write that a replica misses now waits for four syncs of six, where it was three of five. That was not timed.
-[627](bug-627-power-cut-beside-an-absent-notary.md) is no longer a case of its own.
+For each new wait, `dilemmas.rs` stages the run in which going on would lose a write.
 
 **Option that lost:** no committees, and half of all servers for every such write. It is simpler, but among forty servers each would wait for twenty syncs.

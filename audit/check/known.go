@@ -14,7 +14,7 @@ var knownIssues = []struct {
 }{
 	{218, 9, regexp.MustCompile(`^(under dot|with over a fifth of the partitions lost), far searches that stayed full`)},
 	{606, 8, regexp.MustCompile(`(standing \(.*\)|not-all-return|one-of-two-returns): no service among 3 servers .*a server waits for a witness`)},
-	{606, 8, regexp.MustCompile(`standing \(.*\): no service among [45] servers .*a server waits for a witness`)},
+	{627, 8, regexp.MustCompile(`standing \(.*\): no service among [45] servers .*a server waits for a witness`)},
 	{606, 8, regexp.MustCompile(`^with 2 of 4 servers down, refused without naming`)},
 }
 

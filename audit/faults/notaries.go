@@ -4,6 +4,7 @@ package faults
 // and one whose disk has gone back must be found out, however few of them knew.
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -32,20 +33,20 @@ func (s *strike) resumeWithout(gone ...*cluster.Node) {
 }
 
 // resumeOrExplain starts all but some servers, in a cluster that then has no witness to spare. It must serve, or
-// say that it waits, and must serve as soon as the others have started too.
-func (s *strike) resumeOrExplain(gone ...*cluster.Node) {
+// name one of them as awaited.
+func (s *strike) resumeOrExplain(gone nodes, ids []int) {
 	for _, node := range s.others(gone...) {
 		s.try(node.Start())
 	}
 	time.Sleep(dropWithin)
 	s.try(api.Await(serveWithin, func() error {
-		if s.namesWait(gone) {
-			return nil
+		for _, id := range ids {
+			if s.warnsOf(gone, fmt.Sprintf("takes no part until server %d,", id)) {
+				return nil
+			}
 		}
 		return onEach(s.others(gone...), s.clients.Serves)
 	}))
-	s.wait()
-	s.resumeWithout()
 }
 
 // notAllReturn cuts all power twice. One server stays away, or in a cluster of six or more a zone.
@@ -55,16 +56,25 @@ func notAllReturn(s *strike) {
 	if zoned(s.Options) && len(s.Nodes) >= 6 {
 		gone, spareFrom = s.zone(gone[0].Zone()), 12
 	}
+	resume := func() { s.resumeWithout(gone...) }
+	if len(s.Nodes) < spareFrom {
+		var ids []int
+		for _, node := range gone {
+			id, err := node.ID(node.URL())
+			s.try(err)
+			ids = append(ids, id)
+		}
+		resume = func() { s.resumeOrExplain(gone, ids) }
+	}
 	s.blackOut(s.Nodes...)
 	s.during(func() {
-		if len(s.Nodes) < spareFrom {
-			s.resumeOrExplain(gone...)
-			return
-		}
-		if s.resumeWithout(gone...); s.err == nil {
+		if resume(); s.err == nil {
 			s.pause(3000)
 			s.blackOut(s.others(gone...)...)
-			s.resumeWithout(gone...)
+			resume()
+		}
+		if len(s.Nodes) < spareFrom {
+			s.resumeWithout()
 		}
 	})
 }

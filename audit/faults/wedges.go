@@ -63,15 +63,15 @@ func onEach(servers nodes, ask func(url string) error) error {
 
 // excuse says whether the status of an unharmed server owns up to a wait, which tells the known wedges from new ones.
 func (s *strike) excuse(harmed nodes) string {
-	if s.namesWait(harmed) {
+	if s.warnsOf(harmed, "trellis end-wait") {
 		return "; the status says that a server waits for a witness"
 	}
 	return "; the status names no wait"
 }
 
-func (s *strike) namesWait(harmed nodes) bool {
+func (s *strike) warnsOf(harmed nodes, text string) bool {
 	for _, node := range s.others(harmed...) {
-		if status, err := api.GetStatus(node.URL()); err == nil && strings.Contains(strings.Join(status.Warnings, " "), "trellis end-wait") {
+		if status, err := api.GetStatus(node.URL()); err == nil && strings.Contains(strings.Join(status.Warnings, " "), text) {
 			return true
 		}
 	}

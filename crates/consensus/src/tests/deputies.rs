@@ -1,5 +1,7 @@
 //! Half of all servers stand in for a server's notaries, and a restart asks over half.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -16,6 +18,7 @@ fn choices(size: usize, count: usize) -> impl Iterator<Item = Vec<usize>> {
 
 #[test]
 fn two_replicas_serve_after_any_minority_dies_and_after_a_power_cut_that_follows() {
+    let mut waits = BTreeMap::new();
     for (size, zones) in [(7, None), (8, Some(3)), (9, None), (9, Some(3)), (11, Some(3))] {
         for (seed, dead) in (3..=(size - 1) / 2).flat_map(|count| choices(size, count)).enumerate()
         {
@@ -28,9 +31,13 @@ fn two_replicas_serve_after_any_minority_dies_and_after_a_power_cut_that_follows
                 cluster.serves_or_says_why(&format!("{dead:?} of {size}"))
             };
             // Until its dead notaries have been given up, a server may have no witness to spare.
-            assert!(!waits_after(ms(3000)) || !waits_after(LONG), "{dead:?} of {size}");
+            if waits_after(ms(3000)) {
+                *waits.entry(size).or_insert(0) += 1;
+                assert!(!waits_after(LONG), "{dead:?} of {size}");
+            }
         }
     }
+    assert_eq!(Vec::from_iter(waits), [(7, 6), (8, 6), (9, 8), (11, 10)]);
 }
 
 #[test]

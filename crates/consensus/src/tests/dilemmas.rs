@@ -103,3 +103,29 @@ fn four_notaries_that_do_not_return_from_a_power_cut_may_be_alone_in_knowing() {
         assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful);
     }
 }
+
+/// Server 0 saves a write with server 1, and only the lost servers and one other hear of it. That one goes back too.
+#[test]
+fn servers_that_do_not_return_to_a_small_cluster_may_know_what_a_second_old_disk_has_forgotten() {
+    let zone = |size: usize| (size, Vec::from_iter((0..size).step_by(3)));
+    let few = [(4, vec![0]), (5, vec![0]), (6, vec![0, 4]), (7, vec![0, 4])];
+    for (size, lost) in few.into_iter().chain((6..12).map(zone)) {
+        for is_harmful in [false, true] {
+            let mut cluster = at_rest(size, Some(3), 1);
+            let second = (3..size).rfind(|server| !lost.contains(server)).unwrap();
+            let old = [1, second].map(|server| (server, cluster.servers[server].disk.clone()));
+            let hears = |server: &usize| lost.contains(server) || [1, second].contains(server);
+            let ignorant = Vec::from_iter((0..size).filter(|server| !hears(server)));
+            ignorant.iter().for_each(|&server| cluster.kill(server));
+            if is_harmful {
+                cluster.write();
+            }
+            (0..size).for_each(|server| cluster.kill(server));
+            cluster.run_for(ms(100));
+            old.into_iter().for_each(|(server, disk)| cluster.restart_with(server, disk));
+            ignorant.into_iter().for_each(|server| cluster.start(server));
+            cluster.assert_waits(1, &lost);
+            assert_eq!(lack_a_write(&cluster, [1, 2]), is_harmful, "{lost:?} of {size}");
+        }
+    }
+}

@@ -52,13 +52,16 @@ fn assert_serves(sizes: &[usize], fault: Fault) {
     });
 }
 
-/// For clusters that are too small to have a witness to spare. Each size must wait in some case.
-fn assert_may_wait(sizes: &[usize], fault: Fault) {
-    for size in sizes {
-        let mut has_waited = false;
-        strike(&[*size], fault, |cluster, case| has_waited |= cluster.serves_or_says_why(case));
-        assert!(has_waited, "{size} servers always serve");
-    }
+/// For clusters that are too small to have a witness to spare. Each size comes with how many of its cases wait.
+fn assert_some_wait(expected: &[(usize, usize)], fault: Fault) {
+    let count_waits = |&(size, _): &(usize, usize)| {
+        let mut waits = 0;
+        strike(&[size], fault, |cluster, case| {
+            waits += usize::from(cluster.serves_or_says_why(case))
+        });
+        (size, waits)
+    };
+    assert_eq!(Vec::from_iter(expected.iter().map(count_waits)), expected);
 }
 
 impl Cluster {
@@ -112,7 +115,7 @@ fn it_serves_without_the_last_of_servers_that_ended_in_turn() {
     assert_serves(&[6], end_in_turn);
     assert_serves(&[9], |cluster, a, b, pause| end_in_turn(cluster, a, b, pause.min(ms(600))));
     // The last of nine to stop have by then given up the first, and are a small cluster.
-    assert_may_wait(&[4, 5, 9], end_in_turn);
+    assert_some_wait(&[(4, 36), (5, 60), (9, 2)], end_in_turn);
 }
 
 #[test]
@@ -124,7 +127,7 @@ fn it_serves_without_the_last_of_servers_that_fell_silent_in_turn() {
         });
     };
     assert_serves(&[6, 9], fault);
-    assert_may_wait(&[4, 5], fault);
+    assert_some_wait(&[(4, 36), (5, 60)], fault);
 }
 
 #[test]
@@ -138,7 +141,7 @@ fn it_serves_without_one_after_an_orderly_stop_of_all_beside_a_server_that_was_d
         });
     };
     assert_serves(&[6], fault);
-    assert_may_wait(&[4, 5], fault);
+    assert_some_wait(&[(4, 36), (5, 60)], fault);
 }
 
 #[test]
@@ -187,7 +190,7 @@ fn it_serves_after_two_power_cuts_from_which_a_server_does_not_return() {
         cluster.cut_power(|_| false);
     };
     assert_serves(&[6, 9], fault);
-    assert_may_wait(&[4, 5], fault);
+    assert_some_wait(&[(4, 36), (5, 60)], fault);
 }
 
 fn cut_power_while_one_is_down(cluster: &mut Cluster, down: usize, lost: usize, pause: Duration) {
@@ -200,7 +203,7 @@ fn cut_power_while_one_is_down(cluster: &mut Cluster, down: usize, lost: usize, 
 #[test]
 fn it_serves_after_a_power_cut_that_brings_one_server_back_and_loses_another() {
     assert_serves(&[6, 9], cut_power_while_one_is_down);
-    assert_may_wait(&[4, 5], cut_power_while_one_is_down);
+    assert_some_wait(&[(4, 36), (5, 60)], cut_power_while_one_is_down);
 }
 
 #[test]
@@ -224,7 +227,7 @@ fn twelve_or_more_serve_after_two_power_cuts_from_which_a_zone_or_a_server_does_
 
 #[test]
 fn a_small_cluster_may_wait_after_power_cuts_from_which_a_zone_does_not_return() {
-    assert_may_wait(&[6, 7, 8, 9], |cluster, a, _, pause| {
+    assert_some_wait(&[(6, 90), (7, 126), (8, 126), (9, 216)], |cluster, a, _, pause| {
         cluster.cut_power(|server| server % 3 == a % 3);
         cluster.run_for(pause);
         cluster.cut_power(|_| false);
@@ -235,7 +238,7 @@ fn a_small_cluster_may_wait_after_power_cuts_from_which_a_zone_does_not_return()
 fn it_serves_after_a_power_cut_from_which_two_servers_do_not_return() {
     let fault: Fault = |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server));
     assert_serves(&[8, 9], fault);
-    assert_may_wait(&[6, 7], fault);
+    assert_some_wait(&[(6, 72), (7, 108)], fault);
 }
 
 #[test]
@@ -315,7 +318,7 @@ fn it_serves_after_two_end_and_all_others_restart_a_moment_later() {
         cluster.cut_power(|_| false);
     };
     assert_serves(&[9], fault);
-    assert_may_wait(&[5, 6], fault);
+    assert_some_wait(&[(5, 1), (6, 72)], fault);
 }
 
 #[test]
@@ -327,7 +330,8 @@ fn it_serves_after_a_zone_dies() {
 
 #[test]
 fn it_serves_among_nine_without_any_three_voters_of_the_metadata_even_after_a_restart() {
-    for dead in [[2, 3, 4], [2, 5, 6], [3, 4, 5]] {
+    let choices = [[2, 3, 4], [2, 5, 6], [3, 4, 5]].into_iter();
+    for (dead, pause) in choices.flat_map(|dead| [(dead, ms(0)), (dead, ms(2000))]) {
         let mut cluster = Cluster::with_group(9, &[0, 1, 2]);
         let dispensable = ids(&[2, 3, 4, 5, 6]).into_iter().collect();
         let required = RequiredWitnesses { dispensable, ..Default::default() };
@@ -335,10 +339,10 @@ fn it_serves_among_nine_without_any_three_voters_of_the_metadata_even_after_a_re
         cluster.run_for(ms(1000));
         dead.into_iter().for_each(|server| cluster.kill(server));
         assert!(cluster.write() < RESUMES_WITHIN);
-        // Until the dead deputies have been dropped, there is no witness to spare.
-        cluster.run_for(ms(2000));
+        cluster.run_for(pause);
         cluster.cut_power(|_| false);
-        assert!(cluster.write() < RESUMES_WITHIN);
+        // Until the dead deputies have been dropped, there is no witness to spare.
+        assert!(!cluster.serves_or_says_why(&format!("{dead:?}")) || pause.is_zero(), "{dead:?}");
     }
 }
 

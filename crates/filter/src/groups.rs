@@ -15,6 +15,13 @@ use crate::tree::{Filter, Node, Test};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GroupKey(u8, u64);
 
+/// As much of a value as a filter needs. A string may be long, so it is known only by its key.
+#[derive(Clone)]
+pub struct GroupValue {
+    pub key: GroupKey,
+    unless_string: Option<Value>,
+}
+
 /// The field that points are grouped by.
 #[derive(Clone)]
 pub struct GroupBy {
@@ -33,12 +40,14 @@ impl GroupBy {
         self.dialect == Dialect::Qdrant
     }
 
-    /// A stored payload's values. If they are to be names and any cannot be one, it has none.
-    pub fn values(&self, stored: &[u8]) -> Vec<(GroupKey, Value)> {
+    /// A stored payload's values, each with its name if groups have those. If any cannot be a name, it then has none.
+    pub fn values(&self, stored: &[u8]) -> Vec<(GroupValue, Option<Value>)> {
         let keyed = |value: &Value| {
             let as_float = key_as(FieldType::Float, value).map(|key| (FieldType::Float, key));
             let (kind, key) = as_float.or_else(|| key_of(value))?;
-            Some((GroupKey(kind as u8, key), value.clone()))
+            let unless_string = (!value.is_string()).then(|| value.clone());
+            let name = self.has_names().then(|| value.clone());
+            Some((GroupValue { key: GroupKey(kind as u8, key), unless_string }, name))
         };
         let (payload, mut values) = (Document::parse(stored).0, Vec::new());
         if self.has_names() {
@@ -52,19 +61,25 @@ impl GroupBy {
     }
 
     /// Matches the points that have any of these [`values`](Self::values).
-    pub fn within(&self, values: &[Value]) -> Filter {
-        self.having(KeySet::of(values).unwrap_or_default())
+    pub fn within(&self, values: &[GroupValue]) -> Filter {
+        self.having(set_of(values))
     }
 
     /// Matches the points that have any other.
-    pub fn outside(&self, values: &[Value]) -> Filter {
-        self.having(KeySet::of(values).unwrap_or_default().complement())
+    pub fn outside(&self, values: &[GroupValue]) -> Filter {
+        self.having(set_of(values).complement())
     }
 
     fn having(&self, keys: KeySet) -> Filter {
         let test = if self.has_names() { Test::InGroups } else { Test::In };
         Filter { nodes: vec![Node { test: test(self.path.clone(), keys), descendants: 0 }] }
     }
+}
+
+fn set_of(values: &[GroupValue]) -> KeySet {
+    let others = Vec::from_iter(values.iter().filter_map(|value| value.unless_string.clone()));
+    let strings = values.iter().filter(|value| value.unless_string.is_none());
+    KeySet::of(&others).unwrap_or_default().with_keywords(strings.map(|value| value.key.1))
 }
 
 /// Whether a value can name one of Qdrant's groups.

@@ -109,6 +109,15 @@ impl KeySet {
         Some(set)
     }
 
+    /// Adds the strings that have these keys.
+    pub(crate) fn with_keywords(mut self, keys: impl Iterator<Item = u64>) -> Self {
+        let spans = &mut self.0[FieldType::Keyword as usize];
+        spans.extend(keys.map(|key| Span { first: key, last: key }));
+        spans.sort();
+        spans.dedup();
+        self
+    }
+
     /// The numbers that are within all of these bounds.
     pub fn between(lower: &[Bound<&Number>], upper: &[Bound<&Number>]) -> Self {
         let (mut least, mut most) = ((i128::from(i64::MIN), 0), (i128::from(u64::MAX), u64::MAX));

@@ -16,7 +16,7 @@ mod tree;
 mod uuids;
 
 pub use field_types::first_misfit;
-pub use groups::{GroupBy, GroupKey};
+pub use groups::{GroupBy, GroupKey, GroupValue};
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, Dialect, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};

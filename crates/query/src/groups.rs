@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 use trellis_api::limits::MAX_K;
-use trellis_filter::{Filter, GroupBy, GroupKey, MAX_VALUES};
+use trellis_filter::{Filter, GroupBy, GroupKey, GroupValue, MAX_VALUES};
 use trellis_types::PointKey;
 
 /// A round asks for at least this many hits for each group that is lacking.
@@ -36,9 +36,10 @@ pub struct Groups {
     /// Each value that has been seen, and its group unless that is left out.
     group_of: BTreeMap<GroupKey, Option<u32>>,
     /// As many of those values as a filter may list.
-    listed: Vec<Value>,
+    listed: Vec<GroupValue>,
     members: BTreeMap<PointKey, Member>,
-    memberships: usize,
+    /// The size of the members' lists of groups, and of the groups' names.
+    variable_bytes: usize,
     /// The points that only their ids can keep out of later rounds.
     spent_ids: BTreeSet<PointKey>,
     /// Whether this round seeks new groups, and whether one has shown that there are no more.
@@ -47,6 +48,8 @@ pub struct Groups {
 }
 
 struct Group {
+    value: GroupValue,
+    /// Null unless groups have names.
     name: Value,
     state: State,
 }
@@ -68,7 +71,7 @@ struct Member {
 impl Groups {
     pub fn new(grouping: Grouping, limit: usize) -> Self {
         let (groups, group_of, listed, members, spent_ids) = Default::default();
-        let (memberships, seeks_new, has_seen_all) = (0, true, false);
+        let (variable_bytes, seeks_new, has_seen_all) = (0, true, false);
         Self {
             grouping,
             limit,
@@ -76,7 +79,7 @@ impl Groups {
             group_of,
             listed,
             members,
-            memberships,
+            variable_bytes,
             spent_ids,
             seeks_new,
             has_seen_all,
@@ -111,7 +114,7 @@ impl Groups {
         for group in self.groups.iter_mut().filter(|group| group.state != State::Complete) {
             let is_sought = sought.len() < most;
             group.state = if is_sought { State::Sought(0) } else { State::Incomplete };
-            sought.extend(is_sought.then(|| group.name.clone()));
+            sought.extend(is_sought.then(|| group.value.clone()));
         }
         let (filter, k) = if self.seeks_new {
             let lacking = self.limit - self.groups.len();
@@ -140,7 +143,7 @@ impl Groups {
         self.spent_ids.extend((self.listed.len() == MAX_VALUES).then_some(id));
         let is_taken = count_in(&mut self.groups, &groups, self.grouping.size);
         if is_taken {
-            self.memberships += groups.len();
+            self.variable_bytes += size_of_val(&groups[..]);
             self.members.insert(id, Member { rank, groups });
         }
         is_taken
@@ -149,16 +152,19 @@ impl Groups {
     /// The groups that a payload is in. Its new values make new groups, while any are lacking.
     fn groups_of(&mut self, stored: &[u8]) -> Vec<usize> {
         let (mut own, had) = (Vec::new(), self.groups.len());
-        for (key, value) in self.grouping.by.values(stored) {
+        for (value, name) in self.grouping.by.values(stored) {
+            let key = value.key;
             if !self.group_of.contains_key(&key) {
                 // Unless groups have names, all of a point's new values are one group.
                 if self.grouping.by.has_names() || self.groups.len() == had {
                     if !self.seeks_new || self.groups.len() == self.limit {
                         continue;
                     }
-                    self.groups.push(Group { name: value.clone(), state: State::Sought(0) });
+                    let name = name.unwrap_or_default();
+                    self.variable_bytes += name.as_str().map_or(0, str::len);
+                    self.groups.push(Group { value: value.clone(), name, state: State::Sought(0) });
                 }
-                self.note_value(key, value, Some(self.groups.len() as u32 - 1));
+                self.note_value(value, Some(self.groups.len() as u32 - 1));
             }
             own.extend(self.group_of[&key].map(|group| group as usize));
         }
@@ -170,13 +176,13 @@ impl Groups {
 
     /// Leaves out the groups of a point, such as a hit of an earlier page. It must come before any round.
     pub fn leave_out(&mut self, stored: &[u8]) {
-        for (key, value) in self.grouping.by.values(stored) {
-            self.note_value(key, value, None);
+        for (value, _) in self.grouping.by.values(stored) {
+            self.note_value(value, None);
         }
     }
 
-    fn note_value(&mut self, key: GroupKey, value: Value, group: Option<u32>) {
-        if self.group_of.insert(key, group).is_none() && self.listed.len() < MAX_VALUES {
+    fn note_value(&mut self, value: GroupValue, group: Option<u32>) {
+        if self.group_of.insert(value.key, group).is_none() && self.listed.len() < MAX_VALUES {
             self.listed.push(value);
         }
     }
@@ -207,7 +213,7 @@ impl Groups {
 
     pub fn memory_bytes(&self) -> usize {
         let entries = self.group_of.len() + 2 * self.members.len() + self.spent_ids.len();
-        BYTES_PER_ENTRY * entries + size_of::<usize>() * self.memberships
+        BYTES_PER_ENTRY * entries + size_of_val(&self.listed[..]) + self.variable_bytes
     }
 }
 

@@ -87,3 +87,17 @@ fn a_point_that_changes_between_rounds_stays_in_the_groups_of_its_first_version(
     let expected = [(json!("a"), Vec::from_iter(0..6)), (json!("c"), Vec::from_iter(20..26))];
     assert_eq!(finish(groups, &points), expected);
 }
+
+#[test]
+fn long_values_are_left_out_without_being_kept_and_long_names_are_charged() {
+    let long = |n: u64| json!([format!("{n}{}", "x".repeat(50_000))]);
+    let mut groups = by_tags(Dialect::Own, 2, 1);
+    (0..20).for_each(|n| groups.leave_out(&stored(&long(n))));
+    assert!(groups.memory_bytes() < 50_000);
+    let points = Vec::from_iter((0..30).map(long));
+    assert_eq!(finish(groups, &points), [(Value::Null, vec![20]), (Value::Null, vec![21])]);
+
+    let mut named = by_tags(Dialect::Qdrant, 20, 1);
+    search(&mut named, &points);
+    assert!(named.memory_bytes() > 20 * 50_000);
+}

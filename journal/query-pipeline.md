@@ -18,6 +18,8 @@ Whatever they cannot finish goes on in steps with the answer that it has, so no 
 Qdrant's groups used to be found by one search for their names, and then one for each group. Trellis's own are the special case of one point in a group. So one state machine now serves both: once it has the
 names, a round seeks all the incomplete groups together, and most are complete before that. It also groups the candidates of `mmr`, and the points of a scroll.
 
+Only a string's key is kept, since values may be 64 KiB long and there may be 10,000.
+
 320 random queries for groups took 22.7 s before and 5.5 s after, with the same replies. The worst case is many large groups that lie one behind another, which take a round each, in turn. They used to run 16 at a time.
 
 ## Memory
@@ -36,18 +38,19 @@ A stream kept the searches that needed a lookup in a second kind of batch, with 
 So a search that is invalid in any collection is now refused before the lookup, as it always was over HTTP.
 
 ## What it costs
-CPU of the search thread, in µs for each search, on collections of 1,000 points or fewer, so that the gateway's share is large. Each is the median of five alternating runs on a very busy machine, with the range.
+CPU of the search thread, in µs for each search, on collections of 1,000 points or fewer, so that the gateway's share is large. The builds had no LTO. The machine was busy, and alternating runs
+differed by 20%. So both servers were pinned to one core and searched at the same time, seven times. The table has the medians, and the range of the pairs' ratios.
 
-| | Before | First version |
-|---|---|---|
-| Stream, plain | 103 (100 to 116) | 117 (100 to 120) |
-| Stream, with payloads | 159 (154 to 185) | 143 (132 to 145) |
-| HTTP, plain | 387 (355 to 403) | 407 (378 to 431) |
-| Qdrant, with payloads | 340 (310 to 347) | 321 (300 to 325) |
+| | Before | After | Ratio |
+|---|---|---|---|
+| Stream, plain | 112.8 | 114.7 | 1.01 to 1.03 |
+| Stream, with payloads | 147.0 | 130.0 | 0.87 to 0.90 |
+| HTTP, plain | 417.0 | 417.8 | 0.99 to 1.02 |
+| Qdrant, with payloads | 384.3 | 367.7 | 0.94 to 0.96 |
 
-**A wrong guess.** We expected one collector for every kind of hit to cost the plain search nothing. Times were too noisy to tell, but a profile can be divided by its samples in the engine, whose work is the same in both.
-By that measure a plain search on a stream had gone from 1.79 to 1.88. Each hit was built with room for a key and a vector and then copied, and the charge was trimmed under the pool's lock.
-Plain hits are now made directly, and their charge is left alone.
+**A wrong guess.** We expected one collector for every kind of hit to cost the plain search nothing. In a profile of the first version, all samples over those in the engine had gone from 1.79 to 1.88 on a stream.
+Each hit was built with room for a key and a vector and then copied, and the charge was trimmed under the pool's lock. Plain hits are now made directly, and their charge is left alone.
+The 2 µs that remain have not been traced. The callback now carries the whole query, with a copy of its vector, in case the search has to go on.
 
 **Another.** The change was expected to remove about 900 lines. Without comments, imports and tests, its files grew from 3,395 lines to 3,571. The duplicates did go, but decoding Qdrant's requests apart from answering
 them, and a typed query and result, took more than that.

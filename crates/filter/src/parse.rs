@@ -353,20 +353,10 @@ impl Parser<'_> {
         let on_uuids = test.values().map(|(path, _)| path.to_owned()).filter(|path| {
             of_uuids.any(|(name, _)| loose_path(name) == Some(self.whole_path(path)))
         });
-        let Some(path) = on_uuids else {
-            self.leaf(test);
-            return Ok(());
-        };
         let given = MATCHES.iter().map(|name| &wanted[name]).find(|given| !given.is_null());
-        let listed = given.map_or(&[][..], items);
-        let usual = Vec::from_iter(listed.iter().filter_map(uuids::usual));
-        let set = KeySet::of(&usual).unwrap_or_default();
-        let tests = match test {
-            _ if usual.is_empty() => vec![test],
-            Test::InOrCompound(..) => vec![Test::InUuids(path, set.complement())],
-            _ if usual.len() == listed.len() => vec![Test::InUuids(path, set)],
-            // Its other values can match what was stored before the field was declared.
-            _ => vec![Test::InUuids(path, set), test],
+        let tests = match on_uuids {
+            Some(path) => uuids::by_value(test, path, given.map_or(&[], items)),
+            None => vec![test],
         };
         self.group(Test::AtLeast(1), |parser| {
             tests.into_iter().for_each(|test| parser.leaf(test));

@@ -308,7 +308,10 @@ fn an_export_fails_if_its_collection_is_dropped_and_created_again_meanwhile() {
     let (cluster, dir) = (Cluster::up(5), scratch_dir());
     let export = stopped_export(&cluster, dir.path());
     let http = cluster.http(0);
-    eventually("it is dropped", || http.send("DELETE", "/v1/collections/c", "").status == 404);
+    eventually("it is dropped", || {
+        http.send("DELETE", "/v1/aliases/live", "");
+        http.send("DELETE", "/v1/collections/c", "").status == 404
+    });
     http.create("c", json!({"dim": 1})).ok();
     kill_process(Pid::from_child(&export), Signal::CONT).unwrap();
     let ended = export.wait_with_output().unwrap();

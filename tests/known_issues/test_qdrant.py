@@ -129,6 +129,21 @@ def test_a_short_vector_keeps_its_direction_in_float16(lab):
     assert qdrant(lab, "/query", query=[4, 2.9], score_threshold=hit["score"])["points"] == []
 
 
+def test_a_server_that_was_cut_off_writes_to_the_collection_that_now_has_the_name(lab):
+    lab.up(3)
+    lab.create(dim=3)
+    lab.cut((2, 0), (2, 1))
+    lab.ok("DELETE", "/collections/c")
+    lab.ok("PUT", "/collections/c", {"vectors": PLANE})
+    # These do not fit the collection that the server knows, so it waits for a lookup.
+    batches = [points([2]), points(range(10, 20), lambda _: {"a": "x" * 20_000})]
+    replies = [lab.send("PUT", POINTS, {"points": batch}, via=2) for batch in batches]
+    lab.cut()
+    replies = [receive() for receive in replies]
+    assert [status for status, _ in replies] == [200, 200], replies
+    assert qdrant(lab, "/count")["count"] == 11
+
+
 def test_a_server_that_was_paused_calls_the_collection_that_now_has_the_name(lab):
     lab.up(3)
     lab.create(dim=3)

@@ -2,9 +2,11 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from itertools import combinations
 
 import numpy as np
+import pytest
 from lab import known_issue, matching, old_build, points, promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
@@ -223,10 +225,23 @@ def upgrade_one_of_five(lab, rows, shops):
     lab.await_ready(0)
 
 
-def test_servers_of_both_builds_count_matches_during_an_upgrade(lab):
-    upgrade_one_of_five(lab, 60_000, 30)
-    for via in (0, 1):
-        promised(lab.ask("count", via=via, filter=matching("shop", value=1))["count"] == 2000)
+def loopback_bytes():
+    lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.split()[0] == "lo:")
+
+
+@pytest.mark.parametrize(("rows", "shops", "via"), [(60_000, 30, 1), (150_000, 3000, 0)])
+def test_a_count_by_a_declared_field_reads_few_points_during_an_upgrade(lab, rows, shops, via):
+    def traffic(filter, count):
+        before = loopback_bytes()
+        promised(lab.ask("count", via=via, filter=filter)["count"] == count)
+        return loopback_bytes() - before
+
+    upgrade_one_of_five(lab, rows, shops)
+    lab.await_whole()
+    # Even a listing of the bare ids would send more. The least leaves out the servers' other work.
+    least = min(traffic(matching("shop", value=1), rows // shops) for _ in range(5))
+    promised(least < 2 * rows, least)
 
 
 def test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade(lab):

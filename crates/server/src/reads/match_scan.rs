@@ -89,7 +89,7 @@ impl Service {
     async fn await_replicas(&self, id: CollectionId) {
         let lacks_any = || {
             self.handle.view().collections.get(&id).is_some_and(|open| {
-                open.layout.partitions_in_use().any(|partition| partition.servers.is_empty())
+                open.layout.partitions_in_use().iter().any(|partition| partition.servers.is_empty())
             })
         };
         for _ in 0..LEASE.div_duration_f32(TICK) as u32 {

@@ -168,7 +168,7 @@ def test_a_server_that_was_paused_calls_the_collection_that_now_has_the_name(lab
             assert status == 503
             lab.ok(method, path, body, via=2)
         else:
-            assert status == 200, str(reply)[:200]
+            assert status == 200, (path, str(reply)[:200])
 
 
 def test_each_failed_search_or_write_counts_once_for_its_collection(lab):

@@ -31,6 +31,10 @@ CPU leaves out servers that outlive the command that started them. The changes w
 - **The audit's runs go four at a time.** The host was busy in 20 of their seconds: 6 of 25, 6 of 62, 6 of 79, 2 of 25, and none in the other four runs. No figure fell short in those or any other seconds,
   so nothing was excused. The share with one run at a time has not been measured. The log ends with each run's busy seconds and excused figures.
 
+## One crate
+With dependencies already built, at a load of 50 to 80 and with four test threads, `scripts/check store` took 59 s, and 17 s after an edit of a comment.
+`scripts/check search` took 330 s, and 270 s again, which misses its aim of three minutes. Nearly all of that is its tests, which need 20 CPU-minutes. It has not been timed on a quiet host.
+
 ## Flaky tests
 | Test | What was found |
 |---|---|
@@ -48,4 +52,4 @@ Still judged by the wall clock are the waits in `tests/known_issues`, and the ex
 - **Miri** runs every AVX-512 kernel: [unsafe-code.md](unsafe-code.md).
 - **The 16 ms of `distant_servers.rs` are not restored,** since the product fails them. A coordinator's first 20 searches are allowed 18 ms, because it hedges them after 6. Two of 191 such searches waited over 16 ms,
   the longer for 16.1, and the other 1,514 searches for under 11. We suspect that early hedge, and have not traced it.
-- **`-timely` is still off.** The run above would have passed with it, but one run does not show how often chance fails it. `scripts/audit --faults -timely` tries it.
+- **`-timely` is still off.** The run above would have passed with it, but one run does not show how often chance fails it. With other builds on the host, four of the eight runs would have failed. `scripts/audit --faults -timely` tries it.

@@ -16,6 +16,16 @@ has the same bytes and hears the same messages as a sound one after a power cut.
 **What failed.** At first a thread wrote it. With the marker's file system frozen, the server went on serving, but `kill -9` could not end it: the thread slept in the kernel, and kept the
 port and the directory's lock. An io_uring worker or a mapped page would do the same. So a process of its own keeps the file, at the end of a pipe.
 
+**Cost.** Three servers of the dev profile had their data in memory, and their markers on a virtual disk. Four clients upserted single points, for 3 s in each state. Runs without and with a marker alternated.
+
+| | Upserts/s without | With | The keeper |
+|---|---|---|---|
+| All up | 566, 563, 482, 465 | 565, 542, 451, 433 | No CPU and no writes |
+| One server down | 192, 192, 163, 179 | 193, 175, 161, 166 | 11 to 15 ms of CPU and 42 kB a second |
+
+The keeper takes 2.4 MB. The pairs differ by up to 9%, but by up to 7% where the keeper is idle, and the host drifted by 18%. So a cost of a few percent is not ruled out. It has not been measured at the rated load.
+
 **What is left** is in [guarantees.md](../docs/guarantees.md#what-no-server-can-tell-apart). A held server still vouches for others, as any old disk does.
 
 **Tests.** `node/tests/scenarios/markers.rs`, and `tests/known_issues/test_markers.py` on real volumes. The other tests of old disks and the audit run with no marker, so that they still test the witnesses.
+One run of the audit with markers, through six rollbacks, emptied disks and kills, found no breach.

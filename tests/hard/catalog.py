@@ -6,6 +6,7 @@ import zlib
 import numpy as np
 
 from . import (
+    blind,
     cases,
     costly,
     drawn,
@@ -35,8 +36,9 @@ SETS = {
     "magnitudes": names_in(magnitudes),
     "unseen": names_in(unseen),
     "costly": names_in(costly),
+    "blind": names_in(blind),
 }
-UNFITTED = SETS["unseen"] + SETS["costly"] + SETS["magnitudes"]
+UNFITTED = SETS["unseen"] + SETS["costly"] + SETS["magnitudes"] + SETS["blind"]
 FITTED = [name for name in CASES if name not in UNFITTED]
 
 

@@ -201,7 +201,7 @@ def fund_returns(rng: Generator) -> Case:
 
 @case
 def street_scan(rng: Generator) -> Case:
-    """Points on walls in metres, with their normals. A district is pulled down, and one is added."""
+    """Points on walls in metres, with their normals. A district is razed, and one is added."""
     corners = rng.random((700, 3)) * [1000, 1000, 0]
     sizes = rng.lognormal(2.5, 0.6, (700, 3))
 

@@ -132,6 +132,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
 - [fast-ci.md](fast-ci.md): running the tests in lanes and with caches, and what the flaky ones turned out to be.
+- [blind-cases.md](blind-cases.md): ten hard cases that were written with no knowledge of the search, and their first results.
+- [review-of-checks-since-5b5237a6.md](review-of-checks-since-5b5237a6.md): which changed tests are as strict as before, and which are not.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [slow-log.md](slow-log.md): recording where slow searches' time goes, and giving each burst of them a cause.
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.

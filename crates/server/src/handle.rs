@@ -113,6 +113,14 @@ impl Handle {
         self.view.load_full()
     }
 
+    /// Gives the view a moment to show something, as it needs after a pause or a change of the metadata.
+    pub async fn await_view(&self, shows_it: impl Fn(&View) -> bool) {
+        let started = Instant::now();
+        while !shows_it(&self.view()) && started.elapsed() < trellis_types::timing::LEASE {
+            sleep(SHORTEST_POLL).await;
+        }
+    }
+
     /// Whether this server has joined, and every replica placed on it may answer searches.
     pub fn is_ready(&self) -> bool {
         self.api_view().is_ok_and(|api_view| api_view.ready)

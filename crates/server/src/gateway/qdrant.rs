@@ -189,6 +189,11 @@ impl OwnCalls<'_> {
         };
         let (CollectionId(id), (name, schema, id_type)) =
             self.service.resolve(name, may_be_stale.into(), read).await?;
+        // Qdrant's clients would not try another server while this one opens the collection.
+        self.service
+            .handle
+            .await_view(|view| view.collections.contains_key(&CollectionId(id)))
+            .await;
         let Schema { dim, metric, datatype } = schema;
         Ok(Target { name: format!("{name}@{id}"), id, dim, metric, datatype, id_type })
     }

@@ -17,12 +17,12 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::Filter;
-use trellis_types::timing::{LEASE, REQUEST_TIMEOUT, TICK};
+use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
 use super::replica_scan::{self, failure, pack_keys, unpack_keys};
@@ -87,17 +87,15 @@ impl Service {
     /// Waits briefly until every partition has a replica in sight. A server that has just woken, or has just
     /// heard of the collection, has yet to hear who serves it.
     async fn await_replicas(&self, id: CollectionId) {
-        let lacks_any = || {
-            self.handle.view().collections.get(&id).is_some_and(|open| {
-                open.layout.partitions_in_use().iter().any(|partition| partition.servers.is_empty())
+        let has_all = |view: &trellis_search::View| {
+            view.collections.get(&id).is_none_or(|open| {
+                open.layout
+                    .partitions_in_use()
+                    .iter()
+                    .all(|partition| !partition.servers.is_empty())
             })
         };
-        for _ in 0..LEASE.div_duration_f32(TICK) as u32 {
-            if !lacks_any() {
-                return;
-            }
-            sleep(TICK).await;
-        }
+        self.handle.await_view(has_all).await
     }
 
     /// Gives each partition to a likely voter that has failed the least, and sends the first step. The

@@ -38,7 +38,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.
 - [leased-summaries.md](leased-summaries.md): leasing the lists of long vectors, so that no full reply rests on a stale one.
 - [survey-of-changed-slabs.md](survey-of-changed-slabs.md): finding far groups at a cost that follows the writes, and not the size.
-- [recall-monitor.md](recall-monitor.md): measuring recall in production, and keeping it up as data and queries change.
+- [evidence.md](evidence.md): earning rungs by trials against exact truth, with stored rows as queries, and why the evidence is not in the metadata.
+- [recall-monitor.md](recall-monitor.md): the monitor that this replaced, with one strictness for all searches.
 - [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to hedge a search with a second baton, and which searches to refuse in an overload.

@@ -1,6 +1,6 @@
 //! Compiles the protobuf files. `protox` is written in Rust, so the build needs no `protoc`.
 
-const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto", "backup.proto"];
+const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto", "backup.proto", "recall.proto"];
 
 /// The protobuf messages whose generated types are also used, unchanged, for JSON.
 const JSON_MESSAGES: &[&str] = &[

@@ -45,8 +45,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 of {{ $labels.collection }} is {{ $value | humanizeDuration }}. See `trellis slow-log`."}
       - alert: TrellisRecallLow
-        expr: avg by (collection) (trellis_measured_recall) < max by (collection) (trellis_target_recall) - 0.01
-        for: 30m
+        expr: avg by (collection) (trellis_measured_recall) < max by (collection) (trellis_target_recall) - min by (collection) (trellis_measured_recall_error)
+        for: 10m
         labels: {severity: warning}
         annotations: {summary: "The recall of {{ $labels.collection }} is {{ $value | humanize }}, which is under its target."}
       - alert: TrellisBusy

@@ -40,9 +40,8 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
         for collection, rows in [(busy, 30), (idle, 2), (gone, 1)]:
             collection.upsert(range(rows), random_vectors(rows))
         gone.drop()
-        # Recall is measured only after many more searches than this makes.
         queries = [target["expr"] for panel in panels for target in panel["targets"]]
-        for text in (text for text in queries if "measured_recall" not in text):
+        for text in queries:
             eventually(lambda text=text: (busy.search([0] * 8, deadline=10), query(text))[1])
     eventually(lambda: by_collection('writes_total{outcome="saved"}') == {"busy": 30, "idle": 2})
     searches = by_collection("search_seconds_count")
@@ -50,7 +49,8 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
 
     assert "\ntrellis_search_seconds_count " in fetch(f"{cluster.urls[0]}/metrics")
     used = re.findall(r"trellis_\w+", (FOLDER / "alerts.yml").read_text())
-    absent = {"trellis_certificate_expiry_timestamp_seconds", "trellis_measured_recall"}
+    absent = {"trellis_certificate_expiry_timestamp_seconds"}
+    eventually(lambda: query("trellis_measured_recall_error"))
     assert {name for name in used if not query(name)} <= absent
 
     def alerts():

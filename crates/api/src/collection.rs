@@ -121,9 +121,11 @@ pub struct Collection {
     pub cells: u32,
     /// Whether vectors are being reassigned to new cells, or replicas are moving to other servers.
     pub rebalancing: bool,
-    /// The recall of a sample of the searches that the answering server coordinated, measured
-    /// against nearly exact searches. It is null until twenty searches have been checked.
+    /// The recall of a sample of the collection's recent searches, measured against exact ones. It
+    /// is null until twenty searches have been checked.
     pub measured_recall: Option<f32>,
+    /// The recall of all of those searches is within this of `measured_recall`, 19 times in 20.
+    pub measured_recall_error: Option<f32>,
     /// Whether the collection's deletion has begun but not finished. It then accepts no searches or
     /// writes.
     pub deleting: bool,
@@ -222,6 +224,7 @@ impl From<Collection> for proto::Collection {
             cells: collection.cells,
             rebalancing: collection.rebalancing,
             measured_recall: collection.measured_recall,
+            measured_recall_error: collection.measured_recall_error,
             deleting: collection.deleting,
         }
     }
@@ -248,6 +251,7 @@ impl TryFrom<proto::Collection> for Collection {
             cells: collection.cells,
             rebalancing: collection.rebalancing,
             measured_recall: collection.measured_recall,
+            measured_recall_error: collection.measured_recall_error,
             deleting: collection.deleting,
         })
     }

@@ -12,6 +12,7 @@ use trellis_types::{CellId, ClockReading, CollectionId, Metric, Moment, Partitio
 
 use crate::ladder::rung::Rung;
 use crate::ladder::signs::Signs;
+use crate::recall::{SearchKind, SharedEvidence};
 
 /// The cluster as one server sees it.
 ///
@@ -37,6 +38,7 @@ pub struct View {
 pub struct CollectionView {
     pub layout: RoutingLayout,
     pub target_recall: f32,
+    pub evidence: SharedEvidence,
     /// The far groups of each partition that has reported any, and under the dot product its
     /// longest vectors. The lists are in the order of their partitions, and none is empty.
     pub long: Vec<Arc<LongVectors>>,
@@ -52,15 +54,16 @@ pub struct CollectionView {
 }
 
 impl CollectionView {
-    /// The rung that a search for `k` results needs, given its signs. Nothing has been measured, so all get the same.
+    /// The rung that a search for `k` results needs, given its signs.
     pub(crate) fn earned_rung(
         &self,
-        _k: usize,
-        _is_filtered: bool,
-        _signs: &Signs,
-        _is_saturated: bool,
+        k: usize,
+        is_filtered: bool,
+        signs: &Signs,
+        is_saturated: bool,
     ) -> Rung {
-        Rung::USUAL
+        let kind = SearchKind::of(k, is_filtered);
+        self.evidence.with(|evidence| evidence.rung(kind, signs, self.target_recall, is_saturated))
     }
 
     /// Whether `long` has all that a search must know of a partition's longest vectors.
@@ -87,7 +90,7 @@ impl CollectionView {
 
     /// This view, in the space of its replicas' points. A collection that was created empty gets
     /// its frame from its first partition's log, and no layout has it until the collection grows.
-    pub(crate) fn in_frame(&self) -> Cow<'_, Self> {
+    pub fn in_frame(&self) -> Cow<'_, Self> {
         let is_new = self.layout.router.cell_count() == 1 && self.layout.space.frame().is_none();
         let first = self.local.values().next().filter(|_| is_new);
         let Some(space) = first.and_then(|replica| replica.space()) else {

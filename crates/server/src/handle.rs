@@ -24,8 +24,9 @@ use crate::gateway::Call;
 use crate::host::memory::Memory;
 use crate::net::transport::Transport;
 use crate::permits::Permits;
+use crate::recall::RecallMonitor;
 use crate::reports::slow_log::SlowLogger;
-use crate::search_threads::{RecallMonitors, Searchers};
+use crate::search_threads::Searchers;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a committed metadata change is given to reach every live server. After that it is
@@ -42,7 +43,7 @@ pub struct Handle {
     pub memory: Arc<Memory>,
     pub inbox: ControlInbox,
     pub view: ArcSwap<View>,
-    pub recall_monitors: RecallMonitors,
+    pub recall: RecallMonitor,
     pub slow_log: Arc<SlowLogger>,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
@@ -73,7 +74,7 @@ impl Handle {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             permits: Permits::default(),
             view: ArcSwap::default(),
-            recall_monitors: RecallMonitors::default(),
+            recall: RecallMonitor::default(),
             slow_log: Arc::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),

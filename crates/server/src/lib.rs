@@ -10,6 +10,7 @@
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background`, `plan` | `control/jobs` | the node's blocking jobs |
 //! | `search-N` | `search_threads` | drivers have the API, batons and reads, and share the walks with workers |
+//! | `recall` | `recall` | measures recall, and scans replicas for that |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 //! | `backup` | `backup` | this server's part in a backup, while one lasts |
 
@@ -26,6 +27,7 @@ mod peers;
 mod permits;
 mod query;
 mod reads;
+mod recall;
 mod reports;
 mod salvage;
 mod search_threads;
@@ -57,6 +59,7 @@ pub use crate::host::signals::log_fatal_signals;
 use crate::host::{clock, cores, memory, panics, signals};
 use crate::net::listener::Listener;
 use crate::net::{expiry, listener, revocation};
+use crate::recall::RecallMonitor;
 pub use crate::salvage::{Salvager, Shortfall};
 use crate::search_threads::Searchers;
 use crate::search_threads::gate::WalkGate;
@@ -156,6 +159,7 @@ fn start(
     let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
     let depth = config.read_depth();
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
+    RecallMonitor::start(handle.clone())?;
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;

@@ -83,17 +83,21 @@ fn versions(status: &ClusterStatus) -> String {
     lines.join("\n")
 }
 
-/// What the servers have measured of each collection's live searches.
+/// Each collection's measured recall. Servers share their measurements, and one that has just started has fewer.
 fn recalls(status: &ClusterStatus) -> impl Iterator<Item = String> {
-    let mut measured = BTreeMap::<&str, Vec<f32>>::new();
-    for (name, &recall) in status.servers.iter().flat_map(|server| &server.measured_recall) {
-        measured.entry(name).or_default().push(recall);
+    let mut surest = BTreeMap::<&str, (f32, f32)>::new();
+    for server in &status.servers {
+        for (name, &error) in &server.measured_recall_error {
+            if let Some(&recall) = server.measured_recall.get(name)
+                && surest.get(&**name).is_none_or(|&(_, least)| error < least)
+            {
+                surest.insert(name, (recall, error));
+            }
+        }
     }
-    measured.into_iter().map(|(name, recalls)| {
-        let mean = recalls.iter().sum::<f32>() / recalls.len() as f32;
-        let least = recalls.into_iter().fold(1.0, f32::min);
-        format!("Measured recall of {name}: {mean:.3}, and {least:.3} on the worst server.")
-    })
+    let line =
+        |(name, (recall, error))| format!("Measured recall of {name}: {recall:.3} ± {error:.3}.");
+    surest.into_iter().map(line)
 }
 
 fn server_row(server: &ServerStatus, status: &ClusterStatus) -> Vec<String> {

@@ -39,6 +39,7 @@ class CollectionInfo:
     id: int
     id_type: IdType
     fields: dict[str, FieldType]
+    measured_recall_error: float | None = None
 
 
 @dataclass(frozen=True)

@@ -156,10 +156,11 @@ fn searchable(cx: &MemberContext, open: &Open, summaries: &Summaries) -> Collect
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));
     let target_recall = cx.metadata.collections[&open.layout.collection].target_recall;
-    let (long, listed_until, list_ends, unheard) = Default::default();
+    let (long, listed_until, list_ends, unheard, evidence) = Default::default();
     let mut view = CollectionView {
         layout,
         target_recall,
+        evidence,
         long,
         listed_until,
         list_ends,

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use trellis_graph::{EdgeRef, FarGroups, LongVectors, Longest, SlotState};
 use trellis_import::{BuildOptions, build_in_process};
-use trellis_search::{Answer, EngineRequest, RecallMonitor};
+use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Metric, Moment, PartitionId, Schema, ServerId};
@@ -457,32 +456,6 @@ fn a_target_of_one_gives_full_replies() {
     collections.for_each(|collection| collection.target_recall = 1.0);
     let found = answers(&mut rig, &QUERIES, |request| request);
     assert!(found.iter().all(|answer| !answer.partial) && recall(&found, 10) > 0.995);
-}
-
-#[test]
-fn a_recall_monitor_makes_up_for_searches_that_judge_themselves_too_kindly() {
-    const TOO_KIND: f32 = 0.02;
-    let (mut rig, mut recall_monitor) = (rig_of(&BUILT), RecallMonitor::default());
-    let unwatched =
-        answers(&mut rig, &QUERIES, |request| EngineRequest { strictness: TOO_KIND, ..request });
-    assert!(recall(&unwatched, 10) < 0.93, "{}", recall(&unwatched, 10));
-    let mut answer = |query| {
-        rig.now += Duration::from_secs(1);
-        let mut usual = request(query, 10);
-        let shadow = (0..100)
-            .find_map(|_| {
-                recall_monitor.prepare_search(&mut usual, &mut Default::default(), rig.now)
-            })
-            .unwrap();
-        let usual =
-            rig.search(EngineRequest { strictness: TOO_KIND * usual.strictness, ..usual }).unwrap();
-        recall_monitor.record(&usual, &rig.search(shadow).unwrap(), 0.95);
-        usual
-    };
-    let rounds = (0..6).map(|_| recall(&Vec::from_iter(QUERIES.chunks(DIM).map(&mut answer)), 10));
-    let last = rounds.reduce(|_, later| later).unwrap();
-    assert!(last >= 0.95, "{last}");
-    assert!((f64::from(recall_monitor.recall().unwrap()) - last).abs() < 0.01);
 }
 
 #[test]

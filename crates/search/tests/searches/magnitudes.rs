@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use trellis_graph::{FarGroups, Graph, Longest, Router};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
-use trellis_search::{Answer, EngineRequest, ServingReplicas, recall};
+use trellis_search::recall::recall;
+use trellis_search::{Answer, EngineRequest, ServingReplicas};
 use trellis_store::{BlockCache, Located, Reader, VectorIndex};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId};

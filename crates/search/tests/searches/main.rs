@@ -4,6 +4,7 @@
 mod costly_filters;
 mod deadlines;
 mod effort;
+mod evidence;
 mod exact;
 mod faults;
 mod filters;

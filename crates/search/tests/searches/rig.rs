@@ -110,6 +110,7 @@ impl Rig {
                 }
             }
             let collection = CollectionView {
+                evidence: Default::default(),
                 layout: layout.clone(),
                 target_recall: 0.95,
                 long: Vec::new(),

@@ -197,6 +197,7 @@ impl Service {
         let is_reassigning =
             stored.layout.as_ref().is_some_and(|layout| !layout.version.is_stable());
         let (count, count_is_current) = count_points(&own);
+        let measured = self.handle.recall.measured(id);
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -211,7 +212,8 @@ impl Service {
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
             rebalancing: replicas_move || is_reassigning,
-            measured_recall: self.handle.recall_monitors.reading(id).and_then(|read| read.0),
+            measured_recall: measured.map(|measured| measured.recall),
+            measured_recall_error: measured.map(|measured| measured.error),
             deleting: stored.is_dropping,
         }
     }

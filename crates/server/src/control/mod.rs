@@ -262,7 +262,10 @@ impl Control {
                 // The caller may have stopped waiting.
                 let _ = caller.reply.send(reply);
             }
-            Output::View(view) => self.handle.view.store(view),
+            Output::View(view) => {
+                self.handle.recall.keeper.furnish(&view);
+                self.handle.view.store(view);
+            }
             Output::ApiView(api_view) => self.handle.set_api_view(api_view),
             Output::Stopped => {}
         }

@@ -50,7 +50,7 @@ pub enum CallShape {
     /// A stream of messages that lasts as long as the client likes. The call counts as idle between
     /// them.
     SearchStream,
-    /// A stream of messages that lasts as long as an import, a backup or a scan of matches.
+    /// A stream of messages that lasts as long as an import, a backup or a scan of replicas.
     ImportStream,
     /// A request from another server of an import. It is not charged, because its memory was set
     /// aside when the import began.
@@ -86,7 +86,7 @@ impl Terms {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
             }
             ("/trellis.v1.Import", "Run") => (CallShape::ImportStream, MAX_BODY_BYTES, CALL_BYTES),
-            ("/trellis.v1.Trellis", "ScanReplicas") => {
+            ("/trellis.v1.Trellis", "ScanReplicas") | ("/trellis.v1.Recall", _) => {
                 (CallShape::ImportStream, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES)
             }
             ("/trellis.v1.Backup", _) => (CallShape::ImportStream, MAX_QUERY_BYTES, CALL_BYTES),

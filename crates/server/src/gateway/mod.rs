@@ -100,11 +100,13 @@ impl Api {
     ) -> Self {
         let backup = crate::backup::service(handle.clone(), backups);
         let import = crate::import::service(handle.clone());
+        let recall = crate::recall::service(handle.clone());
         let service = Arc::new(Service::new(handle.clone()));
         let grpc = grpc::server(service.clone());
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&backup), backup)
+            .route_service(&grpc_path(&recall), recall)
             .route_service(&grpc_path(&import), import);
         let tags = Vec::from_iter(keys.iter().flat_map(Keys::tags).map(KeyTag));
         let key_tags = KeyTags::new(tags.clone());

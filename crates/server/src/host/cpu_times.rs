@@ -36,6 +36,7 @@ pub fn by_kind_of_thread() -> BTreeMap<String, CpuTimes> {
 fn kind_of(name: &str) -> Option<&'static str> {
     match name {
         "control" => Some("control"),
+        "recall" => Some("recall"),
         "log" | "lookup" | "transfer" | "background" | "plan" => Some("jobs"),
         _ => name.starts_with("search-").then_some("search"),
     }

@@ -20,11 +20,13 @@ use super::importer::RowSample;
 use super::reservation::Reservation;
 use super::senders::Senders;
 use super::{build_failed, members, room, worker};
-use crate::Handle;
+use crate::{Handle, recall};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the collection is kept from searches while its records are read into the caches.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Its rows are then tried as queries, for no longer than the rest of the import has taken, or than this.
+const LEAST_MEASURING: Duration = Duration::from_secs(5);
 /// The least time for which replicas wait for room on full disks.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,6 +80,7 @@ impl Orchestrator {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
         self.rows = rows;
+        let began = Instant::now();
         self.plan(settings, &reservation).await?;
 
         let at_first = self.members.len();
@@ -103,6 +106,9 @@ impl Orchestrator {
         let members = Vec::from_iter(self.members.iter().map(|member| member.server));
         self.watch(ImportStage::Replicating, reservation.served(&members, room_timeout)).await?;
         let _ = timeout(PRELOAD_TIMEOUT, self.preload()).await;
+        let (measuring, patience) = (Instant::now(), began.elapsed().max(LEAST_MEASURING));
+        recall::earn_evidence(&self.handle, reservation.collection, rows, patience).await;
+        tracing::info!(took = ?measuring.elapsed(), "measured what an import's searches need");
         reservation.publish().await?;
         tracing::info!(collection = settings.name, rows, "imported");
         Ok(Imported { rows, partitions: self.spec.placement.len() as u32 })

@@ -71,23 +71,24 @@ impl Service {
 
     fn register_recall(&self, registry: &mut Registry) {
         type ByCollection = Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>>;
-        let [targets, recalls, strictnesses] = [(); 3].map(|()| ByCollection::default());
+        let [targets, recalls, errors, trials] = [(); 4].map(|()| ByCollection::default());
         let metadata = self.handle.metadata().ok();
         for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
             let label = [("collection", collection.name.clone())];
             targets.get_or_create(&label).set(collection.target_recall.into());
-            let Some((recall, strictness)) = self.handle.recall_monitors.reading(id) else {
-                continue;
-            };
-            strictnesses.get_or_create(&label).set(strictness.into());
-            if let Some(recall) = recall {
-                recalls.get_or_create(&label).set(recall.into());
+            trials
+                .get_or_create(&label)
+                .set(self.handle.recall.keeper.evidence(id).trials().into());
+            if let Some(measured) = self.handle.recall.measured(id) {
+                recalls.get_or_create(&label).set(measured.recall.into());
+                errors.get_or_create(&label).set(measured.error.into());
             }
         }
         registry.register("target_recall", "What searches aim at", targets);
         registry.register("measured_recall", "Of sampled searches, against exact ones", recalls);
-        let help = "How many times fewer misses searches allow themselves than the target does";
-        registry.register("search_strictness", help, strictnesses);
+        let help = "The true recall is within this of the measured one, 19 times in 20";
+        registry.register("measured_recall_error", help, errors);
+        registry.register("recall_trials", "The trials on which searches' effort rests", trials);
     }
 }
 

@@ -60,6 +60,7 @@ impl Service {
                 reads: usage.reads,
                 cache_hits: usage.cache_hits,
                 measured_recall: usage.measured_recall,
+                measured_recall_error: usage.measured_recall_error,
                 incomplete_searches: usage.incomplete_searches,
                 handoffs: usage.handoffs,
                 latency_counts: usage.latency_counts,

@@ -32,9 +32,11 @@ impl Service {
         let work = self.handle.searchers().work();
         let metadata = self.handle.metadata().ok();
         let collections = metadata.iter().flat_map(|metadata| metadata.visible_collections());
-        let recalls = collections.filter_map(|(id, collection)| {
-            Some((collection.name.clone(), self.handle.recall_monitors.reading(id)?.0?))
+        let measured = collections.filter_map(|(id, collection)| {
+            let (name, measured) = (&collection.name, self.handle.recall.measured(id)?);
+            Some(((name.clone(), measured.recall), (name.clone(), measured.error)))
         });
+        let (measured_recall, measured_recall_error) = measured.unzip();
         Usage {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
             rss_bytes: resident_bytes(),
@@ -42,7 +44,8 @@ impl Service {
             expansions: work.steps,
             reads: work.reads,
             cache_hits: work.cache_hits,
-            measured_recall: recalls.collect(),
+            measured_recall,
+            measured_recall_error,
             certificate_expires_at_s: self.handle.transport.expires_at_s(),
             ..self.metrics.usage()
         }
@@ -78,12 +81,21 @@ impl UsageClients {
     }
 
     pub fn client(&self, transport: &Transport, url: &str) -> Option<TrellisClient<Channel>> {
+        self.channel(transport, url).map(TrellisClient::new)
+    }
+
+    pub fn channel(&self, transport: &Transport, url: &str) -> Option<Channel> {
         let mut channels = self.0.lock();
         if channels.get(url).is_none_or(|(_, revocation)| revocation.is_cancelled()) {
             let channel = transport.grpc(url).ok()?.connect_lazy();
             channels.insert(url.to_owned(), (channel, transport.next_revocation()));
         }
-        Some(TrellisClient::new(channels[url].0.clone()))
+        Some(channels[url].0.clone())
+    }
+
+    /// Has the next call make a new connection, since this one may be dead.
+    pub fn forget(&self, url: &str) {
+        self.0.lock().remove(url);
     }
 
     async fn answer<T>(
@@ -93,7 +105,7 @@ impl UsageClients {
         call: impl Future<Output = GrpcResult<T>>,
     ) -> Option<T> {
         let Ok(Ok(answer)) = timeout(patience, call).await else {
-            self.0.lock().remove(url);
+            self.forget(url);
             return None;
         };
         Some(answer.into_inner())

@@ -36,6 +36,7 @@ use super::workers::Lent;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, drivers_among, random_seed};
 use crate::gateway::connections::Turnstiles;
 use crate::host::clock::now;
+use crate::recall::RecallMonitor;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
@@ -217,10 +218,9 @@ impl Driver {
         let (now, mark) = (self.turn_began, self.stalls.mark(arrived));
         let joined = self.joined.as_mut().filter(|(_, links, _)| !links.are_closed());
         match (event, joined.map(|(engine, _, spans)| (engine, spans))) {
-            (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
+            (SearcherEvent::Search(request, reply), Some((engine, spans))) => {
                 let asked = (!request.is_shadow).then(|| (&request).into());
-                let handle = &self.shared.handle;
-                let reply = handle.observe_recall(&mut request, reply, (view, now), &self.searcher);
+                let reply = RecallMonitor::observe(&self.shared.handle, view, &request, reply);
                 let ticket = engine.search(request, arrived);
                 self.answers.insert(ticket, reply);
                 if let Some(asked) = asked {

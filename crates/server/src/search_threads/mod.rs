@@ -9,7 +9,6 @@ mod driver;
 pub mod gate;
 mod links;
 mod pool;
-mod recall;
 mod spans;
 mod stalls;
 mod workers;
@@ -37,7 +36,6 @@ use self::driver::{Driver, Polling};
 use self::gate::WalkGate;
 pub use self::links::BATON_PREFIX;
 use self::pool::Pool;
-pub use self::recall::RecallMonitors;
 use self::spans::PartTimes;
 use self::workers::{Lent, Returned};
 use crate::Handle;
@@ -62,7 +60,7 @@ pub fn drivers_among(threads: usize) -> usize {
     threads.div_ceil(THREADS_PER_DRIVER)
 }
 
-type Callback<T> = Box<dyn FnOnce(T) + Send>;
+pub type Callback<T> = Box<dyn FnOnce(T) + Send>;
 
 /// What a server's search threads have in common.
 struct Shared {
@@ -246,7 +244,7 @@ impl Searchers {
         self.any().send(SearcherEvent::Ungreeted(stream, permit));
     }
 
-    fn any(&self) -> &Searcher {
+    pub fn any(&self) -> &Searcher {
         self.next(&self.next_for_others)
     }
 

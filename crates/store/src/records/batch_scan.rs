@@ -19,6 +19,8 @@ use crate::{BlockCache, Result, SharedIndex, SlotMask, Verdict};
 /// [`READ_COST`] of them.
 const MOST_RECORDS: usize = 1 << 17;
 const READ_COST: usize = 16;
+/// How many rows ahead a scan prefetches.
+const AHEAD: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanQuery {
@@ -109,6 +111,7 @@ impl<'a> BatchScan<'a> {
     fn sieve(&mut self, slab: &Slab, matches: &[Option<SlotMask>]) -> Vec<(f32, usize, usize)> {
         let mut slots = vec![Vec::new(); slab.anchors().len()];
         for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
+            slab.prefetch_row((slot + AHEAD).min(slab.slots() - 1));
             slots[usize::from(slab.anchor_number(slot))].push(slot);
         }
         let (batch, mut passed) = ((self.space.scoring(), &self.lanes[..]), Vec::new());

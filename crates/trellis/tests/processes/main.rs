@@ -27,6 +27,7 @@ mod monitoring;
 mod operate;
 mod payloads;
 mod peaks;
+mod recall;
 mod recovery;
 mod resize;
 mod restart;

@@ -1,7 +1,7 @@
 //! Finds the codes that may beat a bound, for a whole batch of queries in one pass.
 //!
 //! The batch lies in the lanes of the [block kernel](crate::block), so a code is unpacked once for all
-//! queries. The kernel allows each code the largest error of its run. The few that pass are then
+//! queries. The kernel allows each code the largest error of its anchor. The few that pass are then
 //! scored alone, with their own errors.
 
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::block::{BLOCK, Factors, Quads, Scan};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
 use crate::select::set_bits;
-use crate::simd::{prefetch, widest};
+use crate::simd::widest;
 
 /// A code is ruled out if it scores this many standard deviations worse than the bound. So one in
 /// 30,000 of those that only just beat the bound is overlooked.
@@ -54,22 +54,19 @@ impl BatchScorer {
     ) {
         let Some(first) = codes.first() else { return };
         let depth = (first.len() - SCALAR_BYTES) / 2;
-        self.prepare(scoring, queries, anchor, depth);
+        let mut worst = WorstCode::NONE;
+        codes.iter().for_each(|code| worst.include(Scalars::of(code)));
+        self.prepare((scoring, queries), (anchor, worst), depth);
         self.levels.resize(RUN * depth, [0; 4]);
         let everyone: [u16; RUN] = std::array::from_fn(|at| at as u16);
         let length_share = f32::from(scoring == Scoring::L2);
         for (first, run) in (0..).step_by(RUN).zip(codes.chunks(RUN)) {
-            let (mut steps, mut limits, mut worst) = ([0.0; RUN], [0.0; RUN], WorstCode::NONE);
-            unpack(run, &codes[first + run.len()..], self.levels.as_flattened_mut());
+            let (mut steps, mut limits) = ([0.0; RUN], [0.0; RUN]);
+            unpack(run, self.levels.as_flattened_mut());
             for (at, code) in run.iter().map(|code| Scalars::of(code)).enumerate() {
                 (steps[at], limits[at]) = (code.step, -length_share * code.squared_length);
-                worst.include(code);
             }
-            for (block, factors) in self.factors.iter_mut().enumerate() {
-                let own = self.scorers.iter().zip(queries).skip(block * BLOCK);
-                for (norm, (scorer, query)) in factors.norm.iter_mut().zip(own) {
-                    *norm = scorer.head_start(query, worst);
-                }
+            for (block, factors) in self.factors.iter().enumerate() {
                 let scan = Scan {
                     quads: &self.quads[block * depth..][..depth],
                     factors,
@@ -100,7 +97,12 @@ impl BatchScorer {
     }
 
     /// Rounds each query for the anchor, and puts it in its lane.
-    fn prepare(&mut self, scoring: Scoring, queries: &[BatchQuery], anchor: &[f32], depth: usize) {
+    fn prepare(
+        &mut self,
+        (scoring, queries): (Scoring, &[BatchQuery]),
+        (anchor, worst): (&[f32], WorstCode),
+        depth: usize,
+    ) {
         let blocks = queries.len().div_ceil(BLOCK);
         let empty = Factors { bias: [0; BLOCK], scale: [0.0; BLOCK], norm: [f32::INFINITY; BLOCK] };
         self.scorers.resize_with(queries.len(), Scorer::default);
@@ -117,6 +119,7 @@ impl BatchScorer {
             // The levels are doubled, which makes the middle one a whole number.
             self.factors[block].bias[lane] = (-2.0 * scorer.terms.middle_sum) as i32;
             self.factors[block].scale[lane] = scorer.terms.unit / 2.0;
+            self.factors[block].norm[lane] = scorer.head_start(query, worst);
         }
     }
 }
@@ -152,13 +155,10 @@ impl Scorer {
 }
 
 widest! {
-    /// Writes each code's levels, doubled and a byte each, and prefetches the codes that come `next`.
-    fn unpack(codes: &[&[u8]], next: &[&[u8]], levels: &mut [u8]) {
+    /// Writes each code's levels, doubled and a byte each.
+    fn unpack(codes: &[&[u8]], levels: &mut [u8]) {
         let bytes = codes[0].len() - SCALAR_BYTES;
-        for (at, (code, levels)) in codes.iter().zip(levels.chunks_exact_mut(2 * bytes)).enumerate() {
-            if let Some(&next) = next.get(at) {
-                prefetch(next);
-            }
+        for (code, levels) in codes.iter().zip(levels.chunks_exact_mut(2 * bytes)) {
             let (low, high) = levels.split_at_mut(bytes);
             let halves = low.as_chunks_mut().0.iter_mut().zip(high.as_chunks_mut().0);
             for (packed, (low, high)) in code[SCALAR_BYTES..].as_chunks::<16>().0.iter().zip(halves) {

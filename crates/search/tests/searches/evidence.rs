@@ -1,0 +1,79 @@
+//! Searches that take the rungs which trials have earned for them.
+
+use std::sync::Arc;
+
+use trellis_search::recall::{self, Evidence, RecallMeter, RecallSums, Replay, SearchKind, Trial};
+use trellis_search::{Answer, EngineRequest, Rung};
+use trellis_standin::DIM;
+
+use crate::effort::work;
+use crate::rig::{Rig, request};
+use crate::{BASE, BUILT, queries, recall, rig_of};
+
+fn truth(rig: &mut Rig, request: &EngineRequest) -> Vec<f32> {
+    let exact = rig.search(EngineRequest { rung: Some(Rung::EXACT), ..request.clone() }).unwrap();
+    exact.hits.iter().map(|hit| hit.distance).collect()
+}
+
+fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
+    let mut replay = Replay::new(SearchKind::of(10, false), truth(rig, &request), 0.95);
+    while let rung @ Some(_) = replay.next_rung() {
+        let shadow = EngineRequest { is_shadow: true, rung, ..request.clone() };
+        replay.note(rig.search(shadow).ok().as_ref());
+    }
+    replay.into_trial().unwrap()
+}
+
+/// Has searches choose their rungs by this evidence, on saturated servers.
+fn rely_on(rig: &mut Rig, evidence: &Evidence) {
+    rig.rung = None;
+    for view in rig.views.values_mut() {
+        view.loads.values_mut().for_each(|load| *load = 1.0);
+        view.collections.values().for_each(|it| it.evidence.set(Arc::new(evidence.clone())));
+    }
+}
+
+#[test]
+fn trials_make_up_for_searches_that_judge_themselves_too_kindly() {
+    let too_kind = |query| EngineRequest { strictness: 0.02, ..request(query, 10) };
+    let (mut rig, mut evidence, mut meter) =
+        (rig_of(&BUILT), Evidence::default(), RecallMeter::default());
+    let answers =
+        |rig: &mut Rig| Vec::from_iter(queries().map(|q| rig.search(too_kind(q)).unwrap()));
+    let unwatched = recall(&answers(&mut rig), 10);
+    assert!(unwatched < 0.93, "{unwatched}");
+    for _ in 0..6 {
+        evidence.add(&Vec::from_iter(queries().map(|query| trial(&mut rig, too_kind(query)))));
+    }
+    rely_on(&mut rig, &evidence);
+    let (last, mut sums) = (answers(&mut rig), RecallSums::default());
+    for (query, answer) in queries().zip(&last) {
+        sums.add(recall::recall(&answer.hits, &truth(&mut rig, &request(query, 10))), 1.0);
+    }
+    meter.add(sums, rig.now);
+    assert!(recall(&last, 10) >= 0.95, "{}", recall(&last, 10));
+    assert!((f64::from(meter.read().unwrap().recall) - recall(&last, 10)).abs() < 0.01);
+    assert!(last.iter().any(|answer| answer.trace.rung < Some(Rung::FALLBACK)));
+}
+
+#[test]
+fn trials_of_stored_rows_make_new_queries_cheap_and_keep_the_target() {
+    let (mut rig, mut evidence) = (rig_of(&BUILT), Evidence::default());
+    let answers_by = |rig: &mut Rig, evidence: &Evidence| -> Vec<Answer> {
+        rely_on(rig, evidence);
+        queries().map(|query| rig.search(request(query, 10)).unwrap()).collect()
+    };
+    let unmeasured = answers_by(&mut rig, &evidence);
+    assert!(unmeasured.iter().all(|answer| answer.trace.rung >= Some(Rung::FALLBACK)));
+
+    let directory = BUILT.partitions.iter().flat_map(|built| &built.assembled.directory);
+    for &(id, vertex) in directory.step_by(BASE.len() / DIM / 2000) {
+        let own = &BASE[id.to_integer() as usize * DIM..][..DIM];
+        let request = EngineRequest { hidden: Some(vertex), ..request(own, 10) };
+        evidence.add(&[trial(&mut rig, request)]);
+    }
+    let measured = answers_by(&mut rig, &evidence);
+    assert!(recall(&measured, 10) >= 0.97, "{}", recall(&measured, 10));
+    let [before, after] = [unmeasured, measured].map(|all| all.iter().map(work).sum::<u32>());
+    assert!(after < before / 2, "{after} against {before}");
+}

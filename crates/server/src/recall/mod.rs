@@ -1,0 +1,133 @@
+//! The recall monitor: it runs [trials](trellis_search::recall), and keeps what they show.
+//!
+//! Each server samples the searches that it coordinates, and tries them in batches (`trials`), with some
+//! of its stored rows if the evidence is short of those (`rows`). Every partition is scanned for the
+//! batch (`truth`), and every server is told the outcome (`calls`). So each has its own copy of the
+//! evidence, which it saves and catches up (`keeper`). No search waits for any of this, and none of
+//! it needs the metadata's group.
+
+mod calls;
+mod keeper;
+mod rows;
+mod trials;
+mod truth;
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, OnceLock};
+use std::{io, thread};
+
+use parking_lot::Mutex;
+use tokio::runtime::{self, Builder};
+use trellis_search::recall::{MeasuredRecall, RecallMeter, Sampler, TrialBudget};
+use trellis_search::{Answer, EngineRequest, SearchError, View};
+use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
+
+pub use self::calls::service;
+use self::keeper::Keeper;
+pub use self::trials::earn_evidence;
+use self::trials::{BATCH, LiveSearch};
+use crate::Handle;
+use crate::host::cores;
+use crate::host::priority::Priority;
+use crate::reports::usage::UsageClients;
+use crate::search_threads::Callback;
+
+/// A collection's sample may take about this much memory, and all samples together the server's
+/// memory divided by [`MEMORY_DIVISOR`].
+const SAMPLE_BYTES: usize = 512 << 10;
+const MEMORY_DIVISOR: u64 = 256;
+
+type AnswerCallback = Callback<Result<Answer, SearchError>>;
+
+#[derive(Default)]
+pub struct RecallMonitor {
+    pub keeper: Keeper,
+    samples: Mutex<Samples>,
+    meters: Mutex<BTreeMap<CollectionId, RecallMeter>>,
+    budget: Mutex<TrialBudget>,
+    /// Scans take turns at one thread, unless an import waits for them.
+    scan_turn: tokio::sync::Mutex<()>,
+    peers: UsageClients,
+    runtime: OnceLock<runtime::Handle>,
+}
+
+#[derive(Default)]
+struct Samples {
+    by_collection: BTreeMap<CollectionId, Sampler<LiveSearch>>,
+    hasher: RandomState,
+    draws: u64,
+}
+
+impl RecallMonitor {
+    /// Reads the saved evidence, and starts the monitor's thread. Call it before there is any view.
+    pub fn start(handle: Arc<Handle>) -> io::Result<()> {
+        handle.recall.keeper.load(&handle.disk);
+        // Beside the scans, one thread saves the evidence, and one looks up peers' names.
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(handle.threads() + 2)
+            .thread_name("recall")
+            .enable_all()
+            .build()?;
+        handle.recall.runtime.get_or_init(|| runtime.handle().clone());
+        let run = move || {
+            Priority::Background.assume();
+            cores::roam();
+            runtime.spawn(keeper::keep_evidence(handle.clone()));
+            runtime.block_on(trials::keep_trying(&handle));
+        };
+        thread::Builder::new().name("recall".into()).spawn(run).map(drop)
+    }
+
+    /// The recall of a collection's recent searches, whichever servers coordinated them.
+    pub fn measured(&self, collection: CollectionId) -> Option<MeasuredRecall> {
+        self.meters.lock().get(&collection)?.read()
+    }
+
+    /// Returns the callback for a search's answer, which keeps both if the search is sampled.
+    pub fn observe(
+        handle: &Arc<Handle>,
+        view: &View,
+        request: &EngineRequest,
+        reply: AnswerCallback,
+    ) -> AnswerCallback {
+        let id = request.collection;
+        let is_usual = !request.is_shadow && !request.is_exact && request.beam.is_none();
+        if !is_usual || view.format < FormatVersion::EVIDENCE || !view.collections.contains_key(&id)
+        {
+            return reply;
+        }
+        let share = (handle.server.memory_bytes / MEMORY_DIVISOR) as usize / view.collections.len();
+        let bytes = LiveSearch::memory_bytes(request);
+        let size = (share.min(SAMPLE_BYTES) / bytes).min(BATCH).max((bytes <= SAMPLE_BYTES).into());
+        let place = {
+            let Samples { by_collection, hasher, draws } = &mut *handle.recall.samples.lock();
+            *draws += 1;
+            by_collection.entry(id).or_default().choose(size, hasher.hash_one(*draws))
+        };
+        let Some(place) = place else { return reply };
+        let (handle, mut search) = (handle.clone(), LiveSearch::of(request));
+        Box::new(move |result| {
+            result.iter().for_each(|answer| search.note(answer));
+            reply(result);
+            let mut samples = handle.recall.samples.lock();
+            samples.by_collection.entry(id).or_default().put(place, search);
+        })
+    }
+
+    /// Runs work on the monitor's thread, so that it and its scans have that thread's low priority.
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = trellis_api::Result<T>> + Send + 'static,
+    ) -> trellis_api::Result<T> {
+        let (work, outcome) = futures::FutureExt::remote_handle(work);
+        self.runtime.wait().spawn(work);
+        outcome.await
+    }
+}
+
+/// A number below `bound`, which must not be zero.
+fn random_below(bound: usize) -> usize {
+    RandomState::new().hash_one(()) as usize % bound
+}

@@ -1,0 +1,354 @@
+//! A batch of trials from beginning to end, and when batches are run.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use trellis_node::{Operation, WritePathReply};
+use trellis_search::recall::{Evidence, Replay, Sampler, SearchKind, Trial, recall};
+use trellis_search::{Answer, EngineHit, EngineRequest, Rung};
+use trellis_store::{Neighbour, ScanQuery};
+use trellis_types::format::FormatVersion;
+use trellis_types::{Address, CollectionId, Moment};
+
+use super::calls::{BRIEF, RecallCall, call_each};
+use super::keeper::{Findings, holders};
+use super::rows::{self, Census, StoredRow};
+use super::truth;
+use crate::Handle;
+use crate::host::clock::now;
+
+/// How many queries share a scan. It takes 32 at a time.
+pub const BATCH: usize = 64;
+/// So many of a batch's shadow searches run at once. A search thread keeps the progress of no more.
+const AT_ONCE: usize = 8;
+const SHADOW_DEADLINE: Duration = Duration::from_secs(2);
+/// The time that a trace leaves out: the messages of each holder, and each read from disk.
+const TIME_PER_HOLDER: Duration = Duration::from_micros(100);
+const TIME_PER_READ: Duration = Duration::from_micros(10);
+/// How often an idle monitor looks for work, and how often a sample that waits is renewed.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Pace {
+    Budgeted,
+    /// For an import, which waits for the evidence.
+    Hurried,
+}
+
+impl Pace {
+    /// Returns when this server will have paid for the work.
+    pub fn charge(self, handle: &Handle, cost: Duration, spacing: Duration) -> Moment {
+        match self {
+            Self::Hurried => now(),
+            Self::Budgeted => {
+                handle.recall.budget.lock().charge((cost, spacing), handle.threads(), now())
+            }
+        }
+    }
+}
+
+/// A client's search, and what it got.
+pub struct LiveSearch {
+    query: ScanQuery,
+    hits: Vec<EngineHit>,
+    is_full: bool,
+    rung: Option<Rung>,
+}
+
+impl LiveSearch {
+    /// Until an answer is noted, it counts as having failed.
+    pub fn of(EngineRequest { vector, k, filter, .. }: &EngineRequest) -> Self {
+        let (vector, filter) = (vector.clone(), filter.clone());
+        let query = ScanQuery { vector, k: *k, within: f32::INFINITY, filter, except: None };
+        Self { query, hits: Vec::new(), is_full: false, rung: None }
+    }
+
+    pub fn note(&mut self, answer: &Answer) {
+        (self.is_full, self.rung) = (!answer.partial, answer.trace.rung);
+        self.hits.clone_from(&answer.hits);
+    }
+
+    pub fn memory_bytes(request: &EngineRequest) -> usize {
+        let filter = request.filter.as_ref().map_or(0, |filter| filter.memory_bytes());
+        size_of_val(&request.vector[..]) + request.k * size_of::<EngineHit>() + filter
+    }
+}
+
+/// Tries each collection in turn, within every server's budget. It runs for as long as the server.
+pub async fn keep_trying(handle: &Arc<Handle>) {
+    let mut has_worked = false;
+    loop {
+        if !std::mem::take(&mut has_worked) {
+            sleep(LOOK_EVERY).await;
+        }
+        let Ok(metadata) = handle.metadata() else { continue };
+        let is_finalized = metadata.format() >= FormatVersion::EVIDENCE;
+        for (id, _) in metadata.visible_collections().filter(|_| is_finalized) {
+            let sampler = handle.recall.samples.lock().by_collection.remove(&id);
+            let (live, weight) = sampler.unwrap_or_default().take();
+            let kinds = kinds_lacking(handle, id);
+            let rows = match (kinds.is_empty(), live.is_empty()) {
+                (true, true) => continue,
+                (true, false) => 0,
+                (false, true) => BATCH,
+                (false, false) => BATCH / 2,
+            };
+            let batch = Batch::new(handle, id, Pace::Budgeted);
+            let paid_at = batch.run((live, weight), (rows, &kinds)).await;
+            has_worked |= now() < paid_at;
+            while now() + REFRESH_EVERY < paid_at {
+                sleep(REFRESH_EVERY).await;
+                handle.recall.samples.lock().by_collection.values_mut().for_each(Sampler::refresh);
+            }
+            sleep(paid_at - now()).await;
+        }
+    }
+}
+
+/// The kinds of search for which this server should try its stored rows.
+fn kinds_lacking(handle: &Handle, id: CollectionId) -> Vec<SearchKind> {
+    let (view, keeper) = (handle.view(), &handle.recall.keeper);
+    let held = view.collections.get(&id).filter(|it| !it.local.is_empty());
+    let Some(collection) = held.filter(|_| keeper.is_caught_up(id)) else { return Vec::new() };
+    let evidence = keeper.evidence(id);
+    let rows = Census::of(collection).rows(collection.layout.partitions.len(), evidence.rows);
+    SearchKind::USUAL.into_iter().filter(|&kind| evidence.trials_lacking(kind, rows) > 0).collect()
+}
+
+/// Has an imported collection's servers try its rows at full speed, for about `patience` at most, and
+/// save the evidence. Whatever that leaves undone is done later, within the budget.
+pub async fn earn_evidence(handle: &Arc<Handle>, id: CollectionId, rows: u64, patience: Duration) {
+    let wanted =
+        SearchKind::USUAL.map(|kind| (kind, Evidence::default().trials_lacking(kind, rows)));
+    if wanted.iter().all(|&(_, trials)| trials == 0)
+        || handle.view().format < FormatVersion::EVIDENCE
+    {
+        return;
+    }
+    let own = handle.clone();
+    let earn = async move {
+        let servers = holders(&own, id);
+        let shares = wanted.map(|(kind, trials)| (kind, trials.div_ceil(servers.len().max(1))));
+        let earn = RecallCall::Earn(shares.into(), patience);
+        call_each(&own, (servers.clone(), id), earn, patience + BRIEF).await;
+        call_each(&own, (servers, id), RecallCall::Save, BRIEF).await;
+        Ok(())
+    };
+    let _ = handle.recall.run(earn).await;
+}
+
+/// This server's part in that.
+pub async fn earn(
+    handle: &Arc<Handle>,
+    id: CollectionId,
+    share: &[(SearchKind, usize)],
+    patience: Duration,
+) {
+    let rows = share.iter().map(|&(_, trials)| trials).max().unwrap_or(0);
+    let batch = |first| async move {
+        let kinds = Vec::from_iter(share.iter().filter(|it| first < it.1).map(|it| it.0));
+        let batch = Batch::new(handle, id, Pace::Hurried);
+        batch.run(Default::default(), (BATCH.min(rows - first), &kinds)).await;
+    };
+    // Each batch has one thread of every server scan.
+    let at_once = 1 + handle.threads().div_ceil(holders(handle, id).len().max(1));
+    let in_time = stream::iter((0..rows).step_by(BATCH)).take_until(sleep(patience));
+    in_time.for_each_concurrent(at_once, batch).await;
+}
+
+struct Batch<'a> {
+    handle: &'a Arc<Handle>,
+    collection: CollectionId,
+    pace: Pace,
+    /// The time that its shadow searches have taken, on all of their holders.
+    cost_ns: AtomicU64,
+}
+
+/// A query that is being tried.
+struct Subject {
+    query: ScanQuery,
+    hidden: Option<Address>,
+    /// The numbers of results for which it is tried.
+    ks: Vec<usize>,
+    live: Option<LiveSearch>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(handle: &'a Arc<Handle>, collection: CollectionId, pace: Pace) -> Self {
+        Self { handle, collection, pace, cost_ns: AtomicU64::new(0) }
+    }
+
+    /// Tries some live searches, each of which stands for `weight`, and so many stored `rows`. Returns
+    /// when all servers will have paid for that.
+    async fn run(
+        self,
+        (live, weight): (Vec<LiveSearch>, f64),
+        (rows, kinds): (usize, &[SearchKind]),
+    ) -> Moment {
+        let Self { handle, collection, pace, .. } = self;
+        let mut findings = Findings::default();
+        let mut subjects = self.stored_subjects(rows, kinds).await;
+        for search in live {
+            match search.hits.is_empty() && !search.is_full {
+                true => findings.recall.add(0.0, weight),
+                false => subjects.push(Subject::live(search, &subjects)),
+            }
+        }
+        let mut paid_at = now();
+        if !subjects.is_empty() {
+            let queries = subjects.iter().map(|subject| subject.query.clone()).collect();
+            let truth = truth::find(handle, collection, Arc::new(queries), pace).await;
+            (paid_at, findings.rows) = (truth.paid_at, truth.rows);
+            let known = subjects.into_iter().zip(truth.nearest).filter_map(|(s, n)| Some((s, n?)));
+            let judge = |(subject, nearest)| self.judge(subject, nearest, truth.rows.is_some());
+            let mut judged =
+                stream::iter(Vec::from_iter(known.map(judge))).buffer_unordered(AT_ONCE);
+            while let Some((recall, trials)) = judged.next().await {
+                recall.into_iter().for_each(|recall| findings.recall.add(recall, weight));
+                findings.trials.extend(trials);
+            }
+        }
+        findings.trials_added = handle.recall.keeper.evidence(collection).trials_added;
+        let servers = Vec::from_iter(handle.view().loads.keys().copied());
+        call_each(handle, (servers, collection), RecallCall::Learn(findings), BRIEF).await;
+        let cost = Duration::from_nanos(self.cost_ns.into_inner());
+        paid_at.max(pace.charge(handle, cost, Duration::ZERO))
+    }
+
+    /// Draws stored rows, and bounds each one's scan by a search.
+    async fn stored_subjects(&self, count: usize, kinds: &[SearchKind]) -> Vec<Subject> {
+        let ks = Vec::from_iter(kinds.iter().map(|kind| kind.k()));
+        let Some(&k) = ks.iter().max() else { return Vec::new() };
+        let (view, id) = (self.handle.view(), self.collection);
+        let draw = move || view.collections.get(&id).map(|it| rows::draw(it, count));
+        let rows = spawn_blocking(draw).await.ok().flatten().unwrap_or_default();
+        let subjects = rows.into_iter().map(|StoredRow { id, vertex, vector }| {
+            let query =
+                ScanQuery { vector, k, within: f32::INFINITY, filter: None, except: Some(id) };
+            self.bounded(Subject { query, hidden: Some(vertex), ks: ks.clone(), live: None })
+        });
+        let subjects = stream::iter(Vec::from_iter(subjects)).buffer_unordered(AT_ONCE);
+        subjects.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    async fn bounded(&self, mut subject: Subject) -> Option<Subject> {
+        let answer = self.shadow(&subject, subject.query.k, Rung::LEAN).await?;
+        subject.bound_by(&answer.hits);
+        Some(subject)
+    }
+
+    /// The recall that a subject's client got, if it has one, and its trials. There are none of those
+    /// unless the truth `is_whole`.
+    async fn judge(
+        &self,
+        subject: Subject,
+        nearest: Vec<Neighbour>,
+        is_whole: bool,
+    ) -> (Option<f32>, Vec<Trial>) {
+        let mut trials = Vec::new();
+        for &k in subject.ks.iter().filter(|_| is_whole) {
+            trials.extend(self.replay(&subject, k, &nearest[..k.min(nearest.len())]).await);
+        }
+        let is_known = is_whole || !nearest.is_empty();
+        let Some(live) = subject.live.as_ref().filter(|_| is_known) else { return (None, trials) };
+        // A neighbour may have been saved since the answer, perhaps by the same client. The search is
+        // then judged by what it finds now.
+        let again = match live.is_full && nearest.iter().any(|neighbour| neighbour.is_recent) {
+            true => self.shadow(&subject, live.query.k, live.rung.unwrap_or(Rung::USUAL)).await,
+            false => None,
+        };
+        let hits = again.as_ref().map_or(&live.hits, |again| &again.hits);
+        (Some(recall(hits, &distances(&nearest))), trials)
+    }
+
+    /// Searches at one rung after another, until one misses nothing.
+    async fn replay(&self, subject: &Subject, k: usize, nearest: &[Neighbour]) -> Option<Trial> {
+        let kind = SearchKind::of(k, subject.query.filter.is_some());
+        let target = self.handle.view().collections.get(&self.collection)?.target_recall;
+        let mut replay = Replay::new(kind, distances(nearest), target);
+        while let Some(rung) = replay.next_rung() {
+            let answer = self.shadow(subject, k, rung).await;
+            replay.note(answer.as_ref());
+            if let Some(answer) = answer.filter(|_| replay.has_missed_at(Rung::USUAL))
+                && self.has_any_changed(subject, nearest, &answer.hits).await
+            {
+                return None;
+            }
+        }
+        replay.into_trial()
+    }
+
+    /// Whether a recent neighbour that is not among the `hits` has been overwritten or deleted since the
+    /// scan. No rung could find it, and an id that is often written would make its searches exact.
+    async fn has_any_changed(
+        &self,
+        subject: &Subject,
+        nearest: &[Neighbour],
+        hits: &[EngineHit],
+    ) -> bool {
+        let is_found =
+            |it: &Neighbour| hits.iter().any(|h| (h.id, h.distance) == (it.id, it.distance));
+        let missed = Vec::from_iter(nearest.iter().filter(|it| it.is_recent && !is_found(it)));
+        if missed.is_empty() {
+            return false;
+        }
+        let get = Operation::Get(missed.iter().map(|neighbour| neighbour.id).collect());
+        let (got, view) = (self.handle.operate(self.collection, get).await, self.handle.view());
+        let (Ok(WritePathReply::Found(stored)), Some(collection)) =
+            (got, view.collections.get(&self.collection))
+        else {
+            return true;
+        };
+        let space = &collection.layout.space;
+        let distance =
+            |vector| Some(space.distance(&subject.query.vector, &space.restore(vector).ok()?));
+        let present = stored.iter().map(|point| (point.id, distance(&point.vector)));
+        !present.eq(missed.iter().map(|neighbour| (neighbour.id, Some(neighbour.distance))))
+    }
+
+    /// The answer of a shadow search at a rung, if it is full.
+    async fn shadow(&self, subject: &Subject, k: usize, rung: Rung) -> Option<Answer> {
+        let ScanQuery { vector, filter, .. } = subject.query.clone();
+        let usual = EngineRequest::new(self.collection, vector, k, SHADOW_DEADLINE);
+        let (rung, hidden) = (Some(rung), subject.hidden);
+        let request = EngineRequest { is_shadow: true, rung, hidden, filter, ..usual };
+        let (reply, answer) = oneshot::channel();
+        self.handle.searchers().any().submit(request, move |answer| drop(reply.send(answer)));
+        let answer = answer.await.ok()?.ok()?;
+        let trace = &answer.trace;
+        let unseen = TIME_PER_HOLDER * trace.servers.len() as u32 + TIME_PER_READ * trace.reads;
+        self.cost_ns
+            .fetch_add((trace.busy.min(SHADOW_DEADLINE) + unseen).as_nanos() as u64, Relaxed);
+        (!answer.partial).then_some(answer)
+    }
+}
+
+impl Subject {
+    /// A query that is among the `others` already makes no second trial, since that would prove nothing more.
+    fn live(search: LiveSearch, others: &[Self]) -> Self {
+        let query = search.query.clone();
+        let is_same = |other: &Self| {
+            (&other.query.vector, other.query.k, &other.query.filter)
+                == (&query.vector, query.k, &query.filter)
+        };
+        let ks = if others.iter().any(is_same) { Vec::new() } else { vec![query.k] };
+        let mut subject = Self { query, hidden: None, ks, live: None };
+        subject.bound_by(&search.hits);
+        Self { live: Some(search), ..subject }
+    }
+
+    fn bound_by(&mut self, hits: &[EngineHit]) {
+        self.query.within = hits.get(self.query.k - 1).map_or(f32::INFINITY, |last| last.distance);
+    }
+}
+
+fn distances(nearest: &[Neighbour]) -> Vec<f32> {
+    nearest.iter().map(|neighbour| neighbour.distance).collect()
+}

@@ -1,0 +1,91 @@
+//! The evidence from which searches earn their effort, and the recall that servers measure.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{Cluster, Vectors, eventually, succeed, trellis};
+
+const ROWS: u64 = 30_000;
+/// A collection of that size wants 300 trials for each of two numbers of results.
+const WANTED: f64 = 600.0;
+
+fn metric(cluster: &Cluster, server: usize, name: &str) -> Option<f64> {
+    let prefix = format!("trellis_{name}{{collection=\"photos\"}} ");
+    let metrics = cluster.http(server).get("/metrics").text;
+    metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+}
+
+fn trials(cluster: &Cluster, server: usize) -> f64 {
+    metric(cluster, server, "recall_trials").unwrap_or(0.0)
+}
+
+fn lose_evidence(cluster: &mut Cluster, server: usize) {
+    cluster.kill(server).unwrap();
+    fs::remove_file(cluster.servers()[server].data_dir.join("evidence")).unwrap();
+}
+
+#[test]
+fn an_import_earns_evidence_which_outlasts_a_crash_reaches_a_new_server_and_is_earned_again_if_lost()
+ {
+    let mut cluster = Cluster::up(3);
+    cluster.import("photos", &Vectors::base(ROWS, 16), &[]);
+    cluster.kill_all().unwrap();
+    // A server that is alone can neither ask a peer nor scan.
+    cluster.launch(0).unwrap();
+    eventually("it has started", || cluster.http(0).is_member());
+    assert!(trials(&cluster, 0) > 0.0);
+
+    cluster.start().unwrap();
+    cluster.add(1).unwrap();
+    let all_have_enough =
+        |cluster: &Cluster| (0..4).all(|server| trials(cluster, server) >= WANTED);
+    eventually("every server has the evidence", || all_have_enough(&cluster));
+
+    lose_evidence(&mut cluster, 0);
+    cluster.start().unwrap();
+    eventually("it has a peer's copy", || {
+        let own = trials(&cluster, 0);
+        own >= WANTED && (1..4).any(|peer| trials(&cluster, peer) == own)
+    });
+
+    let is_saved = |server: &trellis_local::LocalServer| server.data_dir.join("evidence").exists();
+    eventually("all have saved it", || cluster.servers().iter().all(is_saved));
+    (0..4).for_each(|server| lose_evidence(&mut cluster, server));
+    cluster.start().unwrap();
+    eventually("it has been earned again", || all_have_enough(&cluster));
+    assert_eq!(metric(&cluster, 0, "measured_recall"), None, "no client has searched");
+}
+
+#[test]
+fn a_collection_that_is_grown_by_upserts_earns_evidence_before_it_is_searched() {
+    let cluster = Cluster::up(3);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    http.create("photos", json!({"dim": 16})).ok();
+    let rows = Vec::from_iter(vectors.rows());
+    rows.chunks(1000).for_each(|batch| http.save("photos", batch.iter().copied()));
+    eventually("it has evidence", || (0..3).all(|server| trials(&cluster, server) >= WANTED));
+}
+
+#[test]
+fn every_server_shows_the_recall_which_a_client_that_saves_each_query_afterwards_does_not_lower() {
+    let cluster = Cluster::up(3);
+    cluster.import("photos", &Vectors::base(5000, 16), &[]);
+    let (http, queries) = (cluster.http(0), Vectors::queries(200, 16));
+    for (id, query) in queries.rows() {
+        http.search("photos", query, 1);
+        http.save("photos", [(5000 + id, query)]);
+    }
+    eventually("it has been measured", || {
+        (0..3).all(|server| metric(&cluster, server, "measured_recall_error") < Some(0.03))
+            && (0..3).all(|server| metric(&cluster, server, "measured_recall").is_some())
+    });
+    let collection = cluster.http(2).describe("photos").ok();
+    assert!(collection["measured_recall"].as_f64() >= Some(0.95), "{collection}");
+    assert!(collection["measured_recall_error"].as_f64() > Some(0.0), "{collection}");
+    let status = succeed(&mut trellis(["status", "--url", cluster.url(1)]));
+    assert!(
+        status.contains("Measured recall of photos: ") && status.contains(" ± 0.0"),
+        "{status}"
+    );
+}

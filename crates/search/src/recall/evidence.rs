@@ -33,9 +33,9 @@ const LEAST_ALLOWED: f32 = 1e-3;
 /// A search with so many bins that are too rare to prove anything is unlike all that have been tried.
 const STRANGE_BINS: usize = 2;
 /// Stored rows are tried until each usual kind counts one trial for so many of them, within these
-/// bounds. A collection that needs fewer is so small that scanning it is as cheap as a walk.
+/// bounds. Fewer would prove little, and so small a collection is nearly as cheap to scan as to walk.
 const ROWS_PER_TRIAL: u64 = 100;
-const FEWEST_WANTED: u64 = 200;
+const FEWEST_WANTED: u64 = 500;
 const MOST_WANTED: u64 = 6000;
 /// A trial for a hundred results costs several times as much, so fewer are made.
 const COSTLY_KIND_DIVISOR: u64 = 4;
@@ -170,8 +170,8 @@ impl Evidence {
     /// How many more of a collection's rows should be tried for a kind.
     pub fn trials_lacking(&self, kind: SearchKind, rows: u64) -> usize {
         let wanted = (rows / ROWS_PER_TRIAL).min(MOST_WANTED);
-        let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted };
-        let wanted = if wanted < FEWEST_WANTED { 0.0 } else { wanted as f32 };
+        let wanted = if wanted < FEWEST_WANTED { 0 } else { wanted };
+        let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted } as f32;
         let counted = self.tables.get(&kind).map_or(0.0, |table| table.trials).min(wanted);
         // Each trial fades those before it.
         let room = |trials: f32| TRIALS_PER_FADE - trials;

@@ -6,9 +6,9 @@ use serde_json::json;
 
 use crate::harness::{Cluster, Vectors, eventually, succeed, trellis};
 
-const ROWS: u64 = 30_000;
-/// A collection of that size wants 300 trials for each of two numbers of results.
-const WANTED: f64 = 600.0;
+const ROWS: u64 = 55_000;
+/// A collection of that size wants 550 trials for each of two numbers of results.
+const WANTED: f64 = 1100.0;
 
 fn metric(cluster: &Cluster, server: usize, name: &str) -> Option<f64> {
     let prefix = format!("trellis_{name}{{collection=\"photos\"}} ");

@@ -142,8 +142,7 @@ fn what_is_left_after_the_loss_of_a_partition_never_passes_for_a_whole_backup() 
     let url = survivor["url"].as_str().unwrap();
     let asks = || succeed(&mut trellis(["status", "--url", url])).contains("`trellis revive`");
     eventually("every server is a member", || {
-        (0..cluster.servers().len())
-            .all(|at| cluster.http(at).get("/healthz").ok()["server"].is_u64())
+        (0..cluster.servers().len()).all(|at| cluster.http(at).is_member())
     });
     eventually("status asks for a revival", asks);
     succeed(&mut trellis(["revive", "--url", url]));

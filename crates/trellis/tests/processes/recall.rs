@@ -63,7 +63,14 @@ fn a_collection_that_is_grown_by_upserts_earns_evidence_before_it_is_searched() 
     let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
     http.create("photos", json!({"dim": 16})).ok();
     let rows = Vec::from_iter(vectors.rows());
-    rows.chunks(1000).for_each(|batch| http.save("photos", batch.iter().copied()));
+    for batch in rows.chunks(1000) {
+        let points = Vec::from_iter(batch.iter().map(|(id, row)| json!({"id": id, "vector": row})));
+        // Upserts are refused while linking is behind.
+        eventually("the batch is saved", || {
+            let reply = http.post("photos", "upsert", json!({"points": points})).ok();
+            reply["results"].as_array().unwrap().iter().all(|result| result["outcome"] == "saved")
+        });
+    }
     eventually("it has evidence", || (0..3).all(|server| trials(&cluster, server) >= WANTED));
 }
 

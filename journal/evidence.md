@@ -73,3 +73,33 @@ A shadow search that fails counts as no better than the rung below, but only up 
 
 Each server charges its scans and its shadow searches to 3% of its search threads, and tells the caller how long it will take to pay. The caller waits for the slowest. So servers take turns with no agreement,
 and one server that gets all of the traffic may use all of the budget.
+
+## What it gained: nothing yet against 5b5237a6
+
+Ten servers on 32 cores of an AMD EPYC, 10M rows of the stand-in as f16, each run straight after its own import. The builds took turns. This is the ladder as it first landed, with the spot check still in the walk.
+
+```sh
+trellis cluster up --dir c --servers 10 --base-port 7700 --share-files
+trellis bench load --rows 10M --datatype f16
+trellis bench run --concurrency 384 --seconds 15 --insert-share 0 --delete-share 0
+trellis bench run --rate 20000 --seconds 15
+```
+
+| | 5b5237a6 | With evidence |
+|---|---|---|
+| Import, s | 97, 93, 93 | 116, 103, 101, of which 11 for trials |
+| Flat out: CPU a search, µs | 883, 763, 715 | 916, 807, 804 |
+| Hand-offs | 0.57 | 0.75 |
+| Recall | 0.9885, 0.9889, 0.9889 | 0.9889, 0.9886, 0.9903 |
+| `measured_recall` after those 15 s | none | 0.9884, 0.9902, 0.9887, each ± 0.004 |
+| 20,000 a second with writes: CPU, µs | 1,180, 941, 994 | 1,178, 1,032, 1,033 |
+| Partial or failed, % | 0.88, 0.01, 0.43 | 2.13, 0.21, 0.06 |
+
+The aim was two thirds of the CPU, and the ratio of the medians is 1.06. So bug 224 stays open. The guess was that the replayed walks' saving would carry over to servers. What is known of why it did not:
+
+- The monitor's thread took about 8% of the servers' CPU in the first run after each import. The budget counts 40 search threads on these 32 cores, and all ten servers begin a batch before any has paid.
+- A scan took about 1.9 ns a code for each query at import, records for 100 results included. The estimate, from a bare AVX-512 kernel, was 0.5.
+- Searches hand off a third more often, and each hand-off costs a real server about 220 µs.
+- Replaying the trials of 1.5M rows gives 78% of a saturated server's searches rung 0, but 6.4% rung 4 and 1.2% more, for their rare bins. On a server that is not saturated only 2% get rung 0.
+
+The rungs were not counted at 10M, and the servers were not profiled. Do that first.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::harness::{Cluster, Vectors, eventually, succeed, trellis};
 
 const ROWS: u64 = 55_000;
@@ -53,6 +55,23 @@ fn an_import_earns_evidence_which_outlasts_a_crash_reaches_a_new_server_and_is_e
     cluster.start().unwrap();
     eventually("it has been earned again", || all_have_enough(&cluster));
     assert_eq!(metric(&cluster, 0, "measured_recall"), None, "no client has searched");
+}
+
+#[test]
+fn a_collection_that_is_grown_by_upserts_earns_evidence_before_it_is_searched() {
+    let cluster = Cluster::up(3);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    http.create("photos", json!({"dim": 16})).ok();
+    let rows = Vec::from_iter(vectors.rows());
+    for batch in rows.chunks(1000) {
+        let points = Vec::from_iter(batch.iter().map(|(id, row)| json!({"id": id, "vector": row})));
+        // Upserts are refused while linking is behind.
+        eventually("the batch is saved", || {
+            let reply = http.post("photos", "upsert", json!({"points": points})).ok();
+            reply["results"].as_array().unwrap().iter().all(|result| result["outcome"] == "saved")
+        });
+    }
+    eventually("it has evidence", || (0..3).all(|server| trials(&cluster, server) >= WANTED));
 }
 
 #[test]

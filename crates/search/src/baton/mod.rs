@@ -3,11 +3,13 @@
 //! Its parts are the [`Query`], its [`Progress`], its place on the ladder, and the notes of the present [`Visit`].
 //! It travels as a [`WireBaton`](wire::WireBaton).
 
+pub(crate) mod cell_queue;
 pub(crate) mod filtering;
 pub(crate) mod message;
 pub(crate) mod query_points;
 pub(crate) mod raw;
 pub(crate) mod result_set;
+pub(crate) mod walk_state;
 pub(crate) mod wire;
 
 use std::cell::OnceCell;
@@ -25,6 +27,7 @@ use trellis_vector::Scoring;
 use crate::baton::message::{SearchTicket, ThreadId};
 use crate::baton::query_points::QueryPoints;
 use crate::baton::result_set::ResultSet;
+use crate::baton::walk_state::WalkState;
 use crate::consistency::forwarded_hit::ForwardedHits;
 use crate::consistency::lease_checks::CheckHandle;
 use crate::consistency::provisional::{PendingHit, Resolution};
@@ -34,7 +37,6 @@ use crate::ladder::climb::Climb;
 use crate::ladder::effort::Effort;
 use crate::request::{EngineRequest, Reason};
 use crate::view::CollectionView;
-use crate::walk::state::WalkState;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Baton {

@@ -5,8 +5,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 use trellis_types::{Address, CellId};
 
+use crate::baton::walk_state::Candidate;
 use crate::graph::beam::Found;
-use crate::walk::state::Candidate;
 
 /// A value that is sent as `N` little-endian words.
 pub(crate) trait Words<const N: usize>: Copy {

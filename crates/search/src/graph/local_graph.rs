@@ -11,9 +11,9 @@ use trellis_routing::RoutingLayout;
 use trellis_store::{Located, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 
+use crate::baton::walk_state::Candidate;
 use crate::consistency::read_positions::ReplicaRead;
 use crate::view::CollectionView;
-use crate::walk::state::Candidate;
 
 /// The replicas that may be searched, in order, each locked from its first use until this is dropped.
 pub(crate) struct LockedReplicas<'a> {

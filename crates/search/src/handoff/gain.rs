@@ -11,9 +11,9 @@ use trellis_types::{CellId, PartitionId};
 use trellis_vector::prefetch;
 
 use crate::baton::Baton;
+use crate::baton::walk_state::{Candidate, WalkState};
 use crate::graph::visited::Visited;
 use crate::ladder::effort::{FEWEST_JUDGED, Rules};
-use crate::walk::state::{Candidate, WalkState};
 
 pub(crate) const WORTH_A_HAND_OFF: f32 = 1.0;
 /// The gain of a partition that a search cannot be complete without. It outweighs all others together.

@@ -46,7 +46,8 @@ pub(crate) enum Doubt {
 pub(crate) enum Action {
     /// Take more steps.
     Expand,
-    /// Scan so many of the nearest cells.
+    Stop,
+    /// Scan so many of the nearest cells. Any scan also takes in the query's far side.
     ScanNear(usize),
     /// Scan cells in the router's order.
     ScanRanked,
@@ -154,6 +155,7 @@ impl Climb {
         match self.scan() {
             Scan::Exact => Action::ScoreAll,
             _ if is_paused && !self.is_falling_back() => Action::Expand,
+            Scan::Near(0) => Action::Stop,
             Scan::Near(cells) => Action::ScanNear(cells),
             Scan::Check | Scan::Fallback(_) => Action::ScanRanked,
         }
@@ -179,7 +181,7 @@ mod tests {
     #[test]
     fn a_triggered_search_finishes_its_walk_checks_it_and_falls_back_at_the_third_surprise() {
         let mut climb = begun(Rung::LEAN, false);
-        assert_eq!(climb.next_action(false), Action::ScanNear(0));
+        assert_eq!(climb.next_action(false), Action::Stop);
         climb.raise_doubt(Doubt::Suspected);
         assert_eq!(climb.rung(), Rung::TRIGGERED);
         let actions = [true, false].map(|is_paused| climb.next_action(is_paused));

@@ -67,7 +67,6 @@ impl Effort {
             scattered_slack: slack(-0.25),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             late_share: scaled(0.08, 0.0, -1.0),
-            steps_per_checked_cell: scaled(30.0, 0.5, -0.5),
             far_side_cells: scaled(2.0, 0.0, 0.4).round(),
             missed_share: scaled(USUAL_MISSES, 0.0, -1.0),
             far: scaled(2.5, 0.1, -0.1),
@@ -107,8 +106,6 @@ pub(crate) struct Rules {
     pub most_steps: usize,
     /// The later half of a walk's steps may have found this share of its best vertices.
     pub late_share: f32,
-    /// A spot check scans one cell for each so many steps of a walk.
-    pub steps_per_checked_cell: f32,
     /// So many cells are scanned on the far side of the query from its results.
     pub far_side_cells: f32,
     /// By its evidence, the search may still lack this share of the leaders.

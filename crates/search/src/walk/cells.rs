@@ -1,36 +1,23 @@
-//! The cells that a search scans, on whichever servers have them.
+//! Scans of whole cells, on whichever servers have them.
 //!
-//! A search scans its home unless its walk shows the query to be an ordinary one, so that a query close
-//! to a saved outlier finds it whatever its edges. It also scans any cell of which it has a *hint* that
-//! beats the last result. The *fallback* scans cells in the router's order, until a long run of them has
-//! had none of the best vertices, and the [rest](super::tail) are unlikely to.
+//! A search scans any cell of which it has a *hint* that beats the last result, and the nearest cells that its rung
+//! asks for. A *ranked scan* takes cells in the router's order. As a *check* it has a nearly fixed length. As the
+//! *fallback* it goes on until a long run of cells has had none of the best vertices, and the [rest](super::tail)
+//! are unlikely to.
 
 use std::mem::take;
 
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 use trellis_graph::Slab;
-use trellis_routing::{NEAR_CELLS, NearCell};
 use trellis_types::CellId;
 use trellis_vector::{Cut, Scoring, squared_distance};
 
 use super::{Notes, OutOfSlice, Walk, may_return};
-use crate::graph::beam::Found;
-use crate::ladder::effort::Rules;
 use crate::ladder::rung::Scan;
 use crate::schedule::budget::slots_per_step;
 
-/// A walk begins in so many of the nearest cells.
-pub(super) const ENTRY_CELLS: usize = 4;
-/// The fallback first ranks so many cells, and four times as many whenever they run out, up to the most.
+/// A ranked scan first ranks so many cells, and four times as many whenever they run out, up to the most.
 const RANKED_CELLS: (usize, usize) = (128, 8192);
-/// Its patience is this many times as long if a list of far groups has had no room for some.
-pub(super) const PATIENCE_FOR_UNLISTED: usize = 6;
-/// It is also longer in proportion if cells have fewer vertices than this.
-const SMALL_CELL: usize = 700;
-/// The gain of all of its cells together. Each one's falls with its rank, so that the baton makes no
-/// hand-off for the last few of many.
-const FALLBACK_GAIN: f32 = 100.0;
 /// It skips a cell whose border is farther than this share of the last result's distance.
 const BORDER_SHARE: f32 = 0.7;
 /// A walk with a fixed beam scans no more of a cell's slabs once it has had this many live vertices.
@@ -39,142 +26,6 @@ const FIXED_SCAN_VERTICES: usize = 16_384;
 const EDGES_PER_STEP: f32 = 24.0;
 /// A slab counts as one of equal vectors if it has at least this many slots, and at most so many others.
 const EQUALS: (usize, usize) = (1024, 512);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CellQueue {
-    /// The query's nearest cells, under each router that is in use.
-    pub near: Vec<Near>,
-    /// The best score of a centroid, and how much worse that of the last near cell is.
-    pub home_score: f32,
-    pub spread: f32,
-    /// Unscanned cells, each with the best score that a vertex in it is thought to have.
-    pub hints: Vec<(CellId, f32)>,
-    pub has_unlisted_groups: bool,
-    /// The fallback's order, and how many cells each router was asked for. That is zero before it begins.
-    ranked: Vec<CellId>,
-    asked: usize,
-    /// The cells that have been scanned, in ascending order, and how many vertices they had.
-    scanned: Vec<CellId>,
-    slots: usize,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Near {
-    pub cell: CellId,
-    pub score: f32,
-    /// Whether it is near enough for a walk to begin there.
-    pub is_entry: bool,
-    /// Whether it is the home, or a little noise could have made it so.
-    may_be_home: bool,
-    /// Whether a holder has had the cell, and whether an edge has led into it.
-    pub is_held: bool,
-    pub is_reached: bool,
-}
-
-impl CellQueue {
-    pub fn new(nearest: &[NearCell]) -> Self {
-        let home_score = nearest.iter().map(|near| near.score).fold(f32::INFINITY, f32::min);
-        let spread = nearest[nearest.len().min(NEAR_CELLS) - 1].score - home_score;
-        let mut queue = Self { home_score, spread, ..Self::default() };
-        queue.add_near(nearest);
-        queue
-    }
-
-    pub fn add_near(&mut self, nearest: &[NearCell]) {
-        let known = self.near.len();
-        self.near.reserve(nearest.len());
-        for (rank, &NearCell { cell, score, must_scan }) in nearest.iter().enumerate() {
-            if self.near[..known].iter().all(|near| near.cell != cell) {
-                let (is_entry, is_held, is_reached) = (rank < ENTRY_CELLS, false, false);
-                self.near.push(Near {
-                    cell,
-                    score,
-                    is_entry,
-                    may_be_home: must_scan,
-                    is_held,
-                    is_reached,
-                });
-            }
-            if must_scan && known > 0 {
-                self.require(cell);
-            }
-        }
-    }
-
-    /// Has the cells scanned that may be the home. Returns whether that is news.
-    pub fn require_homes(&mut self) -> bool {
-        let positions = 0..self.near.len();
-        positions
-            .filter(|&at| self.near[at].may_be_home && self.require(self.near[at].cell))
-            .count()
-            > 0
-    }
-
-    /// Has a cell scanned whatever the results are. Returns whether that is news.
-    pub fn require(&mut self, cell: CellId) -> bool {
-        let hint = (cell, f32::NEG_INFINITY);
-        let is_new = !self.is_scanned(cell) && !self.hints.contains(&hint);
-        self.hints.extend(is_new.then_some(hint));
-        is_new
-    }
-
-    /// Whether a ranked scan has begun.
-    pub fn has_order(&self) -> bool {
-        self.asked > 0
-    }
-
-    pub fn forget_order(&mut self) {
-        (self.ranked, self.asked) = Default::default();
-    }
-
-    /// Those of the first `count` near cells that have yet to be scanned.
-    pub fn due_near(&self, count: usize) -> impl Iterator<Item = CellId> {
-        self.near.iter().take(count).map(|near| near.cell).filter(|&cell| !self.is_scanned(cell))
-    }
-
-    /// The near cells, and then the fallback's order if it has begun.
-    pub fn nearest(&self) -> impl Iterator<Item = CellId> {
-        self.near.iter().map(|near| near.cell).chain(self.ranked.iter().copied())
-    }
-
-    pub fn is_scanned(&self, cell: CellId) -> bool {
-        self.scanned.binary_search(&cell).is_ok()
-    }
-
-    /// How many vertices the scanned cells have had, on average.
-    pub fn mean_slots(&self) -> f32 {
-        self.slots as f32 / self.scanned.len().max(1) as f32
-    }
-
-    /// How many cells have been held or scanned.
-    pub fn done(&self) -> usize {
-        self.scanned.len() + self.near.iter().filter(|near| near.is_held).count()
-    }
-
-    /// How far down its order the fallback must go, given the `best` vertices.
-    fn patience(&self, best: &[Found], rules: &Rules) -> usize {
-        let mut useful = Vec::from_iter(best.iter().map(|found| found.address.cell));
-        useful.sort_unstable();
-        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
-        self.patience_after(last.map_or(0, |last| last + 1), rules)
-    }
-
-    /// How many cells any scan must cover, if the last that has been of use is at this rank, counting from 1.
-    pub fn patience_after(&self, rank: usize, rules: &Rules) -> usize {
-        let least =
-            rules.patience * if self.has_unlisted_groups { PATIENCE_FOR_UNLISTED } else { 1 };
-        let least = least.max(least * SMALL_CELL * self.scanned.len() / self.slots.max(1));
-        least + (rules.patience_per_cell * rank as f32) as usize
-    }
-
-    /// Those of the fallback's first `count` cells that it has yet to scan, each with its [gain](crate::handoff::gain).
-    pub fn due(&self, count: usize) -> Vec<(CellId, f32)> {
-        let first = 2.0 * FALLBACK_GAIN / count.min(self.ranked.len()) as f32;
-        let gain = |rank| first * (count - rank) as f32 / count as f32;
-        let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(*at.1));
-        due.map(|(rank, &cell)| (cell, gain(rank))).collect()
-    }
-}
 
 impl Walk<'_, '_> {
     /// Queues the cell on this server that has the best hint, if that beats the last result. Returns
@@ -294,25 +145,8 @@ impl Walk<'_, '_> {
         self.notes.counts.fallback_order.clear();
     }
 
-    /// If the search has found too few vertices, queues the next whole partition on this server, and
-    /// returns whether there was one. That happens in a collection that is tiny or nearly all deleted.
-    pub(super) fn queue_partition_if_short(&mut self) -> bool {
-        if self.notes.beam.best.len() >= self.baton.ranks_to_list().min(self.baton.depth()) {
-            return false;
-        }
-        let (replicas, counts) = (self.graph.replicas, &mut self.notes.counts);
-        let Some(partition) = replicas.partitions().nth(counts.partitions_scanned) else {
-            return false;
-        };
-        counts.partitions_scanned += 1;
-        self.baton.progress.walk.mark_searched(partition);
-        let cells = replicas.get(partition).expect("a leased replica").graph.cells();
-        cells.into_iter().for_each(|cell| self.queue_cell(cell));
-        true
-    }
-
     /// Queues a cell's slabs, if it is here and no holder has scanned it.
-    fn queue_cell(&mut self, cell: CellId) {
+    pub(super) fn queue_cell(&mut self, cell: CellId) {
         let Some(partition) = self.graph.partition_here(cell) else { return };
         let walk = &mut self.baton.progress.walk;
         walk.cells.hints.retain(|hint| hint.0 != cell);
@@ -361,7 +195,6 @@ impl Walk<'_, '_> {
             let mut best_new = f32::INFINITY;
             for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
                 best_new = best_new.min(hit.score);
-                counts.spot_check.iter_mut().for_each(|check| check.missed.push(hit.score));
                 beam.admit(
                     hit,
                     matching.is_some() || may_return(self.baton, &self.graph, hit.address),
@@ -381,11 +214,14 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    /// Tells a check that a cell had one of the best vertices, which the walk had missed. The first cell
-    /// does not count, since a walk often leaves it to a scan.
+    /// Notes that a scan has found one of the best vertices, which the walk had missed. A result in one of the
+    /// rung's near cells begins a check. The nearest cell does not count, since a walk often leaves it to a scan.
     fn note_find(&mut self, cell: CellId, is_result: bool) {
-        let rank = self.baton.progress.walk.cells.ranked.iter().position(|&other| other == cell);
-        if let Some(rank @ 1..) = rank {
+        let (cells, climb) = (&self.baton.progress.walk.cells, self.baton.climb);
+        let mut near = cells.near.iter().take(climb.near_cells()).skip(1);
+        if is_result && near.any(|near| near.cell == cell) {
+            self.suspect_walk();
+        } else if let Some(rank @ 1..) = cells.ranked.iter().position(|&other| other == cell) {
             self.baton.climb.note_find(rank, is_result, self.baton.judged());
         }
     }

@@ -1,7 +1,7 @@
 //! Queries among *diffuse* cells, whose centroids are nearer to them than most of their results are.
 //!
 //! Such a centroid is the mean of unlike vectors, so it is fairly near to any query. Tight cells then come last in
-//! the router's order whatever they hold, so no spot check sees them, and few edges lead into them. What still
+//! the router's order whatever they hold, so no scan of near cells sees them, and few edges lead into them. What still
 //! says something of them is the query's *residual*: its difference from the nearest centroid.
 
 use std::iter::zip;
@@ -12,7 +12,7 @@ use trellis_types::CellId;
 use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
-use super::cells::ENTRY_CELLS;
+use crate::baton::cell_queue::ENTRY_CELLS;
 use crate::baton::filtering::Plan;
 use crate::ladder::effort::FEWEST_JUDGED;
 

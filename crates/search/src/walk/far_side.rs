@@ -2,15 +2,15 @@
 //!
 //! Edges vouch only for what is near the results. A vertex on the far side is as near to the query as they are,
 //! and twice as far from them. The router does not lead to it either if its cluster is small, since the results'
-//! own cells score better. A blend of two vectors has one of them just there. So a search reflects the centre of
-//! its results in the query, and scans the cells in which that point would be saved.
+//! own cells score better. A blend of two vectors has one of them just there. So a search that scans at all reflects
+//! the centre of its results in the query, and scans the cells in which that point would be saved.
 
 use trellis_types::{CellId, Phase};
 use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
-use super::cells::PATIENCE_FOR_UNLISTED;
-use super::state::WalkState;
+use crate::baton::cell_queue::PATIENCE_FOR_UNLISTED;
+use crate::baton::walk_state::WalkState;
 use crate::ladder::effort::FEWEST_JUDGED;
 
 /// A query that is like its results is as far from their centre as they are. That makes up about half of its

@@ -1,14 +1,16 @@
 //! One holder's walk over its part of the graph. `Walk::explore` shows all of it.
 //!
-//! The walk expands every vertex that scores within a *slack* of the last result. The slack is a
-//! share of the *scale*, which is the last result's squared distance. It shrinks as the walk
-//! becomes surer of its results. Edges that lead to other servers become candidates, which vote for a
-//! [hand-off](crate::handoff::gain).
+//! | In the order of a walk | Read |
+//! |---|---|
+//! | It begins in the nearest cells, and at earlier holders' candidates. | `start` |
+//! | It expands every vertex that is within reach of the last result. | `steps`, `reach` |
+//! | The first holder reads its signs, and climbs the [ladder](crate::ladder). | `signs` |
+//! | It does what every rung does. | `duties`, `rounding` |
+//! | It looks for evidence that edges have been a poor guide. | `trigger`, `diffuse` |
+//! | It scans the cells that its rung, or that evidence, asks for. | `cells`, `tail`, `far_side` |
+//! | It lists records to read, and says what other servers may add. | `results`, `borders` |
 //!
-//! Edges are a poor guide for a query that is unlike the data. A `trigger` tells that from what the
-//! walk has seen, or a `spot_check` from what it has missed. The search then falls back on scanning
-//! `cells` in the router's order, until the `tail` of that order is unlikely to have a result. Every search
-//! also scans the query's `far_side`.
+//! Under a `filter` that few vertices pass, it scans the `matches` instead.
 //!
 //! A *step* is the expansion of one vertex. A walk works on codes in memory alone and never waits.
 //! A long one is made in [slices](crate::schedule::slices), so every loop here that has no small bound checks
@@ -17,16 +19,15 @@
 mod borders;
 mod cells;
 mod diffuse;
+mod duties;
 mod far_side;
 mod filter;
 mod matches;
+mod reach;
 mod results;
 mod rounding;
 mod signs;
-mod slack;
-mod spot_check;
 mod start;
-pub(crate) mod state;
 mod steps;
 mod tail;
 mod trigger;
@@ -40,26 +41,21 @@ use trellis_vector::{Scoring, dot};
 
 use self::filter::Selected;
 use self::matches::MatchScan;
-use self::spot_check::SpotCheck;
-use self::state::Candidate;
 use self::tail::Sample;
 use self::trigger::ReachedCells;
 use crate::baton::Baton;
-use crate::graph::beam::{Beam, UNMEASURED};
+use crate::baton::walk_state::Candidate;
+use crate::graph::beam::Beam;
 use crate::graph::local_graph::{LocalGraph, LockedReplicas};
 use crate::graph::visited::Visited;
 use crate::handoff::gain::Ballot;
 use crate::ladder::climb::{Action, Headroom, is_within_spare_time};
 use crate::ladder::effort::Rules;
-use crate::ladder::rung::WIDEST_SLACK;
 use crate::request::Reason;
 use crate::rerank::shortlist::Shortlist;
 use crate::schedule::slices::Allowance;
 use crate::view::{CollectionView, View};
 
-/// In a search for very few results, vertices that trail those by this share of the scale do not matter. With
-/// much less, hard walks would end before they show the trigger its signs.
-const MOST_LEAD: f32 = 0.6;
 /// A walk pauses for the trigger after each of this many parts of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
 
@@ -120,7 +116,6 @@ struct Counts {
     has_more_duplicates: bool,
     /// Whether the lists of far groups have yet to be scored.
     wants_hints: bool,
-    spot_check: Option<SpotCheck>,
     /// The fallback's order with its centroids' scores, and a sample of how its cells' vertices differ from those.
     fallback_order: Vec<(CellId, f32)>,
     sample: Option<Sample>,
@@ -148,13 +143,6 @@ pub(crate) struct Tools<'a> {
     pub allowance: Allowance,
     pub me: ServerId,
     pub view: &'a View,
-}
-
-/// The worst scores that are worth expanding, and worth keeping in case a higher rung wants them expanded.
-#[derive(Clone, Copy)]
-struct Reach {
-    expanded: f32,
-    kept: f32,
 }
 
 /// The walk has done a slice's worth of work.
@@ -266,9 +254,7 @@ impl Walk<'_, '_> {
             }
             let has_more = self.queue_duties(collection)
                 || self.doubt_edges()
-                || !self.is_paused() && self.spot_check()
                 || self.take_next_action()
-                || self.check_far_side()
                 || self.queue_partition_if_short();
             if !has_more {
                 break;
@@ -277,25 +263,17 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    /// Queues the next thing that a search must do at any rung. Returns whether there was one.
-    fn queue_duties(&mut self, collection: &CollectionView) -> bool {
-        self.look_for_misplaced()
-            || self.scan_if_confined()
-            || self.doubt_home()
-            || self.queue_promising_cell()
-            || self.seed_fresh_beside_results()
-            || self.take_hints(collection)
-            || self.scan_if_matches_are_few()
-            || self.doubt_codes()
-    }
-
     /// Does what the search's place on the ladder asks for. Returns whether that has left anything to do here.
     fn take_next_action(&mut self) -> bool {
         match self.baton.climb.next_action(self.is_paused()) {
             Action::Expand => self.walk_on(),
-            Action::ScanNear(count) => self.queue_near_cells(count),
+            Action::Stop => false,
+            Action::ScanNear(count) => self.queue_near_cells(count) || self.check_far_side(),
             Action::ScanRanked => {
-                self.begin_ranked_scan() || self.queue_ranked_cells() || self.walk_on()
+                self.begin_ranked_scan()
+                    || self.queue_ranked_cells()
+                    || self.walk_on()
+                    || self.check_far_side()
             }
             Action::ScoreAll => {
                 self.baton.query.is_exact = true;
@@ -309,68 +287,6 @@ impl Walk<'_, '_> {
     /// which ends with its last slice is complete.
     fn check_slice(&self) -> Result<(), OutOfSlice> {
         if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
-    }
-
-    fn reach(&mut self) -> Reach {
-        let (effort, climb) = (self.baton.progress.walk.effort, self.baton.climb);
-        if effort.is_fixed || climb.is_falling_back() || self.confinement().is_some() {
-            let last = self.notes.beam.score_at(effort.width);
-            return Reach { expanded: last, kept: last };
-        }
-        let scale = self.scale();
-        let (target, slack) = (self.target(scale), self.slack(scale) * scale);
-        let expanded = target + slack * climb.settings().slack;
-        Reach {
-            expanded,
-            kept: if climb.is_lean() { target + slack * WIDEST_SLACK } else { expanded },
-        }
-    }
-
-    /// The score that a vertex must beat to matter: that of the last judged vertex, unless the fewer that
-    /// are wanted lead it by far.
-    fn target(&self, scale: f32) -> f32 {
-        let beam = &self.notes.beam;
-        beam.score_at(self.baton.judged())
-            .min(beam.score_at(self.baton.query.k) + MOST_LEAD * scale)
-    }
-
-    /// The cells that all of this holder's edges have led into, if they are very few.
-    fn confinement(&self) -> Option<impl Iterator<Item = CellId>> {
-        self.notes.reached.if_few(self.steps() - self.notes.counts.earlier_steps)
-    }
-
-    /// Has such cells scanned, which finds all that more steps could. Returns whether any is new.
-    fn scan_if_confined(&mut self) -> bool {
-        let cells = Vec::from_iter(self.confinement().into_iter().flatten());
-        let walk = &mut self.baton.progress.walk;
-        !walk.effort.is_fixed
-            && cells.into_iter().filter(|&cell| walk.cells.require(cell)).count() > 0
-    }
-
-    /// The last result's squared distance from the query. Under the dot product it is how much worse
-    /// that scores than a vector would that points the query's way, and is as long as any of the leaders.
-    fn scale(&mut self) -> f32 {
-        let (leaders, beam) = (self.leaders(), &mut self.notes.beam);
-        let mut longest = 0f32;
-        for found in beam.best[..leaders].iter_mut().take_while(|_| self.scoring == Scoring::Dot) {
-            if found.length == UNMEASURED {
-                found.length = self.graph.access.length(found.address);
-            }
-            longest = longest.max(found.length);
-        }
-        (beam.score_at(self.baton.judged()) + self.length * longest).max(0.0)
-    }
-
-    /// The mean number of edges that have led to each of the leaders, counting at least one.
-    fn sightings(&self) -> f32 {
-        let leaders = &self.notes.beam.best[..self.leaders()];
-        let each = leaders.iter().map(|found| self.notes.visited.sightings(found.address).max(1));
-        (each.map(u32::from).sum::<u32>() as f32 / leaders.len() as f32).max(1.0)
-    }
-
-    /// How many of the best vertices are *leaders*: the results, and somewhat over half as many again.
-    fn leaders(&self) -> usize {
-        (self.baton.judged() * 8 / 5).min(self.notes.beam.best.len())
     }
 
     /// The steps of all holders so far.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_search::{Answer, EngineRequest};
+use trellis_search::{Answer, EngineRequest, Rung};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{ForwardingPointer, LogPosition, LogPositions, Provisional, SharedIndex};
 use trellis_types::{
@@ -518,6 +518,13 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], removed_on: usize) -> Vec<Serve
     servers
 }
 
+/// At a higher rung the walk itself would go to every server, and count as visits.
+fn rig_with_short_walks() -> Rig {
+    let mut rig = rig_of(&BUILT);
+    rig.rung = Rung::at(3);
+    rig
+}
+
 /// How many times the baton came to any of these servers.
 fn visits(answer: &Answer, servers: &[ServerId]) -> usize {
     answer.trace.servers.iter().filter(|server| servers.contains(server)).count()
@@ -526,7 +533,7 @@ fn visits(answer: &Answer, servers: &[ServerId]) -> usize {
 #[test]
 fn a_replica_that_lags_is_asked_about_overwrites_once_and_for_all() {
     for query in queries().take(10) {
-        let mut rig = rig_of(&BUILT);
+        let mut rig = rig_with_short_walks();
         let servers = overwrite_unsettled(&rig, query, 2);
         let answer = rig.search_via(servers[0], request(query, 10)).unwrap();
         assert!(!answer.partial && ids(&answer).iter().all(|&id| id < ROWS), "{answer:?}");
@@ -537,7 +544,7 @@ fn a_replica_that_lags_is_asked_about_overwrites_once_and_for_all() {
 #[test]
 fn a_search_waits_at_the_leader_for_a_removal_to_settle_and_does_not_go_round_and_round() {
     for query in queries().take(10) {
-        let mut rig = rig_of(&BUILT);
+        let mut rig = rig_with_short_walks();
         let servers = overwrite_unsettled(&rig, query, 3);
         let answer = rig.search_via(servers[0], request(query, 10)).unwrap();
         assert!(answer.partial && visits(&answer, &servers) <= 6, "{:?}", answer.trace.servers);

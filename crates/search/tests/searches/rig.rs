@@ -20,8 +20,7 @@ pub struct Rig {
     pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
-    /// The rung of each client's search that names none. At first it is what ordinary queries earn on a
-    /// busy cluster. Without it, searches choose their own.
+    /// The rung of each client's search that names none. Without it, searches choose their own.
     pub rung: Option<Rung>,
     /// This server takes its messages and its records to arrive at this time.
     pub stopped_clock: Option<(ServerId, Moment)>,
@@ -54,6 +53,16 @@ pub struct Rig {
 
 pub fn request(vector: &[f32], k: usize) -> EngineRequest {
     EngineRequest::new(COLLECTION, vector.to_vec(), k, Duration::from_millis(50))
+}
+
+/// The most that ordinary queries earn on a busy cluster, so that limits on recall and on cost are both hard
+/// to meet. `scripts/test` repeats the tests of faults and writes with `SEARCHES_RUNG=own`.
+fn default_rung() -> Option<Rung> {
+    match std::env::var("SEARCHES_RUNG").as_deref() {
+        Ok("own") => None,
+        Ok(index) => Rung::at(index.parse().expect("`own`, or the number of a rung")),
+        Err(_) => Rung::at(3),
+    }
 }
 
 /// A cache that has every record of these replicas.
@@ -136,7 +145,7 @@ impl Rig {
             engines: servers.iter().map(engine).collect(),
             layout,
             now: Moment::ZERO,
-            rung: Rung::at(3),
+            rung: default_rung(),
             stopped_clock: None,
             frozen: BTreeSet::new(),
             unreadable: BTreeSet::new(),

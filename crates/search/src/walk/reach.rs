@@ -1,11 +1,20 @@
-//! How far beyond its last result a walk looks. Each factor here is a sign of how many results it
-//! still lacks. journal/even-effort.md has the fits.
+//! How far beyond its last result a walk looks.
+//!
+//! It expands every vertex that scores within a *slack* of that result. The slack is a share of the *scale*, which is
+//! the result's squared distance. The rung sets it, and signs of how many results the walk still lacks adjust it.
+//! journal/even-effort.md has the fits.
 
 use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_types::CellId;
 use trellis_vector::Scoring;
 
 use super::Walk;
+use crate::graph::beam::UNMEASURED;
+use crate::ladder::rung::WIDEST_SLACK;
 
+/// In a search for very few results, vertices that trail those by this share of the scale do not matter. With
+/// much less, hard walks would end before they show the trigger its signs.
+const MOST_LEAD: f32 = 0.6;
 /// The slack is as the rules give it if the best vertices have so many sightings, by their harmonic mean.
 /// Those that only one or two edges have led to show how many none has.
 const USUAL_SIGHTINGS: f32 = 2.6;
@@ -26,9 +35,70 @@ const THIN: (f32, f32) = (0.115, 2.5);
 /// The home's centroid is usually the first number of scales away, and never counts as more than the second.
 const CELL_DEPTH: (f32, f32) = (1.25, 2.5);
 
+/// The worst scores that are worth expanding, and worth keeping in case a higher rung wants them expanded.
+#[derive(Clone, Copy)]
+pub(super) struct Reach {
+    pub expanded: f32,
+    pub kept: f32,
+}
+
 impl Walk<'_, '_> {
+    pub(super) fn reach(&mut self) -> Reach {
+        let (effort, climb) = (self.baton.progress.walk.effort, self.baton.climb);
+        if effort.is_fixed || climb.is_falling_back() || self.confinement().is_some() {
+            let last = self.notes.beam.score_at(effort.width);
+            return Reach { expanded: last, kept: last };
+        }
+        let scale = self.scale();
+        let (target, slack) = (self.target(scale), self.slack(scale) * scale);
+        let expanded = target + slack * climb.settings().slack;
+        Reach {
+            expanded,
+            kept: if climb.is_lean() { target + slack * WIDEST_SLACK } else { expanded },
+        }
+    }
+
+    /// The score that a vertex must beat to matter: that of the last judged vertex, unless the fewer that
+    /// are wanted lead it by far.
+    pub(super) fn target(&self, scale: f32) -> f32 {
+        let beam = &self.notes.beam;
+        beam.score_at(self.baton.judged())
+            .min(beam.score_at(self.baton.query.k) + MOST_LEAD * scale)
+    }
+
+    /// The cells that all of this holder's edges have led into, if they are very few.
+    pub(super) fn confinement(&self) -> Option<impl Iterator<Item = CellId>> {
+        self.notes.reached.if_few(self.steps() - self.notes.counts.earlier_steps)
+    }
+
+    /// The last result's squared distance from the query. Under the dot product it is how much worse
+    /// that scores than a vector would that points the query's way, and is as long as any of the leaders.
+    pub(super) fn scale(&mut self) -> f32 {
+        let (leaders, beam) = (self.leaders(), &mut self.notes.beam);
+        let mut longest = 0f32;
+        for found in beam.best[..leaders].iter_mut().take_while(|_| self.scoring == Scoring::Dot) {
+            if found.length == UNMEASURED {
+                found.length = self.graph.access.length(found.address);
+            }
+            longest = longest.max(found.length);
+        }
+        (beam.score_at(self.baton.judged()) + self.length * longest).max(0.0)
+    }
+
+    /// The mean number of edges that have led to each of the leaders, counting at least one.
+    pub(super) fn sightings(&self) -> f32 {
+        let leaders = &self.notes.beam.best[..self.leaders()];
+        let each = leaders.iter().map(|found| self.notes.visited.sightings(found.address).max(1));
+        (each.map(u32::from).sum::<u32>() as f32 / leaders.len() as f32).max(1.0)
+    }
+
+    /// How many of the best vertices are *leaders*: the results, and somewhat over half as many again.
+    pub(super) fn leaders(&self) -> usize {
+        (self.baton.judged() * 8 / 5).min(self.notes.beam.best.len())
+    }
+
     /// The slack, as a share of the `scale`.
-    pub(super) fn slack(&self, scale: f32) -> f32 {
+    fn slack(&self, scale: f32) -> f32 {
         let (rarity, counts) = (self.rarity(), &self.notes.counts);
         let flatness = USUAL_SPREAD * scale / self.baton.progress.walk.cells.spread;
         let flatness = if flatness.is_nan() { 1.0 } else { flatness.clamp(FLATNESS.0, FLATNESS.1) };

@@ -8,7 +8,7 @@ use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, squared_distance};
 
-use super::cells::CellQueue;
+use super::cell_queue::CellQueue;
 use crate::baton::Baton;
 use crate::baton::filtering::{Filtering, Plan};
 use crate::graph::beam::Found;

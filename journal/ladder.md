@@ -27,6 +27,19 @@ vertices extends that to 64 + 3*r*. Only when three cells have added a result do
 **It is wrong for small collections.** On `clips-dot` (186,500 rows), the check left 1.4% of `sparse` queries under a recall of 0.5, for 6.3 ms. The fallback left none, for 5.7 ms. So up to 256 cells, a triggered search
 falls back at once. So does a filtered one, whose cells have too few matches to judge by.
 
+## Which old rules stay
+These are held-out rows of the 1M stand-in, on ten servers in one process, at rung 2. Each line also lacks the rules above it.
+
+| Without | Recall | Steps | Codes scanned | Verdict |
+|---|---|---|---|---|
+| | 0.9958 | 124 | 8,801 | |
+| The spot check | 0.9933 | 122 | 2,250 | **Deleted.** A rung's near cells do its job: a result in one of them begins the check. |
+| The far side | 0.9918 | 122 | 948 | **Only from rung 3 on,** where searches scan anyway. |
+| The slack's factors | 0.9920 | 117 | 1,043 | Kept. |
+
+We expected the slack's factors to go too, but they cost nothing at equal recall, and they limit the high rungs. At rung 4 a constant slack takes 236 steps against 152, and at rung 6 it made 639 far searches partial beside a lost
+partition, against 274. The scan of a confined walk also stays, since it saves work: without either, ordinary queries of `translated-topics` take 593 steps against 196.
+
 ## Spare time
 An idle thread takes rung 6. Three limits keep that from hurting:
 

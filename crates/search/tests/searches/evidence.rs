@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use trellis_import::BuiltCollection;
 use trellis_search::recall::{self, Evidence, RecallMeter, RecallSums, Replay, SearchKind, Trial};
 use trellis_search::{Answer, EngineRequest, Rung};
-use trellis_standin::DIM;
 
 use crate::effort::work;
 use crate::rig::{Rig, request};
@@ -15,8 +15,8 @@ fn truth(rig: &mut Rig, request: &EngineRequest) -> Vec<f32> {
     exact.hits.iter().map(|hit| hit.distance).collect()
 }
 
-fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
-    let mut replay = Replay::new(SearchKind::of(10, false), truth(rig, &request), 0.95);
+pub fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
+    let mut replay = Replay::new(SearchKind::of(request.k, false), truth(rig, &request), 0.95);
     while let rung @ Some(_) = replay.next_rung() {
         let shadow = EngineRequest { is_shadow: true, rung, ..request.clone() };
         replay.note(rig.search(shadow).ok().as_ref());
@@ -24,8 +24,24 @@ fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
     replay.into_trial().unwrap()
 }
 
+/// About `count` trials of stored rows, as an import makes them.
+pub fn trials_of_rows(
+    rig: &mut Rig,
+    built: &BuiltCollection,
+    rows: &[f32],
+    count: usize,
+) -> Vec<Trial> {
+    let dim = rig.layout.router.dim();
+    let directory = built.partitions.iter().flat_map(|built| &built.assembled.directory);
+    let hiding = directory.step_by(rows.len() / dim / count).map(|&(id, vertex)| {
+        let own = &rows[id.to_integer() as usize * dim..][..dim];
+        EngineRequest { hidden: Some(vertex), ..request(own, 10) }
+    });
+    hiding.map(|request| trial(rig, request)).collect()
+}
+
 /// Has searches choose their rungs by this evidence, on saturated servers.
-fn rely_on(rig: &mut Rig, evidence: &Evidence) {
+pub fn rely_on(rig: &mut Rig, evidence: &Evidence) {
     rig.rung = None;
     for view in rig.views.values_mut() {
         view.loads.values_mut().for_each(|load| *load = 1.0);
@@ -66,12 +82,7 @@ fn trials_of_stored_rows_make_new_queries_cheap_and_keep_the_target() {
     let unmeasured = answers_by(&mut rig, &evidence);
     assert!(unmeasured.iter().all(|answer| answer.trace.rung >= Some(Rung::FALLBACK)));
 
-    let directory = BUILT.partitions.iter().flat_map(|built| &built.assembled.directory);
-    for &(id, vertex) in directory.step_by(BASE.len() / DIM / 2000) {
-        let own = &BASE[id.to_integer() as usize * DIM..][..DIM];
-        let request = EngineRequest { hidden: Some(vertex), ..request(own, 10) };
-        evidence.add(&[trial(&mut rig, request)]);
-    }
+    evidence.add(&trials_of_rows(&mut rig, &BUILT, &BASE, 2000));
     let measured = answers_by(&mut rig, &evidence);
     assert!(recall(&measured, 10) >= 0.97, "{}", recall(&measured, 10));
     let [before, after] = [unmeasured, measured].map(|all| all.iter().map(work).sum::<u32>());

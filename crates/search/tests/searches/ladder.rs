@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, build_in_process};
+use trellis_search::recall::Evidence;
 use trellis_search::{Answer, EngineRequest, Rung};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Metric, Schema};
 
 use crate::effort::{noise, work};
+use crate::evidence::{rely_on, trials_of_rows};
 use crate::rig::{Rig, request};
 use crate::unfitted::normal;
 use crate::{BASE, BUILT, QUERIES, SCHEMA, ids, queries, recall, rig_of};
@@ -144,7 +146,7 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
     let (schema, row_ids) = (Schema { dim: WIDE, ..SCHEMA }, Vec::from_iter(0..SCENES as u64));
     let built = build_in_process(&BuildOptions::new(schema, 10), &row_ids, &rows).unwrap();
     let indexes = Vec::from_iter(built.partitions.iter().map(|at| at.index().unwrap()));
-    let mut rig = under_load(Rig::new(schema, &built.plan, &indexes), 1.0);
+    let mut rig = Rig::new(schema, &built.plan, &indexes);
     let recall_of_full = |rig: &mut Rig, rung| {
         let (mut found, mut wanted) = (0, 0);
         for (query, truth) in sought.chunks(WIDE).zip(&truths) {
@@ -157,6 +159,10 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
         }
         found as f64 / f64::from(wanted)
     };
+    // The objects are rare queries, so the trials have seen only whole scenes.
+    let mut evidence = Evidence::default();
+    evidence.add(&trials_of_rows(&mut rig, &built, &rows, 1500));
+    rely_on(&mut rig, &evidence);
     let [chosen, cheap] = [None, Rung::at(2)].map(|rung| recall_of_full(&mut rig, rung));
     assert!(chosen >= 0.95 && cheap < 0.95, "{chosen}, and {cheap} at a cheap rung");
 
@@ -167,7 +173,7 @@ fn queries_that_match_a_part_of_each_vector_reach_the_target_on_a_saturated_clus
             collection.local.remove(&collection.layout.partitions[lost].id);
             collection.layout.partitions[lost].servers.clear();
         }
-        let recall = recall_of_full(&mut rig, Some(Rung::SCANNING));
+        let recall = recall_of_full(&mut rig, None);
         assert!(recall >= 0.95, "{recall} without partition {lost}");
     }
 }

@@ -5,12 +5,14 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
+use trellis_search::recall::Evidence;
 use trellis_search::{Engine, EngineRequest, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
 use trellis_vector::{dot, squared_distance};
 
 use crate::effort::{noise, perturbed, tell_of_groups};
+use crate::evidence::{rely_on, trial};
 use crate::exact::exact;
 use crate::rig::{Rig, request};
 use crate::{
@@ -106,6 +108,14 @@ impl Collection {
         let length = dot(&self.later[..DIM], &self.later[..DIM]).sqrt();
         self.save(&perturbed(&vec![0.0; count * DIM], 1.25 * length, 2 << 20).repeat(size));
         tell_of_groups(&mut self.rig);
+    }
+
+    /// Has searches take the rungs that trials of these queries earn, on saturated servers.
+    fn earn_rungs(&mut self, queries: &[f32], k: usize) {
+        let each = queries.chunks(DIM).map(|query| trial(&mut self.rig, request(query, k)));
+        let mut evidence = Evidence::default();
+        evidence.add(&Vec::from_iter(each));
+        rely_on(&mut self.rig, &evidence);
     }
 
     fn blends(&self) -> Vec<f32> {
@@ -264,6 +274,7 @@ fn known_issue_219_a_faint_likeness_finds_a_group_before_the_lists_have_it() {
 fn a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists() {
     let mut collection = Collection::standin().with_groups_of(10);
     collection.crowd_the_lists_with_groups(8000, 10);
+    collection.earn_rungs(&Standin::new(1).rows(RowStream::queries(1), 0..2000), 10);
     collection.assert_found(&collection.blends(), 10);
 }
 
@@ -274,6 +285,17 @@ fn known_issue_219_a_faint_likeness_finds_a_lone_row_that_farther_ones_keep_off_
     collection.crowd_the_lists_with_groups(8000, 1);
     let recall = collection.recall(&collection.blends(), 1);
     assert!(recall >= 0.95, "known issue 219: {recall}");
+}
+
+#[test]
+fn such_a_lone_row_is_found_once_trials_have_met_other_faint_likenesses() {
+    let mut collection = Collection::standin().with_groups_of(1);
+    collection.crowd_the_lists_with_groups(8000, 1);
+    let faint = collection.blends();
+    collection.ordinary = Standin::new(1).rows(RowStream::queries(1), 0..500);
+    collection.earn_rungs(&collection.blends(), 1);
+    let recall = collection.recall(&faint, 1);
+    assert!(recall >= 0.95, "{recall}");
 }
 
 #[test]

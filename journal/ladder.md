@@ -65,3 +65,33 @@ So a search that is about to be partial goes back to its first holder once. A fi
 ## Mixed clusters
 A baton of format 8 has no rung, so each holder that gets one makes its own lean walk and climbs. A check that is only a precaution is left out of it, since an older holder would take it for a whole fallback.
 Raising the old `rigour` was rejected: it would add up from holder to holder, and older holders would judge lost partitions by it.
+
+## On real servers
+Ten servers of one thread each, with the 1M stand-in and 48 searches in flight. The build had debug assertions and the host was busy, so only the ratios mean much. Each rung was pinned by a temporary patch, and run twice for 3 s.
+
+| Rung | Server CPU a search, µs | Hand-offs | Recall@10 | Codes scanned |
+|---|---|---|---|---|
+| 0 | 1,271; 907 | 0.87 | 0.986 | 1,200 |
+| 1 | 1,209; 1,056 | 1.04 | 0.990 | 1,400 |
+| 2 | 1,117; 1,032 | 1.28 | 0.992 | 1,100 |
+| 3 | 1,476; 1,121 | 1.60 | 0.996 | 3,900 |
+| 4 | 1,546; 1,633 | 2.37 | 0.999 | 10,500 |
+| 5 | 2,013; 2,343 | 3.42 | 1.000 | 31,000 |
+| 6 | 5,130; 4,521 | 3.44 | 1.000 | 115,000 |
+| 7 | 6,946; 6,104 | 3.80 | 1.000 | 163,000 |
+| As the import's trials had earned, once, on a quieter host | 855 | 1.04 | 0.989 | 2,900 |
+
+`python -m hard run scenes-with-objects --servers 10 --ways import --saturated --settle-s 8 --deadline-ms 500` gave these recalls in full replies, at k of 1, 10 and 100:
+
+| Kind | Four searches at a time | 1% of a saturating stream | The 10 s after a switch |
+|---|---|---|---|
+| `like` | 0.998, 0.999, 0.997 | 0.996, 0.993, 0.994 | |
+| `object` | 1.000, 0.978, 0.993 | 0.996, 0.974, 0.992 | 0.994, 0.975, 0.992 |
+| `pair` | 0.994, 0.979, 0.992 | 0.980, 0.968, 0.990 | 0.979, 0.968, 0.987 |
+| `strong` | 0.992, 0.967, 0.989 | 0.984, 0.960, 0.987 | 0.983, 0.970, 0.978 |
+
+Seven rows at k = 1 fail the tool's other limit, that at most 0.5% of searches score under a half. At that k it means a recall of 0.995. In the busiest moments, up to 70% of the searches for 100 were partial or refused.
+
+## Lone outliers (219)
+Faint likenesses of lone rows that no list has room for get 0.835 at rung 5, 0.91 at rung 6, 0.955 at rung 7 and 1.0 from rung 8 on, among 280,000 rows. Once trials have met such queries, they earn a rung at which none is missed.
+While they are rare, they get rung 7 only if two of their bins are rare too. Nothing in one query tells that a list has left its row out, so taking the top rung would mean taking it for every query that is off the data.

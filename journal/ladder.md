@@ -92,6 +92,8 @@ Ten servers of one thread each, with the 1M stand-in and 48 searches in flight. 
 
 Seven rows at k = 1 fail the tool's other limit, that at most 0.5% of searches score under a half. At that k it means a recall of 0.995. In the busiest moments, up to 70% of the searches for 100 were partial or refused.
 
+The same command at k = 10 gave every kind of `joined-embeddings` at least 0.992, and every kind of `translated-topics` at least 0.980. About 1% of the latter's `topic` queries score under a half, which is over that limit too.
+
 ## Lone outliers (219)
 Faint likenesses of lone rows that no list has room for get 0.835 at rung 5, 0.91 at rung 6, 0.955 at rung 7 and 1.0 from rung 8 on, among 280,000 rows. Once trials have met such queries, they earn a rung at which none is missed.
 While they are rare, they get rung 7 only if two of their bins are rare too. Nothing in one query tells that a list has left its row out, so taking the top rung would mean taking it for every query that is off the data.

@@ -43,7 +43,7 @@ With dependencies already built, at a load of 50 to 80 and with four test thread
 | Shedding, bursts and the client's failover | They assume a host with cores to spare, and now run alone. Failover still uses real clocks. |
 | `Lab.start`, and full disks | They wait for the port, and claim it. |
 | The README's example | A mirror of Hugging Face refused its model. A commoner one then stands in, with a warning. Its raw token embeddings put the frying pan before the scarf, so it is distilled as model2vec does it. |
-| The rolling upgrade under load | It had one partial reply in the run above, and is unchanged. The same programs then passed it 12 times of 12, on a busier host. In the failure, seven of its eight restarted servers, of both builds, were taken for too slow within 0.7 s of starting, for up to 8.5 s. One was again while the next server stopped. The cause is not known. Real-server tests now run 8 at a time, where they were 12. |
+| The rolling upgrade under load | It had one partial reply in the run above, and is unchanged. The same programs then passed it 12 times of 12, on a busier host. In the failure, seven of its eight restarted servers, of both builds, were taken for too slow within 0.7 s of starting, for up to 8.5 s. One was again while the next server stopped. The cause is not known. It is bug 636. Running fewer real-server tests at once was tried and taken back, since it would only hide this. |
 
 Still judged by the wall clock are the waits in `tests/known_issues`, and the expected failures of 218 and 606. That of H13 still depends on a peak's coming about.
 

@@ -124,6 +124,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [audit-of-every-part.md](audit-of-every-part.md): the audit of 1ee3939b and e97e8a9e, its misses of time, and a bug that it could not catch.
 - [audit-of-aliases-and-backups.md](audit-of-aliases-and-backups.md): the audit of 435f49a, a fault that killed the wrong servers, and the review of changed tests.
 - [audit-of-format-7.md](audit-of-format-7.md): what the audit could not see, the attempts to break each fix, and the check of every promise.
+- [audit-of-format-9.md](audit-of-format-9.md): recorded faults, old disks and upgrades on five servers, and what a busy host could not show.
 - [audit-of-notaries-and-filters.md](audit-of-notaries-and-filters.md): three findings, the attempts on L17 and H18, and the review of replaced tests.
 - [audits-to-d7f54cc.md](audits-to-d7f54cc.md): every audit up to that release.
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.

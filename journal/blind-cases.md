@@ -33,7 +33,9 @@ As 1% of a stream each kind had at least 98 full replies, except in `bucketed-to
 - No kind is under 0.95. The guess that many would be hard was wrong: at this size 5b5237a6 reaches the target on all ten.
 - `hybrid-catalogue` misses the harness's limit of 0.5% of searches under 0.5. A query for a rare keyword beside another topic (`brand-elsewhere`)
   lacked its one nearest row in 7 of 651 full replies, in 19 of 1,467 on a dev build of the ladder, and in 34 of 1,500 on 5b5237a6.
+  A second run at k = 1 gave a recall of 0.986 (21 of 1,500), 0.979 as 1% of a saturating stream, and 0.983 after a switch. No other case was saturated at k = 1.
 - `weighted-homes` is costly. With four searches in flight, 16% of its two unevenly weighted kinds were partial or errors at k = 10, against 4% of the even kind.
+  On a calmer host that was 31 of 1,500 for `sliders`, and 2 for each other kind, so `sliders` probably misses the limit of 0.1%.
   On 5b5237a6, 14 of 1,500 `sliders` searches were partial even with 2 s.
 
 Not shown: the limit of 0.1% on partial replies and errors, which needs an idle host; saturation at k = 100; loading by upserts; filters; millions of rows.

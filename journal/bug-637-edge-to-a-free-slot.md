@@ -12,3 +12,5 @@ No client had been given a wrong answer, and no write was lost, when the check e
 - The check ignores revoked edges, which promise 13 allows. If a partition had been excused from a round, the check is wrong and not the product.
 
 **Tests.** It has no directed test.
+
+Seed 30001601 once gave such a report, [which was the simulator's mistake](long-runs-of-seeds.md).

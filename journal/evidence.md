@@ -103,3 +103,15 @@ The aim was two thirds of the CPU, and the ratio of the medians is 1.06. So bug 
 - Replaying the trials of 1.5M rows gives 78% of a saturated server's searches rung 0, but 6.4% rung 4 and 1.2% more, for their rare bins. On a server that is not saturated only 2% get rung 0.
 
 The rungs were not counted at 10M, and the servers were not profiled. Do that first.
+
+### The rated load at ef03d063
+
+The same servers and data, on an EPYC without AVX-512, with the spot check gone from the walk. Traffic was skewed, holds lasted 20 s, and the builds took turns.
+
+| | 5b5237a6 | ef03d063 |
+|---|---|---|
+| Rated load, searches a second, lowest first | 18,340; 19,152; 22,185 | 17,056; 17,563; 17,563 |
+| Recall and hand-offs at that load | 0.988; 0.63 | 0.994; 1.1 to 1.2 |
+| Searches alone, flat out: CPU, µs, and hand-offs | 780; 0.63 | 646; 0.95 |
+
+So a search got cheaper flat out, and the rated load still fell to 0.92 of the release's.

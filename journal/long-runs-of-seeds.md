@@ -45,3 +45,13 @@ No promise limits a write to that. [The check was replaced](restored-simulator-c
 
 **Not settled.** In 30001993, writes stalled for 0.3 s while cells were changing and a leader was being replaced, 4 s after the last fault. Servers' penalties for that fault seem to have ended at different times, so that the last ones looked slow.
 In 30003083, under `dot` and beside a paused server, writes stalled for over 0.4 s after a change of leader. That fits [the wait for leases on summaries](bug-219-what-nothing-leads-to.md). Neither cause was confirmed, and neither has a directed test.
+
+## At ef03d063
+
+Of 1,200 fresh seeds, at about 15 s of CPU each, four failed. None lost a write.
+
+| Seed | What the checker said |
+|---|---|
+| 50001447 | A partition never recovers. |
+| 50000351 | An edge points at a free slot (bug 637). |
+| 50000699, 50001202 | A search is partial by its deadline of 70 ms. |

@@ -194,7 +194,7 @@ func (r *recording) exportInParts(ctx context.Context, collection string, client
 	var failed atomic.Bool
 	parallel.AtMost(exportParts, exportParts, func(i int) {
 		files[i] = filepath.Join(r.dir, fmt.Sprint("part-", i, ".parquet"))
-		if _, err := r.binary.Run(3*time.Minute, "export", "--url", strings.Join(r.urls, ","), "--collection", collection, "--part", fmt.Sprint(i+1, "/", exportParts), files[i]); err != nil {
+		if _, err := r.binary.Run(3*time.Minute, "export", "--url", strings.Join(r.urls, ","), "--collection", collection, "--part", fmt.Sprint(i+1, "/", exportParts), "--run", as, files[i]); err != nil {
 			r.log.Miss(history.ExportPromise, err.Error())
 			failed.Store(true)
 		}

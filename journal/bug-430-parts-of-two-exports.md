@@ -18,11 +18,13 @@ Yesterday's part, left by a failed job, passed for today's: deleted points came 
 
 | Option | Verdict |
 |---|---|
-| Require `--run NAME` | Sound, but every job that exports in parts would stop at the upgrade. |
+| `--run NAME`, or else all parts begin within ten minutes | The first fix. A job that was simply run again passed it. |
 | The date as the default name | It splits a run at midnight, and joins hourly ones. |
 | The cluster counts runs | A part that fails once puts the count out of step for good, and an export would need to write. |
-| **`--run NAME`, or else all parts begin within ten minutes** | Chosen. |
+| Unnamed parts must have seen one state of the collection | Sound, but under writes it refuses good parts, and only on the day of the restore. |
+| **Require `--run NAME`** | Chosen. A job that exports in parts stops at the upgrade, while it can still be mended. |
 
-Senders compare their runs through the server (`api/src/export_runs.rs`), which also catches a sender with another collection's part.
-*Left:* unnamed runs under ten minutes apart, a name that is used twice, two runs of 5b5237a6, and senders that fill a collection that exists, which never meet.
-`parts_of_different_runs_are_not_imported_as_one` is the test.
+Senders compare their runs through the server (`api/src/export_runs.rs`), which also catches a sender with another collection's part. At first only the later sender was refused, and the earlier waited for an hour.
+Either may have the stale part, so now both fail. Senders that fill a collection that exists never meet, so they need `import --run`. That flag also lets an operator vouch for an older release's parts.
+The name is the operator's word: two runs that are given one name are one run.
+The tests are `parts_of_different_runs_are_not_imported_as_one` and `parts_with_no_run_are_neither_written_nor_imported_unless_vouched_for`.

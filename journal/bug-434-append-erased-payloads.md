@@ -16,6 +16,10 @@ otherwise a column `seller.id` would erase `seller.name`. Nothing is coalesced i
 members where a job meant to replace them. So the command first gets the points, and refuses only if one would lose a member for which some file has no column.
 Rows with no payloads are then still sent as merges, so that a payload written after that check survives.
 
-**Left.** Rows that have payloads replace whatever was written after the check, as any upsert does. So do all rows until format 9 is finalized. The check's cost was not measured.
+**That rule had siblings.** It trusted a null in a column that exists, and skipped the check if every file had a column `payload`. So a column of nulls erased everything, as did an export of a collection
+with a declared field and no payloads. Excusing only columns that are *all* null would have left a failed join of half the rows. Now columns play no part: with no flag, the import is refused if any stored member
+is missing or null in its row, and every row is sent as a merge.
+
+**Left.** Until format 9 is finalized, rows replace whatever was written after the check, as any upsert does. The check's cost was not measured.
 
 **Tests.** `tests/test_old_payloads.py`, whose first two fail on 5b5237a6, and `a_merge_keeps_what_any_other_write_made_of_the_payload_whichever_comes_first`.

@@ -44,9 +44,27 @@ def test_so_do_rows_with_only_some_of_the_columns(load, target, ids, rows):
     assert target.get(ids).payloads == [kept, {"price": 3}]
 
 
-def test_a_null_in_a_column_removes_its_member_with_no_flag(load, target, ids, rows):
-    load(rows(price=[None, 3], seller=[{"id": 8}, None]), "--append", "--payload")
-    assert target.get(ids).payloads == [{"seller": {"id": 8}}, {"price": 3}]
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"payload": pa.nulls(2, pa.string())},
+        {"payload": [None, '{"price": 3}']},
+        {"payload": ["{}", "{}"]},
+        {"payload": ['{"price": null, "seller": {"id": 8, "name": "Bo"}}', "{}"]},
+        {"price": [None, 3], "seller": [{"id": 8, "name": "Bo"}, None]},
+    ],
+)
+def test_so_do_nulls_in_any_column(load, target, ids, rows, columns) -> None:
+    assert "would lose `price`" in load(rows(**columns), "--append", "--payload", status=1)
+    assert target.get(ids).payloads == [OLD]
+    load(rows(**columns), "--append", "--payload", "--drop-payloads")
+    assert (target.get(ids).payloads[0] or {}).get("price") is None
+
+
+def test_rows_with_a_value_for_every_member_need_no_flag(load, target, ids, rows) -> None:
+    load(rows(price=[2, None], seller=[{"id": 8, "name": "Bo"}] * 2), "--append", "--payload")
+    seller = {"seller": {"id": 8, "name": "Bo"}}
+    assert target.get(ids).payloads == [{"price": 2, **seller}, seller]
 
 
 def test_payloads_that_no_one_reply_holds_are_checked(client, load, target, tmp_path):

@@ -49,7 +49,10 @@ pub async fn check_holds_only(
     let space = Space::new(existing.settings().schema());
     let is_same = |point: &StoredPoint, row: &Point| {
         let vector = space.store(&row.vector).map(|stored| space.load(&stored));
-        vector.is_ok_and(|vector| vector == point.vector) && point.payload == row.payload
+        // A merge may have put the members in another order.
+        let [own, given] = [point.payload(), row.payload()]
+            .map(|text| serde_json::from_str::<Value>(text).map_err(|_| text));
+        vector.is_ok_and(|vector| vector == point.vector) && own == given
     };
     let mut from = Some(Id::Integer(0));
     while let Some(first) = from {

@@ -7,9 +7,10 @@
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
@@ -45,8 +46,8 @@ pub struct Args {
     /// Write only the Kth of N shares of the ids, so that N machines can export at once
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     part: Part,
-    /// A new name that all parts of one export share, such as the date [default: none, and all must begin within ten minutes]
-    #[arg(long, value_name = "NAME", requires = "part")]
+    /// A new name that all parts of one export share, such as the date and hour; --part needs it
+    #[arg(long, value_name = "NAME", requires = "part", value_parser = NonEmptyStringValueParser::new())]
     run: Option<String>,
     /// How long to wait for a partition that is down, before failing
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
@@ -57,6 +58,10 @@ pub struct Args {
 }
 
 pub async fn run(mut args: Args) -> Result<()> {
+    ensure!(
+        args.part.count == 1 || args.run.is_some(),
+        "give all parts of this export one new --run NAME, so that none is mistaken for a part of another"
+    );
     let client = Client::connect(&args.access).await?;
     let began = Instant::now();
     let collection = insist(args.patience_s, || client.collection(&args.collection))
@@ -112,7 +117,7 @@ async fn copy(
     collection: &Collection,
     draft: &NamedTempFile,
 ) -> Result<(u64, bool)> {
-    let (is_partial, began_s) = (Cell::new(false), UNIX_EPOCH.elapsed()?.as_secs());
+    let is_partial = Cell::new(false);
     // Nothing says beforehand whether a collection has payloads. A file with no column for them is far
     // quicker to import, so that is tried first.
     let mut has_payloads = !collection.fields.is_empty();
@@ -133,7 +138,7 @@ async fn copy(
     let cluster = client.cluster_id().unwrap_or_default();
     let (source, name) =
         (format!("{cluster} {}", collection.id), args.run.clone().unwrap_or_default());
-    export.mark_part(args.part, ExportRun { source, name, first_s: began_s, last_s: began_s });
+    export.mark_part(args.part, ExportRun { source, name });
     if is_partial.get() {
         export.mark_partial();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -48,6 +48,9 @@ pub struct Args {
     /// Be the Kth of N machines that import together, each with files of its own
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     sender: Part,
+    /// The `export --run` that all parts must be of. It also vouches for older parts that have no name
+    #[arg(long, value_name = "NAME", conflicts_with = "allow_partial", value_parser = NonEmptyStringValueParser::new())]
+    run: Option<String>,
     /// Use a file from `trellis plan`, so that the cluster need not plan; one sender is enough
     #[arg(long, value_name = "FILE")]
     plan: Option<PathBuf>,
@@ -165,6 +168,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         old_payloads,
         skip_bad_rows,
         sender,
+        run,
         plan,
         reading,
     } = args;
@@ -175,7 +179,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     // Files are read on other threads, so that this one is free to see an interruption.
     let mut inputs = spawn_blocking(move || Inputs::open(listed, &reading)).await??;
     if !allow_partial {
-        role.exports = inputs.check_parts(sender)?.into_vec();
+        role.exports = inputs.check_parts(sender, run.as_deref())?.into_vec();
     }
     let has_ids = inputs.id_type.is_some() || first_id.is_some();
     ensure!(
@@ -200,6 +204,10 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     settings.validate()?;
     settings.fields.keys().try_for_each(|name| inputs.check_field(name))?;
     if let Some(existing) = &existing {
+        ensure!(
+            sender.count == 1 || role.exports.is_empty() || run.is_some(),
+            "senders that fill a collection that exists cannot compare their parts; give them all one --run"
+        );
         existing::check_fillable(&client, existing, &settings, may_append).await?;
     }
     let earlier = existing.as_ref().map(|_| (&client, name.as_str()));
@@ -224,7 +232,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
             existing::check_holds_only(&client, existing, &rows).await?;
         }
         let client = Client::connect(access).await?;
-        let merges = old_payloads.must_merge(&client, &rows).await?;
+        let merges = old_payloads.must_merge(&client).await?;
         if may_append {
             old_payloads
                 .check(&client, existing, &rows, || stages.enter("checking payloads"))

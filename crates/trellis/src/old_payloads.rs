@@ -1,7 +1,7 @@
 //! What an import into a collection that exists does to the payloads of the points that it overwrites.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -32,18 +32,17 @@ pub struct OldPayloads {
 
 impl OldPayloads {
     /// Whether rows must be merged into their points, and not replace them.
-    pub async fn must_merge(&self, client: &Client, rows: &GoodRows) -> Result<bool> {
+    pub async fn must_merge(&self, client: &Client) -> Result<bool> {
         let can_merge = client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0);
         ensure!(
             can_merge || !self.keep_payloads,
             "--keep-payloads needs the upgrade to be finalized"
         );
-        // Rows with no payloads then spare one that is written after `check` has looked.
-        Ok(self.keep_payloads
-            || (can_merge && !self.drop_payloads && !rows.inputs().has_payloads()))
+        // With no flag, a merge spares whatever is written after `check` has looked.
+        Ok(can_merge && !self.drop_payloads)
     }
 
-    /// Unless a flag has decided, fails if a point would lose a member that the files have no column for.
+    /// Unless a flag has decided, fails if a point would lose any member of its payload.
     pub async fn check(
         &self,
         client: &Client,
@@ -51,10 +50,9 @@ impl OldPayloads {
         rows: &Arc<GoodRows>,
         progress: impl FnOnce() -> ProgressBar,
     ) -> Result<()> {
-        let is_decided = self.keep_payloads || self.drop_payloads;
-        let Some(columns) = rows.inputs().common_columns().filter(|_| !is_decided) else {
+        if self.keep_payloads || self.drop_payloads {
             return Ok(());
-        };
+        }
         let progress = progress();
         progress.set_length(rows.len());
         let ids_per_get = Cell::new(MAX_BATCH);
@@ -67,7 +65,7 @@ impl OldPayloads {
             for point in stored.with_context(|| format!("cannot look for payloads; {ADVICE}"))? {
                 let id = Id::of(point.id, point.string_id.clone()).to_string();
                 let row = given.get(&id).copied().unwrap_or_default();
-                if let Some(member) = first_lost(point.payload(), row, "", &columns) {
+                if let Some(member) = first_lost(point.payload(), row) {
                     bail!(
                         "nothing was imported, since id {id:.80} would lose `{member}` of its payload; {ADVICE}"
                     );
@@ -82,17 +80,11 @@ impl OldPayloads {
     }
 }
 
-/// The path of a member of `stored` that `row` lacks. A column's null asks for that, and does not count.
-fn first_lost(stored: &str, row: &str, prefix: &str, columns: &BTreeSet<String>) -> Option<String> {
+/// The path of a member that has a value in `stored`, and is missing or null in `row`.
+fn first_lost(stored: &str, row: &str) -> Option<String> {
     let given = json_text::members(row).unwrap_or_default();
-    json_text::members(stored)?.into_iter().find_map(|(name, value)| {
-        let (path, own) = (format!("{prefix}{name}"), given.get(&name).copied());
-        if columns.contains(&path) {
-            None
-        } else if json_text::members(value).is_some() {
-            first_lost(value, own.unwrap_or_default(), &format!("{path}."), columns)
-        } else {
-            own.is_none().then_some(path)
-        }
+    json_text::members(stored)?.into_iter().find_map(|(name, value)| match given.get(&name) {
+        None | Some(&"null") => (value != "null").then_some(name),
+        Some(own) => first_lost(value, own).map(|inner| format!("{name}.{inner}")),
     })
 }

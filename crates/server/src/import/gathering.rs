@@ -124,10 +124,12 @@ impl Gathering {
             format!("whose number of senders is {}", self.senders)
         } else if *settings != self.settings {
             "with other settings; give every sender the same".to_owned()
-        } else if let Err(error) = self.exports.lock().add_sender(&start.exports) {
-            return Err(error);
         } else if !self.arrived.lock().insert(start.sender) {
             format!("which has its sender {} already", start.sender + 1)
+        } else if let Err(error) = self.exports.lock().add_sender(&start.exports) {
+            // Either side may have the stale part, so none is left waiting.
+            let _ = self.departures.try_send(error.clone());
+            return Err(error);
         } else {
             return Ok(());
         };

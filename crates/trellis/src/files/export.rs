@@ -34,9 +34,8 @@ const PARTIAL_MARK: &str = "partial:";
 const PART_MARK: &str = " of ";
 /// Says which collection a part is of. The parts that 54b9b63d wrote lack it.
 const SOURCE_KEY: &str = "trellis.source";
-/// A part's `--run`, and when it was begun. The parts that 5b5237a6 wrote lack these.
+/// A part's `--run`. The parts that 5b5237a6 wrote lack it.
 const RUN_KEY: &str = "trellis.run";
-const BEGAN_KEY: &str = "trellis.began";
 /// A row group waits in RAM until it has this many bytes.
 const GROUP_BYTES: usize = 32 << 20;
 
@@ -94,9 +93,7 @@ impl Export {
     /// Records that the file has only this part of a collection's ids. Call it before [`Self::mark_partial`].
     pub fn mark_part(&mut self, part: Part, run: ExportRun) {
         if part.count > 1 {
-            let began = run.first_s.to_string();
-            for (key, value) in [(SOURCE_KEY, run.source), (RUN_KEY, run.name), (BEGAN_KEY, began)]
-            {
+            for (key, value) in [(SOURCE_KEY, run.source), (RUN_KEY, run.name)] {
                 self.writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value));
             }
             self.settings.insert_str(0, &format!("{part}{PART_MARK}"));
@@ -221,9 +218,8 @@ pub fn part(footer: &FileMetaData) -> Part {
 /// Which collection a part is of, and which run wrote it, if it says.
 pub fn run(footer: &FileMetaData) -> Option<ExportRun> {
     let text = |key| value_of(footer, key).map(String::from);
-    let began_s = text(BEGAN_KEY).and_then(|text| text.parse().ok()).unwrap_or_default();
     let (source, name) = (text(SOURCE_KEY)?, text(RUN_KEY).unwrap_or_default());
-    Some(ExportRun { source, name, first_s: began_s, last_s: began_s })
+    Some(ExportRun { source, name })
 }
 
 fn part_and_settings(footer: &FileMetaData) -> Option<(Part, &str)> {

@@ -126,15 +126,6 @@ impl Input {
         Ok(())
     }
 
-    /// The columns that make its payloads, or `None` if one holds them whole.
-    fn payload_columns(&self) -> Option<BTreeSet<String>> {
-        let mut names = BTreeSet::from_iter(self.listed.columns.iter().map(|it| it.name.clone()));
-        if let Format::Parquet(parquet) = &self.format {
-            names.extend(parquet.payload_columns()?);
-        }
-        Some(names)
-    }
-
     /// Fails if pandas gave the rows other numbers than they are to get, since those may be their ids.
     fn check_numbering(&self, first_id: u64) -> Result<()> {
         let Format::Parquet(parquet) = &self.format else { return Ok(()) };
@@ -241,23 +232,12 @@ impl Inputs {
     }
 
     /// Fails unless the parts of exports are all there, and of one run for each collection.
-    pub fn check_parts(&self, sender: Part) -> Result<ExportRuns> {
+    pub fn check_parts(&self, sender: Part, run: Option<&str>) -> Result<ExportRuns> {
         let files = self.files.iter().filter_map(|file| match &file.format {
             Format::Parquet(parquet) => Some((file.listed.name.as_str(), &**parquet)),
             Format::Matrix(_) => None,
         });
-        export_parts::check(&Vec::from_iter(files), sender)
-    }
-
-    /// Whether any file or folder gives its rows payloads.
-    pub fn has_payloads(&self) -> bool {
-        self.files.iter().any(|file| file.payload_columns().is_none_or(|names| !names.is_empty()))
-    }
-
-    /// The members of a payload that every file has a column for, or `None` if all have whole payloads.
-    pub fn common_columns(&self) -> Option<BTreeSet<String>> {
-        let with_rows = self.files.iter().filter(|file| !file.rows.is_empty());
-        with_rows.filter_map(Input::payload_columns).reduce(|common, own| &common & &own)
+        export_parts::check(&Vec::from_iter(files), sender, run)
     }
 
     /// Fails if a column of this name goes where a filter on it would not look.

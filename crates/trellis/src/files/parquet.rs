@@ -120,12 +120,6 @@ impl Parquet {
         self.metadata.file_metadata().schema().get_fields().iter().any(|it| it.name() == column)
     }
 
-    /// The columns that make its payloads, or `None` if one holds them whole.
-    pub fn payload_columns(&self) -> Option<impl Iterator<Item = String>> {
-        let names = self.columns.payload.iter().map(|column| column.name().to_owned());
-        (!self.columns.is_json).then_some(names)
-    }
-
     /// The payload's columns that hold something other than objects. One that has only nulls holds
     /// nothing: pandas leaves such a column where it has flattened objects of which some were missing.
     pub fn plain_columns(&self, of_folders: &[&str]) -> Result<Vec<String>> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::fs::File;
 use std::path::Path;
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use trellis::files::{self, ReadOptions};
-use trellis_client::RowSource;
+use trellis_client::{CollectionSettings, Part, RowSource, StoredPoint};
 
 use crate::harness::*;
 
@@ -74,16 +75,42 @@ fn parts_of_different_runs_are_not_imported_as_one() {
         command.arg(file).args(["--sender", sender]);
         command
     };
-    // Whichever of the two calls first waits for a sender of its own run.
     let mut senders = [(&first, "1/2"), (&stale, "2/2")]
         .map(|(file, sender)| send(file, sender).stderr(Stdio::piped()).spawn().unwrap());
-    eventually("one is refused", || senders.iter_mut().any(|it| it.try_wait().unwrap().is_some()));
-    let said = senders.map(|mut sender| {
-        sender.kill().unwrap();
-        String::from_utf8(sender.wait_with_output().unwrap().stderr).unwrap()
+    eventually("both end", || senders.iter_mut().all(|it| it.try_wait().unwrap().is_some()));
+    for ended in senders.map(|sender| sender.wait_with_output().unwrap()) {
+        let said = String::from_utf8(ended.stderr).unwrap();
+        assert!(!ended.status.success() && said.contains("different runs"), "{said}");
+    }
+    succeed(cluster.command("import", "copy").args([&first, &second]));
+
+    // These senders never meet, so each is told the run.
+    fail(send(&stale, "2/2").arg("--append"), "give them all one --run");
+    fail(send(&stale, "2/2").args(["--append", "--run", "new"]), "of another run");
+    succeed(send(&second, "2/2").args(["--append", "--run", "new"]));
+}
+
+#[test]
+fn parts_with_no_run_are_neither_written_nor_imported_unless_vouched_for() {
+    let cluster = Cluster::up(1);
+    cluster.import("c", &Vectors::base(300, 8), &[]);
+    fail(cluster.command("export", "c").arg(cluster.path("new")).args(["--part", "1/2"]), "--run");
+
+    let older = [0, 1].map(|index| {
+        let (path, settings) =
+            (cluster.path(&format!("older-{index}")), CollectionSettings::new(1));
+        let mut export =
+            files::Export::new(File::create_new(&path).unwrap(), &settings, false).unwrap();
+        export
+            .push(StoredPoint { id: index.into(), vector: vec![1.0], ..Default::default() })
+            .unwrap();
+        export.mark_part(Part { index, count: 2 }, Default::default());
+        export.finish().unwrap();
+        path
     });
-    assert!(said.concat().contains("different runs"), "{said:?}");
-    succeed(cluster.command("import", "whole").args([&first, &second]));
+    fail(cluster.command("import", "copy").args(&older), "does not say which run");
+    fail(cluster.command("import", "copy").arg(&older[0]).args(["--run", "any"]), "is missing");
+    succeed(cluster.command("import", "copy").args(&older).args(["--run", "any"]));
 }
 
 #[test]
@@ -92,13 +119,18 @@ fn the_parts_of_an_export_are_restored_by_a_sender_each_and_none_may_be_missing(
     cluster.import("c", &Vectors::base(3000, 8), &[]);
     let parts = [("1/2", cluster.path("first")), ("2/2", cluster.path("second"))];
     for (part, file) in &parts {
-        succeed(cluster.command("export", "c").arg(file).args(["--part", part]));
+        succeed(cluster.command("export", "c").arg(file).args(["--part", part, "--run", "r"]));
         assert!((1300..1700).contains(&contents(file).len()));
     }
     fail(cluster.command("import", "copy").arg(&parts[0].1), "part 2/2 of the export is missing");
     for (source, name) in [(&cluster, "other"), (&Cluster::up(1), "c")] {
         source.import(name, &Vectors::base(300, 8), &[]);
-        succeed(source.command("export", name).arg(cluster.path("other")).args(["--part", "2/2"]));
+        succeed(
+            source
+                .command("export", name)
+                .arg(cluster.path("other"))
+                .args(["--part", "2/2", "--run", "r"]),
+        );
         let mixed = [&parts[0].1, &cluster.path("other")];
         fail(cluster.command("import", "copy").args(mixed), "part 2/2 of the export is missing");
     }

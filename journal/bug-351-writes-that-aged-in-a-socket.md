@@ -18,6 +18,20 @@ the control thread takes a request, which every protocol and kind of change pass
 **The threshold.** Five seconds is the default time-out of common HTTP clients, and many programs set less. One second is a lease: a longer pause has disturbed the server's writes anyway.
 The price is that a fresh write is refused for 0.75 s after such a pause.
 
-**Still open.** Delays that the server cannot see, as [guarantees.md](../docs/guarantees.md#limits) says. Only versions on writes can end those.
+## Requests behind others
+The watch dated a request by when it was *parsed*. An HTTP/1.1 upsert that was pipelined behind six counts was parsed after the three looks, and undid a delete 10 times of 10. No pause is needed either:
+a slow request or an unread reply keeps the next one unparsed, HTTP/2 stops reading while it cannot send, and a connection can wait to be accepted.
 
-**Tests.** `test_no_kind_of_write_is_made_after_it_has_waited_for_a_paused_server`, and `a_write_that_has_waited_*` for gRPC and TLS.
+| Option | Why not |
+|---|---|
+| Refuse every pipelined write | It breaks programs that pipeline promptly, and does nothing for HTTP/2. |
+| A pipelined request takes the age of the one before it | A pipeline that never empties would be refused every second. |
+| **Date each read by when its socket was last known to be empty** | Chosen. It is beneath all protocols, and above TLS, and needs no system call. |
+
+A write that is over a second old by that date when it is parsed is refused, and the pause watch is asked about that date too (`gateway/connections/backlog.rs`). What the sender's kernel held follows within a round trip, so after a late
+backlog the socket must be empty for 250 ms in all. That makes the price of a pause one second of refusals. Bytes that were there before `accept` are dated by `TCP_INFO`, as old as their connection (`net/age.rs`).
+
+## What is left
+Delays that the server cannot see, as [guarantees.md](../docs/guarantees.md#limits) says. Only versions on writes can end those.
+
+**Tests.** `test_no_kind_of_write_is_made_after_it_has_waited_for_a_paused_server`, and `a_write_that_has_waited_*` for gRPC and TLS, and `test_a_write_behind_*`.

@@ -1,12 +1,15 @@
 """Writes that once did something other than what was asked."""
 
 import json
+import re
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import matching, old_build, points
+import pytest
+from lab import Lab, matching, old_build, points
 
-from harness import TRELLIS, eventually
+from harness import PATIENCE_S, TRELLIS, eventually
 
 C, QDRANT = "/v1/collections/c", "/collections/c/points"
 
@@ -55,6 +58,54 @@ def test_no_kind_of_write_is_made_after_it_has_waited_for_a_paused_server(lab):
     assert [(one["name"], one["fields"]) for one in listed] == [("c", {}), ("other", {})]
     assert lab.ok("GET", "/v1/aliases")["aliases"] == [{"alias": "kept", "collection": "c"}]
     lab.save("upsert", points([2]), via=2)
+
+
+def pipeline(lab: Lab, via: int, *requests: tuple[str, str, object]) -> socket.socket:
+    """Sends the requests on one connection, which the last of them closes."""
+    link = socket.create_connection(("127.0.0.1", lab.ports[via]), PATIENCE_S)
+    for left, (method, path, body) in enumerate(requests, 1 - len(requests)):
+        text, close = json.dumps(body), "" if left else "Connection: close\r\n"
+        head = f"{method} {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(text)}\r\n"
+        link.sendall(f"{head}{close}\r\n{text}".encode())
+    return link
+
+
+def statuses(link: socket.socket) -> list[int]:
+    with link, link.makefile("rb") as replies:
+        return [int(status) for status in re.findall(rb"HTTP/1.1 (\d+)", replies.read())]
+
+
+UPSERTS = [
+    ("POST", f"{C}/upsert", {"points": points([2])}),
+    ("PUT", QDRANT, {"points": points([2])}),
+]
+
+
+def test_a_write_behind_other_requests_at_a_paused_server_undoes_no_delete(lab: Lab) -> None:
+    lab.up(3)
+    lab.create()
+    lab.save("upsert", points([1, 2]), via=2)
+    with lab.paused(2):
+        links = [pipeline(lab, 2, *[("POST", f"{C}/count", {})] * 6, one) for one in UPSERTS]
+        time.sleep(3)
+        lab.save("delete", [2])
+    assert [statuses(link)[6] for link in links] == [503, 503]
+    assert not lab.ask("get", ids=[2])["points"]
+
+
+@pytest.mark.parametrize("padding", [0, 100], ids=["in the buffer", "in the socket"])
+def test_a_write_behind_unread_replies_undoes_no_delete(lab: Lab, padding: int) -> None:
+    lab.up(1)
+    lab.create()
+    lab.save("upsert", points(range(2, 22), lambda _: {"text": "x" * 30_000}))
+    gets = [("POST", f"{C}/get", {"ids": list(range(2, 22))})] * 30
+    gets += [("POST", f"{C}/get", {"ids": list(range(100, 150))})] * padding
+    links = [pipeline(lab, 0, *gets, one) for one in UPSERTS]
+    time.sleep(2)
+    lab.save("delete", [2])
+    assert [statuses(link)[len(gets)] for link in links] == [503, 503]
+    assert not lab.ask("get", ids=[2])["points"]
+    eventually(lambda: statuses(pipeline(lab, 0, gets[0], *UPSERTS)) == [200] * 3)
 
 
 def test_a_change_follows_a_path_and_keeps_the_members_beside_it(lab):

@@ -216,8 +216,8 @@ impl Control {
         match event {
             InboxEvent::Input(input) => self.node.handle(input, turn),
             InboxEvent::Request(request, caller) if caller.is_too_late_for(&request, turn) => {
-                let reason = "this server has just been paused, and cannot tell whether the write is \
-                              still wanted; try again, or try another";
+                let reason = "this write may have waited for over a second, at a paused server or behind \
+                              other requests, and may no longer be wanted; send it again";
                 let _ = caller.reply.send(Reply::Failed(Error::Unavailable(reason.into())));
             }
             InboxEvent::Request(request, caller) => {

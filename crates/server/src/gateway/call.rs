@@ -14,6 +14,7 @@ use trellis_types::{CollectionId, IdType, Moment};
 
 use super::access;
 use super::connections::{CallGuard, Charge, Connection, OpenWrite, OpenWrites, Side, WorkGuard};
+use crate::host::clock::now;
 use crate::host::memory::Claim;
 use crate::host::panics::{contain, contained};
 use crate::host::pauses::Arrival;
@@ -125,7 +126,8 @@ struct CallState {
     target: Mutex<Option<(CollectionId, IdType)>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
-    write: Option<(OpenWrite, Arrival)>,
+    /// A write has no arrival if it had waited too long before it was parsed.
+    write: Option<(OpenWrite, Option<Arrival>)>,
 }
 
 impl Call {
@@ -142,7 +144,8 @@ impl Call {
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
         let _call = connection.begin_call();
         let is_write = terms.side == Side::Writes && terms.shape == CallShape::Unary;
-        let write = is_write.then(|| (writes.begin(), Arrival::now()));
+        let arrival = || connection.backlog.lock().timely_arrival(now());
+        let write = is_write.then(|| (writes.begin(), arrival()));
         let (data, claim, target) = Default::default();
         Ok(Self(Arc::new(CallState {
             searcher,
@@ -205,9 +208,10 @@ impl Call {
         &self.0.searcher
     }
 
-    /// Whether this is a write that may have waited through [a pause](crate::host::pauses).
+    /// Whether this is a write that may have waited long unseen, or through [a pause](crate::host::pauses).
     pub fn is_stale_write(&self, now: Moment) -> bool {
-        self.0.write.as_ref().is_some_and(|(_, arrival)| arrival.may_be_stale(now))
+        let Some((_, arrival)) = &self.0.write else { return false };
+        arrival.as_ref().is_none_or(|arrival| arrival.may_be_stale(now))
     }
 
     /// Whether this is a batch of searches.

@@ -48,6 +48,7 @@ use self::connections::{
 };
 pub use self::grpc::GrpcResult;
 use crate::Handle;
+use crate::host::clock::now;
 use crate::host::panics::{contain, contained};
 use crate::net::transport::{self, Stream, Trust};
 use crate::search_threads::Searcher;
@@ -183,6 +184,7 @@ impl ApiSession {
     fn after_turn<T>(&self, polled: Poll<T>) -> Poll<T> {
         if polled.is_pending() {
             self.intake.lock().begin_turn();
+            self.connection.backlog.lock().end_turn(now());
         }
         polled
     }

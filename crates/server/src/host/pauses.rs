@@ -60,17 +60,24 @@ pub async fn keep_watch() {
     }
 }
 
-/// When a request was read, in relation to its thread's pauses.
+/// The earliest that a request can have arrived, also in relation to its thread's pauses.
+#[derive(Clone)]
 pub struct Arrival {
+    since: Moment,
     watch: Arc<Mutex<Watch>>,
     period: Option<u64>,
 }
 
 impl Arrival {
-    pub fn now() -> Self {
+    pub fn since(since: Moment) -> Self {
         let watch = WATCH.with(Arc::clone);
-        let period = watch.lock().calm_period(now());
-        Self { watch, period }
+        let period = watch.lock().calm_period(since);
+        Self { since, watch, period }
+    }
+
+    /// Whether a request that is only seen now may have waited through a pause, or for as long as one.
+    pub fn is_late(&self, now: Moment) -> bool {
+        now - self.since > SHORTEST_PAUSE || self.may_be_stale(now)
     }
 
     /// Whether the request may have waited through a pause. Any thread may ask.
@@ -86,7 +93,11 @@ mod tests {
     #[test]
     fn a_request_is_stale_if_it_is_read_before_a_pause_or_with_the_backlog() {
         let (watch, mut now) = (Arc::<Mutex<Watch>>::default(), Moment::ZERO);
-        let read = |now| Arrival { watch: watch.clone(), period: watch.lock().calm_period(now) };
+        let read = |now| Arrival {
+            since: now,
+            watch: watch.clone(),
+            period: watch.lock().calm_period(now),
+        };
         watch.lock().look(now);
         let before = read(now);
         now += SHORTEST_PAUSE;

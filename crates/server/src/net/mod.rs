@@ -1,5 +1,7 @@
 //! The server's port, and what protects it: listening, TLS and certificates.
 
+#[allow(unsafe_code)]
+mod age;
 pub mod expiry;
 pub mod listener;
 pub mod refusals;

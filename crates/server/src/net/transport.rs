@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
 use trellis_security::{Certificate, Identity, PublicKey};
 
+use super::age;
 use crate::gateway::connections::{ConnectionPermit, Stage};
 
 /// The first byte of every TLS connection.
@@ -137,6 +139,10 @@ impl Transport {
         permit: &ConnectionPermit,
     ) -> io::Result<Option<Accepted>> {
         socket.set_nodelay(true)?;
+        // Under TLS, no request is sent before the handshake has been answered.
+        if let Some(age) = self.identity.is_none().then(|| age::of_early_bytes(&socket)).flatten() {
+            permit.connection.note_early_bytes(age);
+        }
         let mut first = [0; HELLO_RANDOM.end];
         let Ok(peeked @ 1..) = socket.peek(&mut first).await else { return Ok(None) };
         let (stream, trust, first_byte) = match (&self.identity, [first[0]]) {
@@ -212,6 +218,14 @@ fn has_left(socket: &TcpStream) -> bool {
         Ok(bytes) => bytes == 0,
         Err(error) => error.kind() != ErrorKind::WouldBlock,
     }
+}
+
+/// Whether the runtime knows of nothing to read, and will wake the task when there is something.
+pub fn is_drained(stream: &mut Stream, context: &mut Context) -> bool {
+    // A task that has used up its turn is told that no socket is ready.
+    tokio::task::coop::has_budget_remaining()
+        && !matches!(stream, Either::Right(tls) if !tls.get_ref().1.wants_read())
+        && socket_of(stream).poll_read_ready(context).is_pending()
 }
 
 /// Moves a connection to this thread's runtime, so that no other thread wakes for it.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use trellis_types::Moment;
 
+use super::backlog::Backlog;
 use super::{Budget, Caller};
 use crate::host::clock::now;
 use crate::net::refusals;
@@ -27,6 +28,7 @@ pub struct Connection {
     /// The bytes that this connection holds of each pool, indexed by [`Side`](super::Side).
     pub(super) pools_used: [AtomicUsize; 2],
     state: Mutex<ConnectionState>,
+    pub backlog: Mutex<Backlog>,
     /// Whether it has yet to show a key, on a server that asks for one.
     pub(super) is_stranger: AtomicBool,
     /// Whether it has reached [`Stage::Keyless`](super::Stage::Keyless).
@@ -90,6 +92,7 @@ impl Connection {
             abandoned_bytes: AtomicUsize::default(),
             pools_used: Default::default(),
             state: Mutex::new(state),
+            backlog: Mutex::default(),
             is_stranger: AtomicBool::default(),
             is_keyless: AtomicBool::default(),
             key: OnceLock::new(),
@@ -97,6 +100,11 @@ impl Connection {
             is_closing: AtomicBool::default(),
             closing: Notify::new(),
         }
+    }
+
+    /// Records that bytes were waiting when the connection was accepted, `age` after it was made.
+    pub fn note_early_bytes(&self, age: Duration) {
+        self.backlog.lock().note_waiting(Moment::ZERO + (now() - (Moment::ZERO + age)));
     }
 
     /// Records bytes read from the client. Returns since when it has left a reply unread, if it has.

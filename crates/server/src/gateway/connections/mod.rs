@@ -8,6 +8,7 @@
 //! On a server with TLS, a connection begins among the [`strangers`], and gets a client's place
 //! only when it has shown a key or a server's certificate.
 
+mod backlog;
 mod budget;
 mod connection;
 mod framing;

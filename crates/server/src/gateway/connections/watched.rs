@@ -15,7 +15,8 @@ use tokio::time::{Sleep, sleep};
 
 use super::framing::Framing;
 use super::{Charge, Connection, ConnectionPermit, Connections, Intake, Side};
-use crate::net::transport::{Stream, socket_of};
+use crate::host::clock::now;
+use crate::net::transport::{Stream, is_drained, socket_of};
 
 /// The most calls at once on an HTTP/2 connection.
 pub const MAX_CALLS: u32 = 1024;
@@ -124,6 +125,16 @@ impl Watched {
         self.buffered.resize_or_close(total.min(WINDOW_BYTES as usize))
     }
 
+    fn note_backlog(&mut self, has_read: bool, context: &mut Context) {
+        let (mut backlog, now) = (self.connection.backlog.lock(), now());
+        if has_read {
+            backlog.note_read(now);
+        }
+        if is_drained(&mut self.socket, context) {
+            backlog.note_empty(now);
+        }
+    }
+
     fn note_write(&mut self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.blocked = outcome.is_pending().then(|| self.blocked.unwrap_or(0));
         outcome.map_ok(|bytes| {
@@ -154,14 +165,17 @@ impl AsyncRead for Watched {
         }
         let most = ready!(self.poll_ration(context)).min(self.framing.room_for_head());
         let before = buffer.filled().len();
-        if most < buffer.remaining() {
+        let read = if most < buffer.remaining() {
             let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
+            let read = Pin::new(&mut self.socket).poll_read(context, &mut part);
             let bytes = part.filled().len();
             buffer.advance(bytes);
+            read
         } else {
-            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        }
+            Pin::new(&mut self.socket).poll_read(context, buffer)
+        };
+        self.note_backlog(read.is_ready(), context);
+        ready!(read)?;
         let noted = self.note_read(&buffer.filled()[before..]);
         Poll::Ready(noted.map_err(|_| {
             buffer.set_filled(before);

@@ -10,8 +10,8 @@ has the same bytes and hears the same messages as a sound one after a power cut.
 | Which positions? | Notarised ones. Some witness is then sure to know too, so the marker adds no wait unless something that clients saw may be at stake. A healthy cluster hardly writes it, and an only server never does, so its restore works as before. | Every synced one. It would hold a harmless rollback for which no witness could order a rebuild, and write all the time. |
 | What does an old disk do? | It waits, until a witness has it rebuilt or an operator runs `trellis revive`. | Discarding its replicas at once. After a restore of every volume, all servers would do that. |
 | Does a write wait for it? | No. It is written at once and synced within about 100 ms. It need only be ahead of the snapshot, and not up to date. | Syncing before the acknowledgement, which puts the system's disk on the path of writes. |
-| Which file? | One for each path. Incarnations are random, so another cluster at that path matches none, and a stand-in leaves the real disk's entry. | One for each cluster and server. A trial copy on the same host would share it with its original. |
-| Where? | Beside the volume's mount point, which is another device by construction, and inside a test's own folder. Then the user's state folder. | `/var/tmp`, which is shared with other users and is swept. |
+| Which file? | One for each path, so that each has one writer, but [all are read](#a-disk-at-another-path). Incarnations are random, so another cluster matches none, and a stand-in leaves the real disk's entry. | One for each cluster and server. A trial copy on the same host would write to it too. |
+| Where? | The user's state folder, the service's, and beside the volume's mount point, which is another device by construction. | `/var/tmp`, which is shared with other users and is swept. |
 
 **What failed.** At first a thread wrote it. With the marker's file system frozen, the server went on serving, but `kill -9` could not end it: the thread slept in the kernel, and kept the
 port and the directory's lock. An io_uring worker or a mapped page would do the same. So a process of its own keeps the file, at the end of a pipe.
@@ -29,3 +29,18 @@ The keeper takes 2.4 MB. The pairs differ by up to 9%, but by up to 7% where the
 
 **Tests.** `node/tests/scenarios/markers.rs`, and `tests/known_issues/test_markers.py` on real volumes. The other tests of old disks and the audit run with no marker, so that they still test the witnesses.
 One run of the audit with markers, through six rollbacks, emptied disks and kills, found no breach.
+
+## A disk at another path
+
+**Problem.** A server read only the file for its own path, in a folder beside its own mount point. A snapshot is often mounted somewhere new. It then met no marker, and a false `end-wait` lost saved writes.
+
+**Chosen.** The keeper reads every file in every usual folder, and writes to all of those folders. The highest position for the disk's key counts. The key is the incarnation and a *branch*, which is in the data directory.
+A copy draws a new branch when it is revived, or when it is admitted while another keeper holds the lock on a file with its key. So a position never has to be lowered.
+
+| Rejected | Why |
+|---|---|
+| The path's own entry wins where there is one | A disk that moved, saved writes, and went back to its first path would meet a stale entry. |
+| The highest position, with no branch | Reviving a trial copy would either lower the original's marker, or be forgotten at the next start. And a trial that got ahead would hold its original back. |
+| The branch in the marker, by path | A revived disk that moves again cannot say which branch it is. |
+
+**What is left.** A copy that runs while its original is stopped has the bytes of a disk that moved, and the original then has those of a snapshot. So the original waits for `trellis revive`, which loses nothing of its own.

@@ -4,9 +4,7 @@ import ctypes
 import shutil
 
 import pytest
-from lab import Lab, run
-
-CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+from lab import CLONE_NEWNET, CLONE_NEWNS, Lab, run
 
 
 @pytest.fixture

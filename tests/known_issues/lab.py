@@ -1,6 +1,7 @@
 """Servers that a test starts one by one, and faults of their volumes and links."""
 
 import contextlib
+import ctypes
 import fcntl
 import http.client
 import json
@@ -10,6 +11,8 @@ import signal
 import struct
 import subprocess
 import time
+from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +21,7 @@ import pytest
 
 from harness import PATIENCE_S, ROOT, TRELLIS, eventually, is_listening
 
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 FS_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
 
 
@@ -66,6 +70,8 @@ class Lab:
         self.processes, self.ports, self.cleanup = {}, {}, contextlib.ExitStack()
         # Without markers only the witnesses can notice an old disk, and most tests are of them.
         self.marker_dir = "off"
+        # The data directories that are no longer where they began.
+        self.moved: dict[int, Path] = {}
 
     def up(self, count, *flags, memory="512MiB", program=TRELLIS, after_init=lambda: None):
         self.flags, self.program = [f"--memory={memory}", *flags], program
@@ -88,7 +94,7 @@ class Lab:
         return self.directory / f"volume-{server}"
 
     def data(self, server):
-        return self.volume(server) / "data"
+        return self.moved.get(server, self.volume(server) / "data")
 
     def log(self, server):
         return self.directory / f"server-{server}.log"
@@ -154,6 +160,18 @@ class Lab:
         os.waitpid(self.processes[server].pid, os.WUNTRACED)
         yield
         self.processes[server].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def own_network(self) -> Iterator[None]:
+        """Servers that start meanwhile can reuse the ports of earlier ones, and hear none."""
+        libc = ctypes.CDLL(None)
+        with open("/proc/thread-self/ns/net") as former:
+            assert libc.unshare(CLONE_NEWNET) == 0
+            try:
+                run("ip", "link", "set", "lo", "up")
+                yield
+            finally:
+                assert libc.setns(former.fileno(), CLONE_NEWNET) == 0
 
     def cut(self, *links):
         """Drops all packets between these pairs of servers, and mends the other links."""

@@ -1,11 +1,18 @@
-"""The marker, in its default place: beside the mount point of each server's volume."""
+"""The marker, in its default places."""
 
 import signal
 import time
+from pathlib import Path
 
-from lab import points, run, within
+import pytest
+from lab import Lab, points, run, within
 
 from harness import eventually
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
 
 
 def up(lab, count=3):
@@ -62,6 +69,58 @@ def test_a_false_order_to_end_a_wait_lets_no_old_disk_in(lab):
     lab.start(2)
     lab.waive("end-wait", [0, 2], without=[1])
     assert_server_0_waits_until_server_1_is_back(lab, lambda: None)
+
+
+@pytest.mark.parametrize("place", ["restored", "far/away"])
+def test_an_old_disk_is_known_at_another_path(lab: Lab, place: str) -> None:
+    up(lab)
+    save_a_point_and_roll_server_0_back(lab)
+    mount_point = lab.directory / place
+    mount_point.mkdir(parents=True)
+    run("mount", "--bind", lab.volume(0), mount_point)
+    lab.cleanup.callback(run, "umount", "--lazy", mount_point)
+    lab.moved[0] = mount_point / "data"
+    lab.start(0)
+    lab.start(2)
+    lab.waive("end-wait", [0, 2], without=[1])
+    assert not within(15, lambda: found(lab) == [])
+    assert "its disk is older than its marker" in str(lab.status(via=2)["warnings"])
+    lab.start(1)
+    # Server 0 is now rebuilt, but on another volume than its own, so it vouches for nobody.
+    lab.waive("end-wait", [1], without=[0])
+    eventually(lambda: found(lab))
+
+
+def test_a_copy_that_runs_beside_its_original_does_not_hold_that_back(lab: Lab) -> None:
+    up(lab)
+    lab.kill(0, 1, 2, number=signal.SIGTERM)
+    trial = Lab(lab.directory / "trial")
+    trial.directory.mkdir()
+    trial.marker_dir, trial.flags, trial.program = None, lab.flags, lab.program
+    trial.ports = lab.ports
+    for server in range(3):
+        trial.add_volume(server, mib=384)
+        run("cp", "-a", lab.data(server), trial.data(server))
+    lab.cleanup.enter_context(trial.cleanup)
+
+    # The originals hear of nothing while the copies, in another network, get ahead of them.
+    for server in range(3):
+        lab.start(server)
+    lab.await_whole()
+    with lab.paused(0), lab.paused(1), lab.paused(2), trial.own_network():
+        for server in range(3):
+            trial.start(server)
+        for server in range(3):
+            trial.waive("revive", [server])
+        trial.await_whole()
+        trial.kill(2)
+        trial.save("upsert", points(range(2, 200)), batch=1)
+        trial.kill(0, 1)
+    lab.kill(0, 1, 2)
+    for server in range(3):
+        lab.start(server)
+    lab.await_whole()
+    assert found(lab) == []
 
 
 def test_an_operator_can_go_on_from_snapshots_of_all_volumes(lab):

@@ -20,6 +20,7 @@ use super::introductions::Introductions;
 use super::known_voters::KnownVoters;
 use super::liveness::LivenessTable;
 use super::lone_disk::LoneWait;
+use super::marker::Branch;
 use super::messenger::Messenger;
 use super::sizes::PartitionSizes;
 use super::unreadable::Unreadables;
@@ -46,6 +47,8 @@ pub struct MemberContext {
     pub lone_wait: LoneWait,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
+    /// With the incarnation, it is the disk's key in the [marker](super::marker).
+    pub branch: Branch,
     pub sizes: PartitionSizes,
     /// The room on this server's disk, as last measured.
     pub free_disk_bytes: u64,
@@ -73,6 +76,7 @@ impl MemberContext {
     ) -> Self {
         Self {
             format: metadata.format(),
+            branch: Branch::read(&disk, seed),
             collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone())

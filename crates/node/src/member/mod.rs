@@ -264,7 +264,7 @@ impl Member {
             self.log.close(&mut self.cx);
         }
         self.log.poll(&mut self.cx, &self.keeper);
-        marker::advance(&self.cx);
+        marker::advance(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);
         self.ending.clone()

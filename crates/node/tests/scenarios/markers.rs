@@ -141,3 +141,27 @@ fn a_revival_goes_on_from_an_old_disk_for_good() {
         run.start("a", disk);
     }
 }
+
+#[test]
+fn a_revived_copy_and_its_original_do_not_hold_each_other_back() {
+    let (mut run, collection) = Marked::of(&ALL);
+    run.cluster.kill("c");
+    let copies = ["a", "b"].map(|at| run.image(at));
+    assert_eq!(run.cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    let originals = ["a", "b"].map(|at| run.cluster.kill(at));
+    let start = |run: &mut Marked, disks: [Arc<MemoryDisk>; 2]| {
+        run.cluster.hosts.clear();
+        ["a", "b"].into_iter().zip(disks).for_each(|(at, disk)| run.start(at, disk));
+        ["a", "b"].iter().for_each(|at| run.cluster.waive(at, without([ServerId(2)])));
+    };
+
+    start(&mut run, copies);
+    ["a", "b"].iter().for_each(|at| run.cluster.waive(at, reviving()));
+    run.cluster.until_ready("a");
+    for id in 3..30 {
+        assert_eq!(run.cluster.write("a", collection, upsert(id)), WriteOutcome::Saved);
+    }
+    start(&mut run, originals);
+    run.cluster.until_ready("a");
+    assert_eq!(run.cluster.stored("a", collection), [1, 2]);
+}

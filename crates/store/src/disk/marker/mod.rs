@@ -4,11 +4,15 @@
 //! its disk is old. The marker only adds evidence. Nothing waits for it, and if it is lost or damaged, only
 //! the witnesses judge the disk.
 //!
+//! A position is filed under a key that the disk itself supplies, so it is found wherever the disk is mounted. Keys are
+//! random, and the highest position in any of the host's files counts.
+//!
 //! A process of its own, the *keeper*, reads and writes the file. A thread that hung on that device would
 //! keep the server from exiting, and so from restarting.
 
 mod keeper;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
@@ -20,20 +24,38 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::keeper::keep_marker;
 
-/// How many of a directory's incarnations are remembered. With their checksum they fit in one sector.
-const INCARNATIONS: usize = 16;
+/// How many of a directory's keys are remembered. With their checksum they fit in one sector.
+const KEYS: usize = 16;
 /// A start goes on without a marker that takes longer than this to read.
 const READ_WITHIN: Duration = Duration::from_secs(1);
 
-/// Incarnations with their positions, the newest first.
+/// Keys with their positions, the newest first.
 type Positions = Vec<[u64; 2]>;
 /// The contents of the file, and each message between a server and its keeper.
-type Encoded = [u8; 16 * INCARNATIONS + 8];
+type Encoded = [u8; 16 * KEYS + 8];
+
+/// Whose file the keeper has found.
+#[derive(Clone, Copy)]
+enum Owner {
+    This,
+    Running,
+    Stopped,
+}
+
+#[derive(Debug, Default)]
+struct Known {
+    /// What this directory's file has.
+    own: Positions,
+    /// The highest positions in all files, as of the start.
+    found: BTreeMap<u64, u64>,
+    /// The keys that other servers were using then.
+    in_use: BTreeSet<u64>,
+}
 
 /// The default one has no file, and so lasts only as long as the process.
 #[derive(Debug, Default)]
 pub struct Marker {
-    positions: Mutex<Positions>,
+    known: Mutex<Known>,
     wake_sender: Option<SyncSender<()>>,
 }
 
@@ -62,18 +84,43 @@ impl Marker {
         Ok(marker)
     }
 
-    /// How far an incarnation is known to have got. It is zero for an unknown one.
-    pub fn position(&self, incarnation: u64) -> u64 {
-        let positions = self.positions.lock().unwrap();
-        positions.iter().find(|known| known[0] == incarnation).map_or(0, |known| known[1])
+    /// How far the disk with this key is known to have got. It is zero for an unknown one.
+    pub fn position(&self, key: u64) -> u64 {
+        self.known.lock().unwrap().position(key)
     }
 
-    /// Replaces an incarnation's position. It does not block.
-    pub fn set(&self, incarnation: u64, position: u64) {
-        let mut positions = self.positions.lock().unwrap();
-        positions.retain(|known| known[0] != incarnation);
-        positions.insert(0, [incarnation, position]);
-        self.wake_sender.iter().for_each(|wake| _ = wake.try_send(()));
+    /// Whether a server with another directory was using the key at the start, so that one disk is a copy of the other.
+    pub fn is_in_use(&self, key: u64) -> bool {
+        self.known.lock().unwrap().in_use.contains(&key)
+    }
+
+    /// Makes the key the one in use, and raises its position to at least this one. It does not block.
+    pub fn raise(&self, key: u64, position: u64) {
+        let mut known = self.known.lock().unwrap();
+        let newest = [key, position.max(known.position(key))];
+        if known.own.first() != Some(&newest) {
+            known.own.retain(|own| own[0] != key);
+            known.own.insert(0, newest);
+            self.wake_sender.iter().for_each(|wake| _ = wake.try_send(()));
+        }
+    }
+}
+
+impl Known {
+    fn position(&self, key: u64) -> u64 {
+        let own = self.own.iter().find(|own| own[0] == key).map(|own| own[1]);
+        own.max(self.found.get(&key).copied()).unwrap_or(0)
+    }
+
+    fn take_in(&mut self, owner: u8, positions: &Positions) {
+        for &[key, position] in positions {
+            self.found.insert(key, position.max(self.position(key)));
+            if owner == Owner::This as u8 && self.own.iter().all(|own| own[0] != key) {
+                self.own.push([key, position]);
+            }
+        }
+        let newest = positions.first().filter(|_| owner == Owner::Running as u8);
+        self.in_use.extend(newest.map(|newest| newest[0]));
     }
 }
 
@@ -84,19 +131,17 @@ fn talk(
     is_reading: Sender<()>,
     woken: &Receiver<()>,
 ) -> Option<()> {
-    let mut saved = encode(&Vec::new());
-    keeper.stdout.take()?.read_exact(&mut saved).ok()?;
-    for old in decode(&saved) {
-        let marker = marker.upgrade()?;
-        let mut positions = marker.positions.lock().unwrap();
-        if positions.iter().all(|known| known[0] != old[0]) {
-            positions.push(old);
-        }
+    let (mut output, mut files) = (BufReader::new(keeper.stdout.take()?), [0; 4]);
+    output.read_exact(&mut files).ok()?;
+    for _ in 0..u32::from_le_bytes(files) {
+        let (mut owner, mut saved) = ([0], [0; _]);
+        output.read_exact(&mut owner).and_then(|()| output.read_exact(&mut saved)).ok()?;
+        marker.upgrade()?.known.lock().unwrap().take_in(owner[0], &decode(&saved));
     }
     drop(is_reading);
     let mut input = keeper.stdin.take()?;
     woken.iter().try_for_each(|()| {
-        let bytes = encode(&marker.upgrade()?.positions.lock().unwrap());
+        let bytes = encode(&marker.upgrade()?.known.lock().unwrap().own);
         input.write_all(&bytes).ok()
     })
 }
@@ -132,7 +177,7 @@ mod tests {
     fn a_keeper_that_fails_or_never_answers_stops_nothing() {
         for program in ["false", "cat"] {
             let marker = Marker::kept_by(&mut Command::new(program)).unwrap();
-            (0..100_000).for_each(|position| marker.set(7, position));
+            (0..100_000).for_each(|position| marker.raise(7, position));
             assert_eq!(marker.position(7), 99_999);
         }
     }

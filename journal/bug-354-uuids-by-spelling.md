@@ -3,13 +3,20 @@
 **Problem.** Qdrant's `uuid` index was declared as a `keyword`. Qdrant compares by value, so filters here missed upper-case and unhyphenated UUIDs, and a delete by `must_not` took points that Qdrant keeps.
 
 **What Qdrant's engine does** (qdrant-edge-py 0.10.0, on 11 values and 8 conditions). With no index it compares spellings, so comparing everything that looks like a UUID by value would be wrong too.
-Under the index, `value`, `any` and `except` go by value, and `except` matches only UUIDs. If a list has anything but UUIDs, it falls back to spellings for the whole list. Trellis copies all but that last rule.
+Under the index, `value`, `any` and `except` go by value, and `except` matches only UUIDs. If a list has anything but UUIDs, it falls back to spellings for the whole list.
 
-**Fix.** `uuid` is a type of field (format 9). A filter is parsed with the collection's fields, and a match on such a field becomes `Test::InUuids`. The test carries its meaning, so a replica whose columns are for
+**Fix.** `uuid` is a type of field (format 9). A filter is parsed with the collection's fields, and a match on such a field becomes `Test::InAs`. The test carries its meaning, so a replica whose columns are for
 other fields reads payloads and gives the same answer. The column holds the key of the usual spelling.
 
 - *Storing the usual spelling* would have changed users' payloads.
 - *Leaving other spellings out of the column* would have made every filter on hex digits read payloads. Instead the column notes whether it has seen any, and only then stops serving tests of spellings, as for groups.
+
+**The first fix was incomplete.** It compared by value inside `nested`, and in lists with other strings, where the engine compares spellings. Its test took the answers for `nested` to be those of a plain
+key, without asking the engine. The engine's one rule, from 15 values, 14 conditions and 7 kinds of key, is that *an index answers the conditions that it can, for its very key, outside `nested`, from the values of its own type*.
+That also makes `except` under `keyword`, and `except` and `range` under `integer`, overlook values of other types. Qdrant's API now follows that rule (`filter/src/declared.rs`), and `tests/qdrant/check_engine.py`
+puts seeded filters to both. Trellis's own API compares UUIDs by value everywhere.
+
+Two faults of the engine are not copied. An index of numbers matches the UUID `...0001` with the number 1. Under an index of integers, 7.5 fails both a `nested` range and its negation.
 
 **A limit.** The server that parses a filter uses its own copy of the fields. One that was down or cut off during the declaration compares spellings until it has heard of it.
 

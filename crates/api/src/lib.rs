@@ -31,7 +31,7 @@ pub use collection::{
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use export_runs::ExportRuns;
 pub use id::Id;
-pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time};
+pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time, parse_filter};
 pub use point::{
     IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
 };

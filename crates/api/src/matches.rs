@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use trellis_filter::{BadFilter, Dialect, Filter};
 use trellis_types::Fields;
+use trellis_types::format::FormatVersion;
 use utoipa::ToSchema;
 
 use crate::{Error, Id, IdType, Result, limits, proto};
@@ -57,12 +58,24 @@ pub fn matching_time(deadline_ms: Option<u32>) -> Result<Duration> {
 
 /// A filter as one of the APIs takes it.
 pub trait GivenFilter: Sync {
-    /// Reads it for a collection with ids of this type, and these fields of UUIDs among any others.
-    /// One with no condition counts as none.
+    /// Reads it for a collection with ids of this type, and these fields. One with no condition counts as none.
     fn parse(&self, id_type: IdType, fields: &Fields) -> Result<Option<Filter>>;
 
     /// Refuses it if it might delete or change more points than its sender meant.
     fn check_for_write(&self) -> Result<()>;
+}
+
+/// Reads a filter so that every server of a cluster in this format understands the result.
+pub fn parse_filter(
+    given: &dyn GivenFilter,
+    id_type: IdType,
+    fields: &Fields,
+    format: FormatVersion,
+) -> Result<Option<Filter>> {
+    given.parse(
+        id_type,
+        if format < FormatVersion::EVIDENCE { const { &Fields::new() } } else { fields },
+    )
 }
 
 /// The JSON that Trellis's own API takes.

@@ -75,6 +75,13 @@ pub(crate) fn key_as(kind: FieldType, value: &Value) -> Option<u64> {
     }
 }
 
+/// The same, but a float with no fraction also counts as an integer.
+pub(crate) fn read_as(kind: FieldType, value: &Value) -> Option<u64> {
+    let whole = || value.as_f64().filter(|&float| float as i64 as f64 == float);
+    let as_integer = || whole().filter(|_| kind == FieldType::Integer);
+    key_as(kind, value).or_else(|| Some(integer_key(as_integer()? as i64)))
+}
+
 /// Half a key, which keeps the order but may stand for several keys. Only keywords, UUIDs and integers have
 /// one, since only they name things.
 #[inline]

@@ -4,6 +4,7 @@
 //! can be put to a `payload`, which is the definition of what matches. For declared fields, the
 //! columns of `trellis_store` give the same answers from RAM.
 
+mod declared;
 mod field_types;
 mod groups;
 mod json;

@@ -5,13 +5,13 @@ use std::ops::Bound;
 use serde_json::{Number, Value};
 use trellis_types::{FieldType, Fields, PointKey};
 
+use crate::declared;
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
 use crate::path::{loose_path, strict_path};
 use crate::payload::items;
 use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test, foregone};
-use crate::uuids;
 
 /// The longest JSON text of a filter.
 pub const MAX_BYTES: usize = 256 << 10;
@@ -77,13 +77,13 @@ fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
 }
 
 impl Filter {
-    /// Reads a filter of Trellis's own API, for a collection with no field of UUIDs.
+    /// Reads a filter of Trellis's own API, for a collection with no declared field.
     pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
         Self::parse_in(Dialect::Own, &Fields::new(), json, key_of_id)
     }
 
-    /// Of the collection's `fields`, only those of UUIDs count. `key_of_id` reads an id of the collection, or
-    /// says what is wrong with it.
+    /// The collection's `fields` can [change what it means](declared). `key_of_id` reads an id of the collection,
+    /// or says what is wrong with it.
     pub fn parse_in(
         dialect: Dialect,
         fields: &Fields,
@@ -300,13 +300,15 @@ impl Parser<'_> {
         let [key, tests @ ..] =
             members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
         let path = self.path(key)?;
+        let declared = self.declared(key.and_then(Value::as_str).unwrap_or(""), &path);
         let test = match tests {
             [Some(wanted), None, None] => {
                 let test = self.matching(path, wanted).map_err(inside("match"))?;
-                return self.add_match(test, wanted);
+                return self.add_match(test, wanted, declared);
             }
             [None, Some(bounds), None] => {
-                Test::In(path, self.range(bounds).map_err(inside("range"))?)
+                let test = Test::In(path, self.range(bounds).map_err(inside("range"))?);
+                declared.into_iter().fold(test, declared::indexed_range)
             }
             [None, None, Some(bounds)] => {
                 Test::Count(path, self.range(bounds).map_err(inside("values_count"))?)
@@ -347,16 +349,25 @@ impl Parser<'_> {
         format!("{}{own}", self.nested_in)
     }
 
-    /// Adds the test that `wanted` gave. On a field of [UUIDs](uuids), those that it lists count by their values.
-    fn add_match(&mut self, test: Test, wanted: &Value) -> Result {
+    /// The type of the declared field that has a say in a condition on `key`. Qdrant uses an index only for
+    /// the very key that it was made for, and never inside `nested`.
+    fn declared(&self, key: &str, path: &str) -> Option<FieldType> {
+        if self.dialect == Dialect::Qdrant {
+            return self.fields.get(key).copied().filter(|_| self.nested_in.is_empty());
+        }
         let mut of_uuids = self.fields.iter().filter(|field| *field.1 == FieldType::Uuid);
-        let on_uuids = test.values().map(|(path, _)| path.to_owned()).filter(|path| {
-            of_uuids.any(|(name, _)| loose_path(name) == Some(self.whole_path(path)))
-        });
+        let is_named = of_uuids.any(|(name, _)| loose_path(name) == Some(self.whole_path(path)));
+        is_named.then_some(FieldType::Uuid)
+    }
+
+    /// Adds the test that `wanted` gave.
+    fn add_match(&mut self, test: Test, wanted: &Value, declared: Option<FieldType>) -> Result {
         let given = MATCHES.iter().map(|name| &wanted[name]).find(|given| !given.is_null());
-        let tests = match on_uuids {
-            Some(path) => uuids::by_value(test, path, given.map_or(&[], items)),
-            None => vec![test],
+        let listed = given.map_or(&[][..], items);
+        let tests = match (declared, self.dialect) {
+            (Some(_), Dialect::Own) => declared::own_match(test, listed),
+            (Some(kind), Dialect::Qdrant) => vec![declared::indexed_match(test, kind, listed)],
+            (None, _) => vec![test],
         };
         self.group(Test::AtLeast(1), |parser| {
             tests.into_iter().for_each(|test| parser.leaf(test));

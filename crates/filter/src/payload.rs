@@ -9,11 +9,10 @@ use trellis_types::{FieldType, PointKey};
 
 use crate::groups::is_name;
 use crate::json::Json;
-use crate::keys::key_as;
+use crate::keys::{covers, key_as, read_as};
 use crate::path::{Shapes, any_at};
 use crate::text::Words;
 use crate::tree::{Condition, Filter, Test};
-use crate::uuids;
 
 /// The most keys that a column holds for one point. It bounds the memory and the time of a write.
 const MAX_KEYS: usize = 256;
@@ -100,8 +99,8 @@ fn holds(
             any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
                 && !any(path, &mut |value| !items(value).iter().all(is_name))
         }
-        Test::InUuids(path, set) => any(path, &mut |value| {
-            items(value).iter().filter_map(uuids::usual).any(|at| set.contains(&at))
+        Test::InAs(path, kind, spans) => any(path, &mut |value| {
+            items(value).iter().filter_map(|at| read_as(*kind, at)).any(|key| covers(spans, key))
         }),
         Test::HasValue(path) => {
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())

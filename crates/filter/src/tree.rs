@@ -66,8 +66,8 @@ pub enum Test {
     InOrCompound(String, KeySet),
     /// Some value at the path is in the set, and all are strings or integers.
     InGroups(String, KeySet),
-    /// Some value at the path is a [UUID](crate::uuids) whose usual spelling is in the set. Since format 9.
-    InUuids(String, KeySet),
+    /// Some value at the path can be read as this type, and then has one of these keys. Since format 9.
+    InAs(String, FieldType, Vec<Span>),
 }
 
 impl Test {
@@ -87,7 +87,7 @@ impl Test {
     pub fn needed_keys(&self, field: &str, kind: FieldType, shapes: &Shapes) -> Option<&[Span]> {
         let (path, spans) = match self {
             Self::HasValue(path) => (&**path, ALL_KEYS),
-            Self::InUuids(path, set) if kind == FieldType::Uuid => (&**path, set.spans(kind)),
+            Self::InAs(path, own_kind, spans) if *own_kind == kind => (&**path, &spans[..]),
             // Any other test is of spellings, which such keys do not tell apart.
             _ if kind == FieldType::Uuid && shapes.has_respelt_uuid => return None,
             _ => self.values().map(|(path, set)| (path, set.spans(kind)))?,
@@ -101,7 +101,7 @@ impl Test {
         match self {
             Self::In(path, _)
             | Self::InOrCompound(path, _)
-            | Self::InUuids(path, _)
+            | Self::InAs(path, ..)
             | Self::HasValue(path) => shapes.agree_with(path),
             Self::InGroups(path, _) => {
                 matches!(kind, FieldType::Keyword | FieldType::Integer | FieldType::Uuid)
@@ -145,7 +145,7 @@ fn write_shape(conditions: Conditions, shape: &mut String) {
             Test::HasId(_) | Test::KeyWithin(..) => ("has_id", ""),
             Test::Nested(path) => ("nested", &**path),
             Test::In(path, _) | Test::InOrCompound(path, _) => ("value", &**path),
-            Test::InUuids(path, _) => ("value", &**path),
+            Test::InAs(path, ..) => ("value", &**path),
             Test::InGroups(path, _) => ("group", &**path),
             Test::Count(path, _) => ("count", &**path),
             Test::HasValue(path) => ("has_value", &**path),
@@ -202,8 +202,8 @@ impl Filter {
             Test::In(path, set)
             | Test::InOrCompound(path, set)
             | Test::InGroups(path, set)
-            | Test::InUuids(path, set)
             | Test::Count(path, set) => path.len() + set.memory_bytes(),
+            Test::InAs(path, _, spans) => path.len() + size_of_val(&spans[..]),
             Test::Text(path, wanted) => path.len() + wanted.text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),
         };

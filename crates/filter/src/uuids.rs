@@ -5,22 +5,6 @@
 use serde_json::Value;
 use uuid::Uuid;
 
-use crate::keys::KeySet;
-use crate::tree::Test;
-
-/// The tests, of which one must hold, that replace a test of the `listed` values by their spellings.
-pub(crate) fn by_value(by_spelling: Test, path: String, listed: &[Value]) -> Vec<Test> {
-    let uuids = Vec::from_iter(listed.iter().filter_map(usual));
-    let set = KeySet::of(&uuids).unwrap_or_default();
-    match by_spelling {
-        _ if uuids.is_empty() => vec![by_spelling],
-        Test::InOrCompound(..) => vec![Test::InUuids(path, set.complement())],
-        _ if uuids.len() == listed.len() => vec![Test::InUuids(path, set)],
-        // Its other values can match what was stored before the field was declared.
-        _ => vec![Test::InUuids(path, set), by_spelling],
-    }
-}
-
 /// The usual spelling of a value that is a UUID.
 pub(crate) fn usual(value: &Value) -> Option<Value> {
     Some(parse(value)?.hyphenated().to_string().into())

@@ -241,40 +241,58 @@ fn no_name_hides_a_payload_from_filters() {
     assert!(matches(is("a", 2), r#"{"$serde_json::private::RawValue": "x", "a": 1, "a": 2}"#));
 }
 
-/// The expected points are those that Qdrant's engine gives under a `uuid` index, and with none.
+const UUIDS: [&str; 2] =
+    ["550e8400-e29b-41d4-a716-446655440000", "6ba7b810-9dad-11d1-80b4-00c04fd430c8"];
+
+/// Which of some spellings match `wanted` in a field of this kind: by its key, and inside `nested`.
+fn matching_uuids(dialect: Dialect, kind: FieldType, wanted: &Value) -> [Vec<usize>; 2] {
+    let ([one, other], upper) = (UUIDS, UUIDS[0].to_uppercase());
+    let values = json!([one, upper, one.replace('-', ""), other, "foo", 7, [other, upper]]);
+    let fields = [("a[].o".to_owned(), kind)].into();
+    let inner = json!({"must": {"key": "o", "match": wanted}});
+    let nested = json!({"nested": {"key": "a", "filter": inner}});
+    [json!({"key": "a[].o", "match": wanted}), nested].map(|it| {
+        let json = json!({"must": it}).to_string();
+        let filter = Filter::parse_in(dialect, &fields, &json, &|_| unreachable!()).unwrap();
+        Vec::from_iter((0..7).filter(|&at| {
+            let json = &json!({"a": [{"o": values[at]}]}).to_string();
+            filter.matches(0.into(), &Payload { id_text: "", json }.encode())
+        }))
+    })
+}
+
 #[test]
 fn only_a_field_of_uuids_is_compared_by_value() {
-    let (one, other) =
-        ("550e8400-e29b-41d4-a716-446655440000", "6ba7b810-9dad-11d1-80b4-00c04fd430c8");
-    let upper = one.to_uppercase();
-    let values = json!([one, upper, one.replace('-', ""), other, "foo", 7, [other, upper]]);
-    let found = |kind, wanted: &Value| {
-        let fields = [("a[].o".to_owned(), kind)].into();
-        let inner = json!({"must": {"key": "o", "match": wanted}});
-        let nested = json!({"nested": {"key": "a", "filter": inner}});
-        let [direct, nested] = [json!({"key": "a[].o", "match": wanted}), nested].map(|it| {
-            let json = json!({"must": it}).to_string();
-            let filter = Filter::parse_in(Dialect::Qdrant, &fields, &json, &|_| unreachable!());
-            let filter = filter.unwrap();
-            Vec::from_iter((0..7).filter(|&at| {
-                let json = &json!({"a": [{"o": values[at]}]}).to_string();
-                filter.matches(0.into(), &Payload { id_text: "", json }.encode())
-            }))
-        });
-        assert_eq!(direct, nested);
-        direct
-    };
+    let one = UUIDS[0];
     for (wanted, by_value, by_spelling) in [
         (json!({"value": one}), vec![0, 1, 2, 6], vec![0]),
-        (json!({"any": [upper]}), vec![0, 1, 2, 6], vec![1, 6]),
+        (json!({"any": [one.to_uppercase()]}), vec![0, 1, 2, 6], vec![1, 6]),
         (json!({"except": [one]}), vec![3, 6], vec![1, 2, 3, 4, 5, 6]),
         (json!({"value": "foo"}), vec![4], vec![4]),
+        (json!({"any": [one, "foo"]}), vec![0, 1, 2, 4, 6], vec![0, 4]),
     ] {
-        assert_eq!(found(FieldType::Uuid, &wanted), by_value, "{wanted}");
-        assert_eq!(found(FieldType::Keyword, &wanted), by_spelling, "{wanted}");
+        for (kind, expected) in [(FieldType::Uuid, by_value), (FieldType::Keyword, by_spelling)] {
+            assert_eq!(matching_uuids(Dialect::Own, kind, &wanted), [&expected[..]; 2], "{wanted}");
+        }
     }
-    // Here Qdrant gives up its index, and compares spellings.
-    assert_eq!(found(FieldType::Uuid, &json!({"any": [one, "foo"]})), [0, 1, 2, 4, 6]);
+}
+
+/// The expected points are those that Qdrant's engine gives.
+#[test]
+fn qdrant_compares_uuids_by_value_only_outside_nested_and_if_all_that_are_listed_are_uuids() {
+    let one = UUIDS[0];
+    for (wanted, direct, nested) in [
+        (json!({"value": one}), vec![0, 1, 2, 6], vec![0]),
+        (json!({"any": [one.to_uppercase()]}), vec![0, 1, 2, 6], vec![1, 6]),
+        (json!({"except": [one]}), vec![3, 6], vec![1, 2, 3, 4, 5, 6]),
+        (json!({"except": []}), vec![0, 1, 2, 3, 6], vec![0, 1, 2, 3, 4, 5, 6]),
+        (json!({"value": "foo"}), vec![4], vec![4]),
+        (json!({"any": [one, "foo"]}), vec![0, 4], vec![0, 4]),
+        (json!({"except": [one, "foo"]}), vec![1, 2, 3, 5, 6], vec![1, 2, 3, 5, 6]),
+    ] {
+        let found = matching_uuids(Dialect::Qdrant, FieldType::Uuid, &wanted);
+        assert_eq!(found, [direct, nested], "{wanted}");
+    }
 }
 
 #[test]

@@ -38,10 +38,7 @@ impl Plan {
             let checked = target.space.check_query(vector);
             checked.map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
-        let mut filter = query
-            .filter
-            .as_ref()
-            .map_or(Ok(None), |it| it.parse(target.id_type, &target.uuid_fields))?;
+        let mut filter = query.filter.as_deref().map_or(Ok(None), |it| target.parse(it))?;
         let paged = filter.as_ref().filter(|_| query.excludes_groups && query.grouping.is_some());
         let earlier_hits = paged.map_or_else(Vec::new, |it| it.split_off_excluded_ids().0);
         if let Near::Point(id) = &query.near {

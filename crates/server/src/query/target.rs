@@ -7,10 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_api::{Error, ErrorCode, Result};
-use trellis_cluster::{CollectionMetadata, Metadata};
+use trellis_api::{Error, ErrorCode, GivenFilter, Result, parse_filter};
+use trellis_cluster::Metadata;
+use trellis_filter::Filter;
 use trellis_search::Answer;
-use trellis_types::{CollectionId, FieldType, Fields, IdType, Schema};
+use trellis_types::{CollectionId, Fields, IdType, Schema};
 use trellis_vector::Space;
 
 use crate::service::Service;
@@ -20,8 +21,8 @@ pub struct Target {
     pub id: CollectionId,
     pub space: Arc<Space>,
     pub id_type: IdType,
-    /// The fields that change what a filter means.
-    pub uuid_fields: Fields,
+    /// This server's copy, which has the collection's fields.
+    pub metadata: Option<Arc<Metadata>>,
     source: Source,
 }
 
@@ -29,13 +30,21 @@ pub struct Target {
 enum Source {
     /// This server's copy of the metadata. If the collection has been dropped since, its partitions refuse.
     CachedName,
-    /// An alias in this copy of the metadata.
-    CachedAlias(Arc<Metadata>),
+    /// An alias in that copy.
+    CachedAlias,
     /// A linearizable lookup, or a caller that makes its own.
     Lookup,
 }
 
 impl Target {
+    pub fn parse(&self, filter: &dyn GivenFilter) -> Result<Option<Filter>> {
+        let Some(metadata) = &self.metadata else {
+            return Err(Error::unavailable("this server is starting; try another"));
+        };
+        let points = metadata.collections.get(&self.id).map(|stored| &stored.point_schema.fields);
+        parse_filter(filter, self.id_type, points.unwrap_or(&Fields::new()), metadata.format())
+    }
+
     /// Whether a further lookup could tell nothing new.
     pub fn is_settled(&self) -> bool {
         matches!(self.source, Source::Lookup)
@@ -43,12 +52,14 @@ impl Target {
 
     /// Whether only an answer's fence can show that it is right.
     pub fn needs_fence(&self) -> bool {
-        matches!(self.source, Source::CachedAlias(_))
+        matches!(self.source, Source::CachedAlias)
     }
 
     /// Whether the client that searched `name` may have this outcome.
     pub fn is_proved_by(&self, name: &str, outcome: Result<&Answer, &Error>) -> bool {
-        let Source::CachedAlias(metadata) = &self.source else { return true };
+        let Some(metadata) = self.metadata.as_ref().filter(|_| self.needs_fence()) else {
+            return true;
+        };
         match outcome {
             Ok(answer) => answer.fence.is_some_and(|fence| metadata.is_vouched_for(name, fence)),
             // Overload and lateness say nothing of a collection.
@@ -62,14 +73,13 @@ impl Service {
     pub(super) fn known_target(&self, name: &str) -> Option<Arc<Target>> {
         let metadata = self.handle.metadata().ok()?;
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
-        let uuid_fields = uuid_fields(collection);
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
         let id_type = collection.point_schema.id_type;
         let source = match metadata.aliases.targets.contains_key(name) {
-            true => Source::CachedAlias(metadata),
+            true => Source::CachedAlias,
             false => Source::CachedName,
         };
-        Some(Arc::new(Target { id, space, id_type, uuid_fields, source }))
+        Some(Arc::new(Target { id, space, id_type, metadata: Some(metadata), source }))
     }
 
     pub(super) async fn look_up_target(&self, name: &str, time: Duration) -> Result<Arc<Target>> {
@@ -82,16 +92,6 @@ impl Service {
         let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
         let space = open.unwrap_or_else(|| Arc::new(Space::new(schema)));
         let metadata = self.handle.metadata().ok();
-        let stored = metadata.as_ref().and_then(|metadata| metadata.collections.get(&id));
-        let uuid_fields = stored.map(uuid_fields).unwrap_or_default();
-        Arc::new(Target { id, space, id_type, uuid_fields, source: Source::Lookup })
+        Arc::new(Target { id, space, id_type, metadata, source: Source::Lookup })
     }
-}
-
-fn uuid_fields(collection: &CollectionMetadata) -> Fields {
-    let fields = collection.point_schema.fields.iter();
-    fields
-        .filter(|field| *field.1 == FieldType::Uuid)
-        .map(|(path, &kind)| (path.clone(), kind))
-        .collect()
 }

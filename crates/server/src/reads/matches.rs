@@ -10,7 +10,7 @@ use std::future::ready;
 use std::time::Instant;
 
 use tokio::time::timeout_at;
-use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time};
+use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time, parse_filter};
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::Filter;
 use trellis_node::{Operation, WritePathReply};
@@ -68,13 +68,14 @@ impl<'a> Matches<'a> {
         deadline_ms: Option<u32>,
     ) -> Result<Self> {
         let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
+        let format = service.handle.metadata()?.format();
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
             let first = first_key(from, id_type)?;
             Ok((
                 stored.schema.dim,
                 id_type,
-                given.parse(id_type, &stored.point_schema.fields)?,
+                parse_filter(given, id_type, &stored.point_schema.fields, format)?,
                 first,
             ))
         };

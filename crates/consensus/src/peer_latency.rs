@@ -82,12 +82,8 @@ pub(crate) struct PeerLatency {
 }
 
 impl PeerLatency {
-    /// Records a round trip: a heartbeat was sent at `began`, and the peer `held` it for a while
-    /// before echoing it.
-    pub fn record(&mut self, began: Moment, held: Duration, disk_wait: Duration, now: Moment) {
-        let trip = (now - began).saturating_sub(held);
-        // The wait for the disk is no part of a spike, because searches do not wait for the log.
-        self.watch_for_spike(trip, now);
+    /// Records a round trip, which does not include the time for which the peer held the heartbeat.
+    pub fn record(&mut self, trip: Duration, disk_wait: Duration, now: Moment) {
         self.on_network = [trip, self.on_network[0]];
         let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
         self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
@@ -98,8 +94,9 @@ impl PeerLatency {
 
     /// Detects the start of a spike. During one stall, trips grow longer or stay alike, and when it
     /// ends they shrink. So a new spike begins when they grow again, even if they were never quick
-    /// in between.
-    fn watch_for_spike(&mut self, trip: Duration, now: Moment) {
+    /// in between. Call this before the trip is recorded. The wait for the disk is no part of a spike,
+    /// because searches do not wait for the log.
+    pub fn watch_for_spike(&mut self, trip: Duration, now: Moment) {
         let mut earlier = self.trips.iter().map(|&(_, took)| took);
         let Some(last) = earlier.next() else { return };
         let best = earlier.fold(last, Duration::min);

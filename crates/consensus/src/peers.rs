@@ -53,6 +53,8 @@ struct Peer {
     silent_ticks: u32,
     /// All neighbours have been silent since this one was last heard, so the fault was probably here.
     is_silence_excused: bool,
+    /// When the peer's present boot was first heard to [have started](Peers::started_at).
+    started_at: Option<Moment>,
     latency: PeerLatency,
     disk_waits: DiskWaits,
     distance: PeerDistance,
@@ -95,7 +97,8 @@ impl Peer {
     /// Whether the peer's heartbeats have stopped for a moment, while those of others still come.
     fn is_stalling(&self) -> bool {
         let is_due = self.live_heartbeat().is_some_and(|last| last.period_ticks == 1);
-        is_due && self.silent_ticks >= STALLING_TICKS && !self.is_silence_excused
+        let has_started = self.started_at.is_some();
+        is_due && has_started && self.silent_ticks >= STALLING_TICKS && !self.is_silence_excused
     }
 }
 
@@ -109,6 +112,9 @@ pub(crate) struct Peers {
     pub zones: BTreeMap<ServerId, String>,
     pub own_disk_waits: DiskWaits,
     heartbeats_due: BTreeSet<ServerId>,
+    /// The first tick at which this server held leases in most of its groups, if it has any. Until then it replays
+    /// its log in long turns, which say nothing about its links or its machine.
+    started_at: Option<Moment>,
     roles: Roles,
     pub payload: Bytes,
     leaders: BTreeMap<GroupId, (u64, ServerId)>,
@@ -207,6 +213,27 @@ impl Peers {
         }
         if changed {
             self.refresh();
+        }
+    }
+
+    /// Notes which servers [have started](Self::started_at), going by this one's `groups`.
+    pub fn note_starts<'a>(
+        &mut self,
+        groups: impl Iterator<Item = (GroupId, &'a Membership)> + Clone,
+        now: Moment,
+    ) {
+        let has_started = |&server: &ServerId| {
+            let shared = groups.clone().filter(|(_, members)| members.on(server).is_some());
+            let leased = shared.clone().filter(|&(id, _)| self.holds_lease(server, id)).count();
+            shared.count() < (2 * leased).max(1)
+        };
+        let starting = self.peers.iter().filter(|(_, it)| it.started_at.is_none() && it.is_up());
+        let started = Vec::from_iter(starting.map(|(&server, _)| server).filter(has_started));
+        if self.started_at.is_none() && has_started(&self.me) {
+            self.started_at = Some(now);
+        }
+        for server in started {
+            self.peers.entry(server).and_modify(|peer| peer.started_at = Some(now));
         }
     }
 
@@ -436,6 +463,15 @@ impl Peers {
         if peer.recent_heartbeat().is_none() {
             self.heartbeats_due.insert(from);
         }
+        if peer.heard.as_ref().is_some_and(|(_, last)| last.sent.boot_id != heartbeat.sent.boot_id)
+        {
+            peer.started_at = None;
+        }
+        // A restart does not clear the name of a peer that keeps spiking.
+        let counts_from = match peer.latency.keeps_spiking(now.at) {
+            true => Moment::ZERO,
+            false => self.started_at.zip(peer.started_at).map_or(Moment::NEVER, |(a, b)| a.max(b)),
+        };
         let echo = heartbeat.echo.filter(|echo| echo.sent.boot_id == now.boot_id);
         if let Some(echo) = echo {
             let held_since =
@@ -453,7 +489,11 @@ impl Peers {
             // At most one period of the holding time is subtracted. The next heartbeat was sent
             // then, so if the peer was still echoing this one after that, the next one was delayed.
             let period = if peer.shares_group { TICK } else { TICK * distant_ticks.into() };
-            peer.latency.record(echo.sent.at, echo.held.min(period), heartbeat.disk_wait, now.at);
+            let trip = (now.at - echo.sent.at).saturating_sub(echo.held.min(period));
+            if echo.sent.at >= counts_from {
+                peer.latency.watch_for_spike(trip, now.at);
+            }
+            peer.latency.record(trip, heartbeat.disk_wait, now.at);
             if let Some((_, last)) = &peer.heard
                 && last.sent.boot_id == heartbeat.sent.boot_id
             {
@@ -465,7 +505,9 @@ impl Peers {
             last.sent.boot_id == heartbeat.sent.boot_id
                 && (last.period_ticks, heartbeat.period_ticks) == (1, 1)
         };
-        if !std::mem::take(&mut peer.is_silence_excused) && peer.heard.as_ref().is_some_and(was_due)
+        if !std::mem::take(&mut peer.is_silence_excused)
+            && peer.heard_at >= counts_from
+            && peer.heard.as_ref().is_some_and(was_due)
         {
             peer.latency.record_silence(peer.silent_ticks, now.at);
         }

@@ -9,7 +9,8 @@
 //!
 //! A disk counts as lost only if its server answers from the same volume without it. From any other, the
 //! server is a **stand-in**: its own volume may only have failed to mount, and be alone in knowing that this
-//! disk is old. A stand-in counts as silent until some group has rebuilt it.
+//! disk is old. A stand-in counts as silent until some group has rebuilt it. Nor does it displace the server's
+//! own volume before then, even if it has been logged as a notary.
 //!
 //! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
@@ -23,6 +24,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_types::ServerId;
 use trellis_types::timing::SILENCE_TICKS;
 
+use crate::GroupId;
+use crate::group::Group;
 use crate::notaries::{Committee, Committees};
 use crate::peers::Peers;
 use crate::witness::{BootId, Claim, Incarnation};
@@ -50,8 +53,7 @@ pub(crate) struct Jury<'a> {
     pub required: &'a RequiredWitnesses,
     pub peers: &'a Peers,
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
-    /// The server is a majority of some group by itself.
-    pub has_only_vote: bool,
+    pub groups: &'a BTreeMap<GroupId, Group>,
     /// An operator has said that the disks which are missing are lost.
     pub may_revive: bool,
 }
@@ -62,6 +64,15 @@ impl Jury<'_> {
     fn logged(&self, server: ServerId) -> Option<Incarnation> {
         let logged = self.committees?.current.incarnation_of(server);
         logged.filter(|&logged| logged != Incarnation::default())
+    }
+
+    /// Whether a server has a vote in some of this one's groups, and has them all in this incarnation.
+    fn votes_only_as(&self, server: ServerId, life: Incarnation) -> bool {
+        let voters =
+            self.groups.values().map(Group::membership).filter_map(|members| {
+                members.on(server).filter(|member| members.is_voter(member.id))
+            });
+        BTreeSet::from_iter(voters.map(|voter| voter.incarnation)) == [life].into()
     }
 }
 
@@ -146,8 +157,11 @@ impl Probation {
         let Some(boot) = self.boots.get(&server) else { return false };
         let lives = self.known.range((server, Incarnation(0))..=(server, Incarnation(u64::MAX)));
         let mut former = lives.filter(|((_, life), _)| self.knew(server, *life, jury));
+        let is_own = |Claim { incarnation, .. }| {
+            self.knew(server, incarnation, jury) || jury.votes_only_as(server, incarnation)
+        };
         former.any(|(_, &former)| former.had_other_volume_than(*boot))
-            && self.vouched[&server].is_none_or(|claim| !self.knew(server, claim.incarnation, jury))
+            && !self.vouched[&server].is_some_and(is_own)
             && jury.peers.leases_of(server).is_empty()
     }
 
@@ -205,7 +219,7 @@ impl Probation {
     }
 
     fn waits_for_all(&self, jury: &Jury) -> bool {
-        jury.has_only_vote
+        jury.groups.values().any(Group::may_have_only_vote)
             || self.is_forgotten(jury)
             || jury.committees.is_none()
             || !self.lacking(jury, None, |server| self.is_silent(server, jury)).is_empty()

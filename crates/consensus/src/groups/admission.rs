@@ -81,14 +81,13 @@ impl Groups {
     }
 
     fn jury(&self) -> Jury<'_> {
-        let Self { notaries, required, peers, is_removed, .. } = self;
-        let has_only_vote = self.groups.values().any(Group::may_have_only_vote);
+        let Self { notaries, required, peers, is_removed, groups, .. } = self;
         Jury {
             committees: notaries.committees(),
             required,
             peers,
             is_removed,
-            has_only_vote,
+            groups,
             may_revive: self.may_revive,
         }
     }

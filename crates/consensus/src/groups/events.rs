@@ -174,6 +174,7 @@ impl Groups {
         let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
         self.peers.tick(self.ticks, &neighbours);
         self.continuity.tick(|server| self.peers.is_up(server));
+        self.peers.note_starts(self.groups.values().map(|it| (it.id(), it.membership())), now);
         self.peers.judge_steadiness(now);
         self.outages.tick(self.ticks == 1, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.

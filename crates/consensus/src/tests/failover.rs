@@ -137,6 +137,25 @@ fn a_server_that_keeps_stalling_is_done_without_until_it_is_steady_again() {
     }
 }
 
+/// A server that replays its log runs in long turns.
+#[test]
+fn the_stalls_of_a_server_that_is_starting_are_not_held_against_it() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(3, seed).and_group(&[0, 1, 2]);
+        cluster.run_for(ms(1000));
+        cluster.kill(2);
+        cluster.start(2);
+        cluster.act(2, |process| process.groups.set_wants_lease(GROUP, false));
+        stutter(&mut cluster, &[2], ms(2000));
+        cluster.act(2, |process| process.groups.set_wants_lease(GROUP, true));
+        cluster.run_for(ms(300));
+        cluster.keep("it answers", ms(3000), |c| c.answers(2));
+
+        stutter(&mut cluster, &[2], ms(4000));
+        assert!(!cluster.answers(2), "later stalls count");
+    }
+}
+
 #[test]
 fn one_stall_costs_no_lease_and_nor_do_stalls_of_every_server() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

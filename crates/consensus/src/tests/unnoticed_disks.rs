@@ -204,6 +204,34 @@ fn a_server_on_another_volume_vouches_for_no_old_disk() {
     }
 }
 
+/// The others log the stand-in as their notary, and lose power before any group has rebuilt it.
+#[test]
+fn a_volume_that_is_mounted_again_vouches_unless_its_stand_in_has_been_rebuilt() {
+    for is_rebuilt in [false, true] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(3000));
+        cluster.kill(1);
+        let own = cluster.servers[1].disk.clone();
+        cluster.servers[1].volume = 1;
+        cluster.restart_with(1, Disk::new());
+        cluster.run_for(ms(150));
+        if is_rebuilt {
+            wait_for_three_voters(&mut cluster);
+            cluster.write();
+            cluster.run_for(ms(3000));
+        }
+        (0..3).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.servers[1].volume = 0;
+        cluster.restart_with(1, own);
+        [0, 2].into_iter().for_each(|server| cluster.start(server));
+        match is_rebuilt {
+            true => cluster.assert_waits(0, &[1]),
+            false => drop(cluster.write()),
+        }
+    }
+}
+
 #[test]
 fn servers_that_were_rebuilt_on_new_volumes_vouch_for_one_that_was_away() {
     let mut cluster = four_at_rest();

@@ -18,6 +18,15 @@ One rule merges all evidence: an id's revisions only rise, so its highest known 
 the one of about 4,000 that gives the hash in the file's name. A segment has no header, so it is known by plausible records in every sound block (`store/src/records/unlisted.rs`).
 A directory's table passes that test, since small integers are finite floats, and so is ruled out first. In doubt a file is reported and skipped.
 
+**Cut files.** With no log and a partition's files cut short, nothing was written: "a stored payload is malformed". Where a segment's payloads begin was inferred from the file's length, and from taking a bad block for one
+of records. A wrong guess could as well have given a point another's payload. Now only a sound block marks the end of the records. If bad blocks hide it, each place is tried, and it counts only if no other gives well-formed payloads.
+A test of eight kinds of damage to each file and each group of files, with and without the log, failed in that way. It and reading found these siblings:
+
+- A directory's table that was cut was not read at all, and the report did not say when missing ids could not be named.
+- With no manifest, a flipped bit was not corrected, and a damaged segment was not named.
+- A log whose end was cut could look whole, and hide the checkpoint that had replaced the one it names.
+- One payload that could not be decoded ended the whole collection.
+
 **Not built.**
 
 - Using the graph with no manifest. That needs the order of its layers and each segment's number, which a long blob's salt does not give. The directories rule out deleted points instead. Where an id's directory is lost too, it is listed as unconfirmed.

@@ -2,14 +2,17 @@
 
 import hashlib
 import json
+import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from lab import run
+from lab import Lab, run
 
 from harness import TRELLIS, eventually, random_vectors
 
@@ -119,6 +122,68 @@ def test_no_damage_to_any_file_makes_up_a_point(lab):
     right = [id for id, point in points.items() if expected.get(id) == point]
     assert len(right) > len(expected) / 2 and doubts["doubts"]
     assert all(0 <= id < ROWS for id in points)
+
+
+BLOCK = 4096
+DAMAGES: dict[str, Callable[[bytes], bytes | None]] = {
+    "missing": lambda _: None,
+    "empty": lambda _: b"",
+    "zeroed": lambda it: bytes(len(it)),
+    "cut by a byte": lambda it: it[:-1],
+    "cut to a half": lambda it: it[: len(it) // 2],
+    "cut to whole blocks": lambda it: it[: len(it) * 9 // 10 // BLOCK * BLOCK],
+    "with a hole": lambda it: it[: len(it) // 2].ljust(len(it) * 9 // 10, b"\0")
+    + it[len(it) * 9 // 10 :],
+    "flipped": lambda it: it[:100] + bytes(byte ^ 1 for byte in it[100:101]) + it[101:],
+}
+
+
+def victims(directory: Path) -> Iterator[list[Path]]:
+    """Each file, all files of each partition, all blobs, and the whole log."""
+    blobs = sorted(directory.glob("blob-*"))
+    yield from ([file] for file in sorted(directory.iterdir()))
+    for owner in sorted({blob.name.split("-")[1] for blob in blobs}):
+        yield [blob for blob in blobs if blob.name.split("-")[1] == owner]
+    yield blobs
+    yield sorted(directory.glob("*log-*"))
+
+
+def sound_bytes(before: bytes, after: bytes | None) -> bytes:
+    """A blob's contents, with zeroes for each block that the damage has touched."""
+    blocks = [(at, before[at : at + BLOCK]) for at in range(0, len(before), BLOCK)]
+    return b"".join(it[:-4] if (after or b"")[at : at + BLOCK] == it else b"\0" for at, it in blocks)
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_any_damage_to_any_file_costs_only_the_points_in_it_and_is_reported(
+    lab: Lab, has_log: bool
+) -> None:
+    expected = fill(lab, checkpoints=True)
+    directory = lab.data(2)
+    for file in [] if has_log else list(directory.glob("*log-*")):
+        file.unlink()
+    whole = {file: file.read_bytes() for file in directory.iterdir()}
+    for files, (name, damage) in [(it, how) for it in victims(directory) for how in DAMAGES.items()]:
+        damaged = {file: damage(whole[file]) for file in files}
+        for file, left in damaged.items():
+            file.unlink() if left is None else file.write_bytes(left)
+        case = f"{[file.name for file in files]} {name}"
+        points, doubts = salvage(lab, 2)
+        doubts = doubts or {"doubts": [], "missing": [], "unconfirmed": []}
+        wrong = {id for id, point in points.items() if expected.get(id) != point}
+        assert wrong == set(), case
+        lost = expected.keys() - points.keys()
+        assert set(doubts["missing"]) <= lost, case
+        assert set(doubts["missing"]) == lost or "ids" in str(doubts["doubts"]), case
+        # With no manifest, a file's checksums are known only from two blocks that agree.
+        sound = [sound_bytes(it, damaged.get(file, it)) for file, it in whole.items()]
+        sound = [it for it in sound if b"tag " in it and (has_log or len(it) > BLOCK)]
+        for id in lost:
+            vector, tag = np.float32(expected[id][0]).tobytes(), expected[id][1]["tag"].encode()
+            assert not any(vector in it and b'\0\0{"tag":"%s"}' % tag in it for it in sound), case
+        shutil.rmtree(lab.directory / "out")
+        for file in files:
+            file.write_bytes(whole[file])
 
 
 def test_some_directories_of_five_give_all_points_and_one_names_the_partitions_that_it_lacks(lab):

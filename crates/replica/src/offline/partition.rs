@@ -10,7 +10,7 @@ use trellis_types::{PartitionId, Schema, format};
 use super::Salvage;
 use crate::checkpoint::Sidecar;
 use crate::rescue::apply_deliveries;
-use crate::state::{DirectoryEntry, PartitionCommand};
+use crate::state::{Directory, DirectoryEntry, PartitionCommand};
 
 /// What one data directory has of a partition.
 pub struct ReplicaFiles {
@@ -25,7 +25,9 @@ pub struct ReplicaFiles {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
-    #[error("no data directory has a replica, so its points are missing")]
+    #[error(
+        "no data directory has a replica, so its points are missing, and not all missing ids can be named"
+    )]
     NoReplica,
     #[error("{0} of its records are in bad blocks, or have their payloads there")]
     BadRecords(u64),
@@ -39,6 +41,10 @@ pub enum Doubt {
     NoManifest,
     #[error("nothing could be read from the damaged file {0}, which may have held records")]
     UnknownFile(String),
+    #[error("only some of the records of the damaged file {0} could be read")]
+    DamagedSegment(String),
+    #[error("its share of the directory is damaged or lost, so not all missing ids can be named")]
+    NoDirectory,
 }
 
 impl Salvage {
@@ -73,6 +79,7 @@ impl Salvage {
     ) -> Result<()> {
         let (blobs, schema) = (&files.blobs, self.layout.schema);
         let checkpoints = checkpoints(files, &schema, doubts)?;
+        let mut has_directory = false;
         for (number, manifest) in checkpoints.iter().enumerate() {
             let mut remains = Remains::read(blobs, schema, manifest);
             doubts.extend(
@@ -98,10 +105,12 @@ impl Salvage {
                     protocol.filter(|_| files.manifest.is_some()).map(|it| it.last_version);
                 self.add_intents(files, last_version.unwrap_or(0))?;
             }
-            sidecar
-                .into_iter()
-                .for_each(|sidecar| self.add_directory(partition, blobs, manifest, sidecar));
+            has_directory = match sidecar {
+                Some(sidecar) => self.add_directory(partition, blobs, manifest, sidecar),
+                None => files.manifest.as_ref().is_some_and(Bytes::is_empty) && number == 0,
+            };
         }
+        doubts.extend((!has_directory).then_some(Doubt::NoDirectory));
         Ok(())
     }
 
@@ -135,19 +144,24 @@ impl Salvage {
         Ok(())
     }
 
+    /// Returns whether all of it could be read.
     fn add_directory(
         &mut self,
         partition: PartitionId,
         blobs: &Blobs,
         manifest: &Manifest,
-        sidecar: Sidecar,
-    ) {
-        let protocol = &sidecar.protocol;
-        let is_of_use = self.layout.directories == Some(protocol.layout_version())
+        Sidecar { protocol, delta }: Sidecar,
+    ) -> bool {
+        let table = manifest.component(Component::DirectoryTable);
+        let Ok(table) = table.and_then(|id| blobs.open_of_any_size(id)) else { return false };
+        let is_whole = table.verify().is_ok();
+        let Ok(directory) = Directory::of_table(table, delta) else { return false };
+        if self.layout.directories == Some(protocol.layout_version())
             && protocol.revivals.seal.is_none()
-            && (self.directories.get(&partition))
-                .is_none_or(|(_, known)| known.totals.entries < protocol.totals.entries);
-        if is_of_use && let Ok((directory, protocol)) = sidecar.open(blobs, manifest) {
+            && (self.directories.get(&partition)).is_none_or(|(_, known)| {
+                (known.totals.entries, false) < (protocol.totals.entries, is_whole)
+            })
+        {
             directory.for_each_readable(|id, entry| {
                 if !protocol.intents.contains_key(&id) {
                     self.note(id, entry.version, Fate::Missing, 0);
@@ -155,6 +169,7 @@ impl Salvage {
             });
             self.directories.insert(partition, (directory, protocol));
         }
+        is_whole
     }
 }
 
@@ -173,28 +188,29 @@ fn checkpoints(
     for id in listed.blobs().filter(|id| blobs.open(id).is_ok_and(|blob| blob.verify().is_err())) {
         _ = blobs.correct(&id);
     }
-    if files.is_log_whole {
+    // A log whose end was cut or zeroed may look whole, and name a checkpoint that has been replaced.
+    let names = blobs.file_names()?;
+    let is_present = listed.blobs().all(|id| names.contains(&id.file_name()));
+    if files.is_log_whole && is_present && (names.is_empty() || !listed.layers.is_empty()) {
         return Ok(vec![listed]);
     }
-    doubts.push(Doubt::LostEntries);
-    let segments = Vec::from_iter(listed.segments.iter().map(|segment| segment.blob));
-    let UnlistedBlobs { manifest: mut found, others, unknown } =
-        UnlistedBlobs::find(blobs, schema, &segments)?;
+    let UnlistedBlobs { manifest: mut found, mut others, unknown, damaged } =
+        UnlistedBlobs::find(blobs, schema, &listed)?;
+    others.extend(listed.components.iter().map(|&(_, id)| id));
     found.components = newest_components(blobs, &others);
-    let (names, sidecar) =
-        (blobs.file_names()?, |of: &Manifest| of.component(Component::Sidecar).ok().copied());
-    let is_latest = match sidecar(&listed) {
+    let sidecar = |of: &Manifest| of.component(Component::Sidecar).ok().copied();
+    let is_latest = match sidecar(&found) {
         // Any other segments are then older, and would add only rows that have been removed.
-        Some(own) => {
-            sidecar(&found) == Some(own) && listed.blobs().all(|id| names.contains(&id.file_name()))
-        }
-        None => names.is_empty(),
+        Some(newest) => sidecar(&listed) == Some(newest),
+        None => found.segments.is_empty() && unknown.is_empty(),
     };
+    doubts.extend((!files.is_log_whole || !is_latest).then_some(Doubt::LostEntries));
     if is_latest {
         return Ok(vec![listed]);
     }
     doubts.push(Doubt::NoManifest);
     doubts.extend(unknown.into_iter().map(Doubt::UnknownFile));
+    doubts.extend(damaged.into_iter().map(Doubt::DamagedSegment));
     Ok(if files.manifest.is_some() { vec![listed, found] } else { vec![found] })
 }
 

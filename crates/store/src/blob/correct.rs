@@ -41,7 +41,7 @@ impl Blobs {
     }
 }
 
-fn correct_block(id: &BlobId, block: u64, bytes: &mut [u8]) -> Result<()> {
+pub(super) fn correct_block(id: &BlobId, block: u64, bytes: &mut [u8]) -> Result<()> {
     let (payload, stored) = bytes.split_last_chunk_mut().expect("a block ends in its checksum");
     let syndrome = u32::from_le_bytes(id.checksum(block, payload)) ^ u32::from_le_bytes(*stored);
     if syndrome == 0 {

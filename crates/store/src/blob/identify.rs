@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::Xxh3;
 
-use super::correct::one_byte_earlier;
+use super::correct::{correct_block, one_byte_earlier};
 use super::{BlobId, Blobs, CHUNK_BYTES, FORMAT, owner_of};
 use crate::{File, Pages, Result};
 
@@ -31,7 +31,7 @@ impl Blobs {
         Ok(names.filter(|name| owner_of(name) == Some(self.owner)).collect())
     }
 
-    /// It is `None` if the blob is damaged, and no two of its blocks are sound.
+    /// It corrects flipped bits. It is `None` if the blob is damaged, and no two of its blocks are sound.
     pub(crate) fn identify(&self, name: &str) -> Option<Identified> {
         let hash = u128::from_str_radix(name.rsplit('-').next()?, 16).ok()?;
         let file = self.disk.open(name).ok()?;
@@ -44,6 +44,9 @@ impl Blobs {
             let (salt, votes) = likeliest_salt(&id, &*file).unwrap_or_default();
             id.salt = salt;
             let whole = (votes == blocks.min(votes.max(2))).then(|| measure(id, &*file)).flatten();
+            let whole =
+                whole.filter(|(it, is_flipped)| !is_flipped || self.correct(&it.id).is_ok());
+            let whole = whole.map(|(identified, _)| identified);
             whole.or((votes >= 2).then_some(Identified { id, is_whole: false, has_label: None }))
         })
     }
@@ -65,13 +68,17 @@ fn likeliest_salt(unsalted: &BlobId, file: &dyn File) -> Option<(u32, u64)> {
     votes.into_iter().max_by_key(|&(_, votes)| votes)
 }
 
-/// Finds the exact length, unless the blob is damaged.
-fn measure(padded: BlobId, file: &dyn File) -> Option<Identified> {
-    let (mut hasher, mut chunk) = (Xxh3::new(), Pages::default());
+/// Finds the exact length, unless a block has more than one wrong byte. It also says whether any has one.
+fn measure(padded: BlobId, file: &dyn File) -> Option<(Identified, bool)> {
+    let (mut hasher, mut chunk, mut is_flipped) = (Xxh3::new(), Pages::default(), false);
     let chunk_blocks = CHUNK_BYTES.div_ceil(padded.block_bytes());
     for first in (0..padded.blocks()).step_by(chunk_blocks) {
         chunk.resize(chunk_blocks.min((padded.blocks() - first) as usize) * padded.block_bytes());
         file.read_at(&mut chunk, first * padded.block_bytes() as u64).ok()?;
+        for (block, bytes) in (first..).zip(chunk.chunks_mut(padded.block_bytes())) {
+            is_flipped |= padded.verify(block, bytes).is_err();
+            correct_block(&padded, block, bytes).ok()?;
+        }
         hasher.update(&chunk);
     }
     let lengths = padded.len.saturating_sub(padded.payload_bytes() as u64 - 1)..=padded.len;
@@ -80,5 +87,5 @@ fn measure(padded: BlobId, file: &dyn File) -> Option<Identified> {
     chunk.chunks_mut(id.block_bytes()).for_each(|block| block[id.payload_bytes()..].fill(0));
     let is_short = id.blocks() <= chunk_blocks as u64;
     let has_label = is_short.then(|| id.len > 0 && id.salt != id.salt_of(0, &chunk));
-    Some(Identified { id, is_whole: true, has_label })
+    Some((Identified { id, is_whole: true, has_label }, is_flipped))
 }

@@ -192,7 +192,7 @@ impl Blobs {
     }
 
     /// Opens even a file that has been cut short. The blocks that it lacks are bad.
-    pub(crate) fn open_of_any_size(&self, id: &BlobId) -> Result<Blob> {
+    pub fn open_of_any_size(&self, id: &BlobId) -> Result<Blob> {
         Blob::open(&*self.disk, id)
     }
 

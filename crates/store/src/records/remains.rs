@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
+use trellis_types::payload::Payload;
 use trellis_types::{CellId, PointKey, Schema};
 
 use super::{
@@ -74,7 +75,8 @@ impl Remains {
         let mut cursor = RecordCursor::new(&records);
         for place in places {
             let header = cursor.record(place).map(|record| (record.id, record.revision));
-            let is_sound = header.is_ok() && cursor.payload(place).is_ok();
+            let payload = cursor.payload(place).ok();
+            let is_sound = header.is_ok() && payload.and_then(Payload::decode).is_some();
             remains.bad_records += u64::from(!is_sound);
             if let Ok((id, revision)) = header {
                 remains.note(id, revision, if is_sound { Fate::At(place) } else { Fate::Missing });

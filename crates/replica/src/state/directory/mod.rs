@@ -197,12 +197,16 @@ impl Directory {
 
     /// The inverse of [`Self::saved_form`].
     pub fn open(blobs: &Blobs, table: &BlobId, delta: DirectoryDelta) -> Result<Self> {
+        Self::of_table(blobs.open(table)?, delta)
+    }
+
+    pub fn of_table(table: Blob, delta: DirectoryDelta) -> Result<Self> {
         let DirectoryDelta { fences, patch, summary } = delta;
         if !patch.is_sorted_by(|a, b| a.0 < b.0) {
             let reason = "its patch is out of order".into();
             return Err(Error::Damaged { file: "a directory".into(), reason });
         }
-        Ok(Self { patch, summary, ..Self::new(DirectoryTable::new(blobs.open(table)?, fences)) })
+        Ok(Self { patch, summary, ..Self::new(DirectoryTable::new(table, fences)) })
     }
 
     /// The table's blob and the delta, for a checkpoint. The directory must not have changed since

@@ -11,11 +11,18 @@ use trellis_types::{Address, PartitionId};
 use super::{Breach, Rule};
 
 /// `replicas` has the graphs that may answer searches. They have applied different prefixes of
-/// their logs, so an edge or a free slot counts only if all of a partition's replicas have it.
-pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<(), Breach> {
+/// their logs, so an edge or a free slot counts only if all of a partition's replicas have it. A free
+/// slot also counts only if its partition `is_current`: no replica has ever got further than these.
+pub fn no_dangling_edge(
+    replicas: &BTreeMap<PartitionId, Vec<Graph>>,
+    is_current: impl Fn(PartitionId) -> bool,
+) -> Result<(), Breach> {
     let complete = || replicas.values().filter(|graphs| graphs.len() >= REPLICAS);
+    let owners =
+        replicas.iter().filter(|(id, graphs)| graphs.len() >= REPLICAS && is_current(**id));
+    let owners = Vec::from_iter(owners.map(|(_, graphs)| graphs));
     let is_free = |slot: Address| {
-        let owner = complete().find(|graphs| graphs[0].holds(slot.cell));
+        let owner = owners.iter().find(|graphs| graphs[0].holds(slot.cell));
         owner.is_some_and(|graphs| graphs.iter().all(|graph| graph.state(slot) == SlotState::Free))
     };
     for graphs in complete() {

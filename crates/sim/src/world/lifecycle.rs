@@ -117,7 +117,7 @@ impl World {
     }
 
     pub(super) fn end_process(&mut self, server: usize) {
-        let process = self.machines[server].process.take().expect("the server is running");
+        let process = self.take_process(server).expect("the server is running");
         let now = self.now();
         self.machines[server].clock.go_on(now);
         process.operations.into_iter().for_each(|lost| self.respond(lost, Response::Lost));

@@ -73,6 +73,8 @@ pub struct World {
     /// The servers that those which start from now on are told to do without.
     pub without_witnesses: Vec<ServerId>,
     reverted: Option<snapshots::Reverted>,
+    /// For each partition, the last entry that a process had applied when it ended.
+    applied_by_the_dead: BTreeMap<PartitionId, u64>,
     upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.
     format: FormatVersion,
@@ -100,6 +102,7 @@ impl World {
             fingerprint: 0,
             events: 0,
             read_replicas_seen: 0,
+            applied_by_the_dead: BTreeMap::new(),
             reshaping: Reshaping::default(),
             inspected: Ok(()),
             spread: ZoneSpread::default(),
@@ -194,21 +197,36 @@ impl World {
 
     fn inspect(&mut self) {
         let mut replicas = self.leased_graphs();
-        replicas.retain(|&partition, _| self.is_furthest_replica_leased(partition));
-        self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
+        // A leader without a lease may have reused a slot, and sent edges to it, before any other replica knows.
+        replicas.retain(|&partition, _| self.furthest_replica(partition).1);
+        // So may one that has died since. Its partition's own edges are still checked.
+        let is_current = |partition| {
+            self.applied_by_the_dead.get(&partition) <= Some(&self.furthest_replica(partition).0)
+        };
+        let found = no_dangling_edge(&replicas, is_current);
+        self.inspected = self.inspected.clone().and(found);
         if self.inspected.is_ok() {
             self.event_queue.add(INSPECT_EVERY, WorldEvent::Inspection);
         }
     }
 
-    /// A leader without a lease may have reused a slot, and sent edges to it, before any other replica knows.
-    fn is_furthest_replica_leased(&self, partition: PartitionId) -> bool {
+    /// The last entry that a running replica has applied, and whether such a one has a lease.
+    fn furthest_replica(&self, partition: PartitionId) -> (u64, bool) {
         let replicas = self.machines.iter().filter_map(|Machine { process, clock, .. }| {
             let collection = process.as_ref()?.view.collections.get(&self.workload.collection)?;
             let index = collection.local.get(&partition)?;
             Some((index.applied(), clock.read(self.now()) < index.lease_until()))
         });
-        replicas.max().is_some_and(|(_, is_leased)| is_leased)
+        replicas.max().unwrap_or_default()
+    }
+
+    fn take_process(&mut self, server: usize) -> Option<Process> {
+        let process = self.machines[server].process.take()?;
+        for (&partition, index) in process.view.collections.values().flat_map(|it| &it.local) {
+            let applied = self.applied_by_the_dead.entry(partition).or_default();
+            *applied = index.applied().max(*applied);
+        }
+        Some(process)
     }
 
     /// The graphs of the replicas that may answer searches now.

@@ -23,7 +23,7 @@ impl World {
     /// back too, unless it `leaps` to the present.
     pub fn revert(&mut self, server: usize, mut snapshot: Self, leaps: bool) {
         let (now, taken) = (self.now(), snapshot.now());
-        let open = self.machines[server].process.take().map(|process| process.operations);
+        let open = self.take_process(server).map(|process| process.operations);
         open.into_iter().flatten().for_each(|lost| self.respond(lost, Response::Lost));
 
         let mut machine = snapshot.machines.swap_remove(server);

@@ -132,8 +132,10 @@ DAMAGES: dict[str, Callable[[bytes], bytes | None]] = {
     "cut by a byte": lambda it: it[:-1],
     "cut to a half": lambda it: it[: len(it) // 2],
     "cut to whole blocks": lambda it: it[: len(it) * 9 // 10 // BLOCK * BLOCK],
-    "with a hole": lambda it: it[: len(it) // 2].ljust(len(it) * 9 // 10, b"\0")
-    + it[len(it) * 9 // 10 :],
+    # A segment's payloads begin in this hole.
+    "with a hole": lambda it: (
+        it[: len(it) * 3 // 4].ljust(len(it) * 5 // 6, b"\0") + it[len(it) * 5 // 6 :]
+    ),
     "flipped": lambda it: it[:100] + bytes(byte ^ 1 for byte in it[100:101]) + it[101:],
 }
 
@@ -151,7 +153,9 @@ def victims(directory: Path) -> Iterator[list[Path]]:
 def sound_bytes(before: bytes, after: bytes | None) -> bytes:
     """A blob's contents, with zeroes for each block that the damage has touched."""
     blocks = [(at, before[at : at + BLOCK]) for at in range(0, len(before), BLOCK)]
-    return b"".join(it[:-4] if (after or b"")[at : at + BLOCK] == it else b"\0" for at, it in blocks)
+    return b"".join(
+        it[:-4] if (after or b"")[at : at + BLOCK] == it else b"\0" for at, it in blocks
+    )
 
 
 @pytest.mark.parametrize("has_log", [True, False])
@@ -163,7 +167,9 @@ def test_any_damage_to_any_file_costs_only_the_points_in_it_and_is_reported(
     for file in [] if has_log else list(directory.glob("*log-*")):
         file.unlink()
     whole = {file: file.read_bytes() for file in directory.iterdir()}
-    for files, (name, damage) in [(it, how) for it in victims(directory) for how in DAMAGES.items()]:
+    for files, (name, damage) in [
+        (it, how) for it in victims(directory) for how in DAMAGES.items()
+    ]:
         damaged = {file: damage(whole[file]) for file in files}
         for file, left in damaged.items():
             file.unlink() if left is None else file.write_bytes(left)

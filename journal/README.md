@@ -306,6 +306,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-217-prepared-cells.md](bug-217-prepared-cells.md): An exact search was partial with every server up.
 - [bug-218-distant-searches.md](bug-218-distant-searches.md): Searches far from a lost partition were partial.
 - [bug-219-what-nothing-leads-to.md](bug-219-what-nothing-leads-to.md): Full replies missed lone vectors, long vectors and near ties (partly open).
+- [bug-219-blends.md](bug-219-blends.md): trying made-up faint likenesses of the outliers that no list has room for.
 - [bug-219-outliers-before-their-lists.md](bug-219-outliers-before-their-lists.md): holding an outlier's acknowledgement until servers list it.
 - [leads-on-replication.md](leads-on-replication.md): What became of the suspicions about replication and membership.
 - [leads-on-searches.md](leads-on-searches.md): The leads that three studies of searches left.

@@ -96,4 +96,4 @@ The same command at k = 10 gave every kind of `joined-embeddings` at least 0.992
 
 ## Lone outliers (219)
 Faint likenesses of lone rows that no list has room for get 0.835 at rung 5, 0.91 at rung 6, 0.955 at rung 7 and 1.0 from rung 8 on, among 280,000 rows. Once trials have met such queries, they earn a rung at which none is missed.
-While they are rare, they get rung 7 only if two of their bins are rare too. Nothing in one query tells that a list has left its row out, so taking the top rung would mean taking it for every query that is off the data.
+While they are rare, [blends](bug-219-blends.md) stand for them.

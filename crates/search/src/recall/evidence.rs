@@ -5,6 +5,9 @@
 //! at which a confidence bound is within that too. A search takes the highest rung of its bins. So a
 //! rare kind of query is served by its own trials, as long as any one sign tells it from the rest.
 //!
+//! [Blends](super::blends) are counted apart, so that no easier query dilutes them. A search whose signs are far
+//! likelier among those than among its own kind takes their rung too.
+//!
 //! Counts only add and fade, so every server can add every other's trials in any order. The evidence
 //! holds no vector and no id. journal/evidence.md has the reasons for the numbers.
 
@@ -28,6 +31,8 @@ const DOUBT: f32 = 0.01;
 /// query that hide in it among easier ones. Saturated servers cannot afford to leave so much.
 const AIM: f32 = 0.25;
 const SATURATED_AIM: f32 = 0.5;
+/// Blends are a mixture too, of which only the faintest are hard.
+const BLENDS_AIM: f32 = 0.1;
 /// No target allows fewer misses than this, since no number of trials could prove it.
 const LEAST_ALLOWED: f32 = 1e-3;
 /// A search with so many bins that are too rare to prove anything is unlike all that have been tried.
@@ -39,6 +44,12 @@ const FEWEST_WANTED: u64 = 500;
 const MOST_WANTED: u64 = 6000;
 /// A trial for a hundred results costs several times as much, so fewer are made.
 const COSTLY_KIND_DIVISOR: u64 = 4;
+/// So many blends are kept counted. A few outliers can change what they need, so trials fade them this many
+/// times as fast, and writes by the root of that.
+const BLENDS_WANTED: u64 = 128;
+const BLENDS_FADE: f32 = 30.0;
+/// A search resembles the blends if its signs are this many times as likely among them.
+const RESEMBLANCE: f32 = 30.0;
 
 /// Searches whose trials are counted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,11 +57,14 @@ pub struct SearchKind {
     /// The power of ten that is nearest to their `k`.
     k: u16,
     is_filtered: bool,
+    is_blend: bool,
 }
 
 impl SearchKind {
     /// The kinds for which stored rows are tried, so that they are cheap before any client asks.
     pub const USUAL: [Self; 3] = [Self::of(10, false), Self::of(1, false), Self::of(100, false)];
+    /// Those for which blends are. One missed outlier is little among more results.
+    pub const BLENDS: [Self; 2] = [Self::of(10, false).blended(), Self::of(1, false).blended()];
 
     pub const fn of(k: usize, is_filtered: bool) -> Self {
         let k = match k {
@@ -59,7 +73,20 @@ impl SearchKind {
             31..=300 => 100,
             _ => 1000,
         };
-        Self { k, is_filtered }
+        Self { k, is_filtered, is_blend: false }
+    }
+
+    const fn blended(self) -> Self {
+        Self { is_blend: true, ..self }
+    }
+
+    pub fn is_blend(self) -> bool {
+        self.is_blend
+    }
+
+    /// How many times as fast as usual its counts fade.
+    fn fading(self) -> f32 {
+        if self.is_blend { BLENDS_FADE } else { 1.0 }
     }
 
     pub fn k(self) -> usize {
@@ -127,6 +154,10 @@ impl Evidence {
         }
         let rare = bins().filter(|bin| !bin.proves(0.0, allowed)).count();
         let least = if rare >= STRANGE_BINS { Rung::FALLBACK } else { Rung::LEAN };
+        let blends = self.tables.get(&kind.blended()).filter(|it| it.is_likelier(signs, table));
+        let for_blends =
+            |it: &Table| it.whole().lowest_unrefuted(least, allowed, allowed * BLENDS_AIM);
+        let least = blends.map_or(least, for_blends);
         bins().map(|bin| bin.earned(allowed, aim)).fold(least, Rung::max)
     }
 
@@ -135,7 +166,7 @@ impl Evidence {
         trials.iter().for_each(|trial| by_kind.entry(trial.kind).or_default().push(trial));
         for (kind, trials) in by_kind {
             let table = self.tables.entry(kind).or_default();
-            table.fade(trials.len() as f32 / TRIALS_PER_FADE);
+            table.fade(kind.fading() * trials.len() as f32 / TRIALS_PER_FADE);
             table.trials += trials.len() as f32;
             for (trial, bin) in
                 trials.iter().flat_map(|it| bins_of(&it.signs).map(move |b| (it, b)))
@@ -150,7 +181,9 @@ impl Evidence {
 
     /// Trusts the trials less, because this share of the collection has been written since.
     pub fn fade(&mut self, turnover: f32) {
-        self.tables.values_mut().for_each(|table| table.fade(turnover / TURNOVER_PER_FADE));
+        for (kind, table) in &mut self.tables {
+            table.fade(kind.fading().sqrt() * turnover / TURNOVER_PER_FADE);
+        }
     }
 
     /// Notes a new target. A lower one makes every rung laxer, so it is taken to miss as much more as is allowed.
@@ -171,11 +204,13 @@ impl Evidence {
     pub fn trials_lacking(&self, kind: SearchKind, rows: u64) -> usize {
         let wanted = (rows / ROWS_PER_TRIAL).min(MOST_WANTED);
         let wanted = if wanted < FEWEST_WANTED { 0 } else { wanted };
-        let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted } as f32;
+        let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted };
+        let wanted = if kind.is_blend { wanted.min(BLENDS_WANTED) } else { wanted } as f32;
         let counted = self.tables.get(&kind).map_or(0.0, |table| table.trials).min(wanted);
         // Each trial fades those before it.
-        let room = |trials: f32| TRIALS_PER_FADE - trials;
-        (TRIALS_PER_FADE * (room(counted) / room(wanted)).ln()).ceil() as usize
+        let most = TRIALS_PER_FADE / kind.fading();
+        let room = |trials: f32| most - trials;
+        (most * (room(counted) / room(wanted)).ln()).ceil() as usize
     }
 }
 
@@ -188,6 +223,26 @@ fn bins_of(signs: &Signs) -> impl Iterator<Item = (u8, u8)> + use<> {
 }
 
 impl Table {
+    /// All of its trials, as one bin.
+    fn whole(&self) -> Counts {
+        let mut whole = Counts { trials: self.trials, ..Counts::default() };
+        for counts in self.bins.range(..(1, 0)).map(|(_, counts)| counts) {
+            whole.misses.iter_mut().zip(counts.misses).for_each(|(sum, more)| *sum += more);
+        }
+        whole
+    }
+
+    /// Whether these signs are far likelier here than in the `other` table, if each is taken by itself.
+    fn is_likelier(&self, signs: &Signs, other: Option<&Self>) -> bool {
+        let share =
+            |table: &Self, bin| table.bins.get(&bin).map_or(0.0, |it| it.trials / table.trials);
+        // A bin that neither table has says nothing.
+        let unseen = 1.0 / self.trials.max(other.map_or(0.0, |other| other.trials));
+        let odds =
+            |bin| (share(self, bin) + unseen) / (other.map_or(0.0, |it| share(it, bin)) + unseen);
+        bins_of(signs).map(odds).product::<f32>() > RESEMBLANCE
+    }
+
     fn fade(&mut self, folds: f32) {
         let factor = (-folds).exp();
         self.trials *= factor;

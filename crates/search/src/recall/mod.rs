@@ -2,25 +2,27 @@
 //!
 //! A *trial* takes one query, finds its true neighbours by a scan of every partition, and then searches
 //! for it at one rung after another, until a rung misses none. Those *shadow searches* have no client.
-//! The queries are a sample of clients', and stored rows whose own vertices are hidden.
+//! The queries are a sample of clients', stored rows whose own vertices are hidden, and blends of two rows.
 //!
 //! These are the parts that do no I/O. `server/src/recall` runs the trials.
 //!
 //! | Part | Read |
 //! |---|---|
 //! | Which clients' searches are tried. | `sampler` |
+//! | Queries that are made up to be hard. | `blends` |
 //! | How often. | `budget` |
 //! | Which rungs a trial searches at. | `replay` |
 //! | What an answer has missed, and the recall that users see. | `meter` |
 //! | What trials have shown, and the rung that a search has earned by that. | `evidence` |
 
+mod blends;
 mod budget;
-
 mod evidence;
 mod meter;
 mod replay;
 mod sampler;
 
+pub use self::blends::{blend, unlisted_outlier};
 pub use self::budget::TrialBudget;
 pub use self::evidence::{Evidence, SearchKind, SharedEvidence, Trial};
 pub use self::meter::{MeasuredRecall, RecallMeter, RecallSums, recall};

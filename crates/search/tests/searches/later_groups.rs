@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_search::recall::Evidence;
+use trellis_search::recall::{Evidence, SearchKind, Trial, blend, unlisted_outlier};
 use trellis_search::{Engine, EngineRequest, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
@@ -116,6 +116,21 @@ impl Collection {
         let mut evidence = Evidence::default();
         evidence.add(&Vec::from_iter(each));
         rely_on(&mut self.rig, &evidence);
+    }
+
+    /// Trials of blends, which are made as a server makes them.
+    fn trials_of_blends(&mut self, kind: SearchKind, count: usize) -> Vec<Trial> {
+        let views = Vec::from_iter(self.rig.views.values().flat_map(|it| it.collections.values()));
+        let with_outlier = |(nth, ordinary): (usize, _)| {
+            let (replica, vertex) = unlisted_outlier(views[nth % views.len()], nth).unwrap();
+            let index = replica.read();
+            let record = index.records.locate(index.graph.place(vertex).unwrap()).unwrap().read();
+            blend(&self.rig.layout.space.load(&record.unwrap().vector), ordinary)
+        };
+        let queries =
+            Vec::from_iter(self.rows.chunks(DIM).take(count).enumerate().map(with_outlier));
+        let tried = queries.iter().map(|query| trial(&mut self.rig, request(query, kind.k())));
+        tried.map(|trial| Trial { kind, ..trial }).collect()
     }
 
     fn blends(&self) -> Vec<f32> {
@@ -279,12 +294,32 @@ fn a_faint_likeness_finds_a_group_that_as_large_ones_keep_off_the_lists() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 219")]
-fn known_issue_219_a_faint_likeness_finds_a_lone_row_that_farther_ones_keep_off_the_lists() {
+fn a_faint_likeness_finds_a_lone_row_that_farther_ones_keep_off_the_lists() {
     let mut collection = Collection::standin().with_groups_of(1);
     collection.crowd_the_lists_with_groups(8000, 1);
-    let recall = collection.recall(&collection.blends(), 1);
-    assert!(recall >= 0.95, "known issue 219: {recall}");
+    let (faint, ordinary) = (collection.blends(), collection.ordinary.clone());
+    let mut evidence = Evidence::default();
+    rely_on(&mut collection.rig, &evidence);
+    let unmeasured = collection.recall(&faint, 1);
+    assert!(unmeasured >= 0.95, "{unmeasured}");
+
+    // No client has sent a faint likeness yet.
+    let sent = Standin::new(1).rows(RowStream::queries(1), 0..2000);
+    let tried = sent.chunks(DIM).map(|query| trial(&mut collection.rig, request(query, 1)));
+    evidence.add(&Vec::from_iter(tried));
+    let scanning = |rig: &mut Rig, evidence: &Evidence| {
+        rely_on(rig, evidence);
+        let answers = ordinary.chunks(DIM).map(|query| rig.search(request(query, 1)).unwrap());
+        answers.filter(|answer| answer.trace.scanned > 50_000).count()
+    };
+    let (kind, before) = (SearchKind::BLENDS[1], scanning(&mut collection.rig, &evidence));
+    let count = evidence.trials_lacking(kind, (collection.rows.len() / DIM) as u64);
+    evidence.add(&collection.trials_of_blends(kind, count));
+    rely_on(&mut collection.rig, &evidence);
+    let recall = collection.recall(&faint, 1);
+    assert!(recall >= 0.98, "{recall}");
+    let after = scanning(&mut collection.rig, &evidence);
+    assert!(after <= before + 10, "{after} of 200 ordinary searches scan, against {before}");
 }
 
 #[test]

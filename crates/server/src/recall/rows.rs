@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use trellis_search::CollectionView;
+use trellis_search::recall::{blend, unlisted_outlier};
+use trellis_store::SharedIndex;
 use trellis_types::{Address, PartitionId, PointKey};
 
 use super::random_below;
@@ -32,13 +34,28 @@ pub fn draw(collection: &CollectionView, count: usize) -> Vec<StoredRow> {
         let index = replica.read();
         let slab = index.graph.slab(id)?;
         let slot = (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()).nth(row - first)?;
-        let (place, records) = (slab.place(slot), index.records.clone());
         drop(index);
-        let record = records.locate(place)?.read().ok()?;
-        let vector = collection.layout.space.load(&record.vector);
-        Some(StoredRow { id: record.id, vertex: id.address(slot), vector })
+        read(collection, replica, id.address(slot))
     };
     (0..count.min(rows)).filter_map(draw).collect()
+}
+
+/// Makes up to `count` blends of an outlier and an ordinary row. It blocks on the disk.
+pub fn draw_blends(collection: &CollectionView, count: usize) -> Vec<Vec<f32>> {
+    let with_outlier = |ordinary: StoredRow| {
+        let (replica, vertex) = unlisted_outlier(collection, random_below(usize::MAX))?;
+        Some(blend(&read(collection, replica, vertex)?.vector, &ordinary.vector))
+    };
+    draw(collection, count).into_iter().filter_map(with_outlier).collect()
+}
+
+fn read(collection: &CollectionView, replica: &SharedIndex, vertex: Address) -> Option<StoredRow> {
+    let index = replica.read();
+    let (slab, slot) = index.graph.find(vertex).filter(|(slab, at)| slab.state(*at).is_live())?;
+    let (place, records) = (slab.place(slot), index.records.clone());
+    drop(index);
+    let record = records.locate(place)?.read().ok()?;
+    Some(StoredRow { id: record.id, vertex, vector: collection.layout.space.load(&record.vector) })
 }
 
 /// What each leased replica had when it was last looked at: how many vectors it had ever stored, and

@@ -18,13 +18,15 @@ use trellis_types::{Address, CollectionId, Moment};
 
 use super::calls::{BRIEF, RecallCall, call_each};
 use super::keeper::{Findings, holders};
-use super::rows::{self, Census, StoredRow};
+use super::rows::{self, Census};
 use super::truth;
 use crate::Handle;
 use crate::host::clock::now;
 
 /// How many queries share a scan. It takes 32 at a time.
 pub const BATCH: usize = 64;
+/// A batch within the budget has so many blends at most, since each may scan much of the collection.
+const BLENDS_AT_ONCE: usize = 4;
 /// So many of a batch's shadow searches run at once. A search thread keeps the progress of no more.
 const AT_ONCE: usize = 8;
 const SHADOW_DEADLINE: Duration = Duration::from_secs(2);
@@ -93,15 +95,14 @@ pub async fn keep_trying(handle: &Arc<Handle>) {
         for (id, _) in metadata.visible_collections().filter(|_| is_finalized) {
             let sampler = handle.recall.samples.lock().by_collection.remove(&id);
             let (live, weight) = sampler.unwrap_or_default().take();
-            let kinds = kinds_lacking(handle, id);
-            let rows = match (kinds.is_empty(), live.is_empty()) {
-                (true, true) => continue,
-                (true, false) => 0,
-                (false, true) => BATCH,
-                (false, false) => BATCH / 2,
-            };
-            let batch = Batch::new(handle, id, Pace::Budgeted);
-            let paid_at = batch.run((live, weight), (rows, &kinds)).await;
+            let room = if live.is_empty() { BATCH } else { BATCH / 2 };
+            let count = |kind: SearchKind| if kind.is_blend() { BLENDS_AT_ONCE } else { room };
+            let kinds = kinds_lacking(handle, id).into_iter();
+            let wanted = Vec::from_iter(kinds.map(|kind| (kind, count(kind))));
+            if wanted.is_empty() && live.is_empty() {
+                continue;
+            }
+            let paid_at = Batch::new(handle, id, Pace::Budgeted).run((live, weight), &wanted).await;
             has_worked |= now() < paid_at;
             while now() + REFRESH_EVERY < paid_at {
                 sleep(REFRESH_EVERY).await;
@@ -119,14 +120,18 @@ fn kinds_lacking(handle: &Handle, id: CollectionId) -> Vec<SearchKind> {
     let Some(collection) = held.filter(|_| keeper.is_caught_up(id)) else { return Vec::new() };
     let evidence = keeper.evidence(id);
     let rows = Census::of(collection).rows(collection.layout.partitions.len(), evidence.rows);
-    SearchKind::USUAL.into_iter().filter(|&kind| evidence.trials_lacking(kind, rows) > 0).collect()
+    own_kinds().filter(|&kind| evidence.trials_lacking(kind, rows) > 0).collect()
+}
+
+fn own_kinds() -> impl Iterator<Item = SearchKind> {
+    SearchKind::USUAL.into_iter().chain(SearchKind::BLENDS)
 }
 
 /// Has an imported collection's servers try its rows at full speed, for about `patience` at most, and
 /// save the evidence. Whatever that leaves undone is done later, within the budget.
 pub async fn earn_evidence(handle: &Arc<Handle>, id: CollectionId, rows: u64, patience: Duration) {
-    let wanted =
-        SearchKind::USUAL.map(|kind| (kind, Evidence::default().trials_lacking(kind, rows)));
+    let lacking = |kind| (kind, Evidence::default().trials_lacking(kind, rows));
+    let wanted = Vec::from_iter(own_kinds().map(lacking));
     if wanted.iter().all(|&(_, trials)| trials == 0)
         || handle.view().format < FormatVersion::EVIDENCE
     {
@@ -135,8 +140,8 @@ pub async fn earn_evidence(handle: &Arc<Handle>, id: CollectionId, rows: u64, pa
     let own = handle.clone();
     let earn = async move {
         let servers = holders(&own, id);
-        let shares = wanted.map(|(kind, trials)| (kind, trials.div_ceil(servers.len().max(1))));
-        let earn = RecallCall::Earn(shares.into(), patience);
+        let share = |(kind, trials): (_, usize)| (kind, trials.div_ceil(servers.len().max(1)));
+        let earn = RecallCall::Earn(wanted.into_iter().map(share).collect(), patience);
         call_each(&own, (servers.clone(), id), earn, patience + BRIEF).await;
         call_each(&own, (servers, id), RecallCall::Save, BRIEF).await;
         Ok(())
@@ -153,9 +158,9 @@ pub async fn earn(
 ) {
     let rows = share.iter().map(|&(_, trials)| trials).max().unwrap_or(0);
     let batch = |first| async move {
-        let kinds = Vec::from_iter(share.iter().filter(|it| first < it.1).map(|it| it.0));
-        let batch = Batch::new(handle, id, Pace::Hurried);
-        batch.run(Default::default(), (BATCH.min(rows - first), &kinds)).await;
+        let left = |&(kind, trials): &(_, usize)| (kind, trials.saturating_sub(first).min(BATCH));
+        let wanted = Vec::from_iter(share.iter().map(left));
+        Batch::new(handle, id, Pace::Hurried).run(Default::default(), &wanted).await;
     };
     // Each batch has one thread of every server scan.
     let at_once = 1 + handle.threads().div_ceil(holders(handle, id).len().max(1));
@@ -175,8 +180,8 @@ struct Batch<'a> {
 struct Subject {
     query: ScanQuery,
     hidden: Option<Address>,
-    /// The numbers of results for which it is tried.
-    ks: Vec<usize>,
+    /// The kinds of search for which it is tried, each with its number of results.
+    kinds: Vec<(SearchKind, usize)>,
     live: Option<LiveSearch>,
 }
 
@@ -185,16 +190,16 @@ impl<'a> Batch<'a> {
         Self { handle, collection, pace, cost_ns: AtomicU64::new(0) }
     }
 
-    /// Tries some live searches, each of which stands for `weight`, and so many stored `rows`. Returns
-    /// when all servers will have paid for that.
+    /// Tries some live searches, each of which stands for `weight`, and so many queries of its own
+    /// for each `wanted` kind. Returns when all servers will have paid for that.
     async fn run(
         self,
         (live, weight): (Vec<LiveSearch>, f64),
-        (rows, kinds): (usize, &[SearchKind]),
+        wanted: &[(SearchKind, usize)],
     ) -> Moment {
         let Self { handle, collection, pace, .. } = self;
         let mut findings = Findings::default();
-        let mut subjects = self.stored_subjects(rows, kinds).await;
+        let mut subjects = self.own_subjects(wanted).await;
         for search in live {
             match search.hits.is_empty() && !search.is_full {
                 true => findings.recall.add(0.0, weight),
@@ -222,17 +227,28 @@ impl<'a> Batch<'a> {
         paid_at.max(pace.charge(handle, cost, Duration::ZERO))
     }
 
-    /// Draws stored rows, and bounds each one's scan by a search.
-    async fn stored_subjects(&self, count: usize, kinds: &[SearchKind]) -> Vec<Subject> {
-        let ks = Vec::from_iter(kinds.iter().map(|kind| kind.k()));
-        let Some(&k) = ks.iter().max() else { return Vec::new() };
+    /// Draws stored rows and blends, and bounds each one's scan by a search.
+    async fn own_subjects(&self, wanted: &[(SearchKind, usize)]) -> Vec<Subject> {
+        let of = |is_blend| wanted.iter().filter(move |it| it.0.is_blend() == is_blend);
+        let [rows, blends] = [false, true].map(|it| of(it).map(|it| it.1).max().unwrap_or(0));
+        if rows + blends == 0 {
+            return Vec::new();
+        }
         let (view, id) = (self.handle.view(), self.collection);
-        let draw = move || view.collections.get(&id).map(|it| rows::draw(it, count));
-        let rows = spawn_blocking(draw).await.ok().flatten().unwrap_or_default();
-        let subjects = rows.into_iter().map(|StoredRow { id, vertex, vector }| {
-            let query =
-                ScanQuery { vector, k, within: f32::INFINITY, filter: None, except: Some(id) };
-            self.bounded(Subject { query, hidden: Some(vertex), ks: ks.clone(), live: None })
+        let draw = move || {
+            view.collections
+                .get(&id)
+                .map(|it| (rows::draw(it, rows), rows::draw_blends(it, blends)))
+        };
+        let (rows, blends) = spawn_blocking(draw).await.ok().flatten().unwrap_or_default();
+        let rows = rows.into_iter().map(|row| (row.vector, Some((row.id, row.vertex))));
+        let blends = blends.into_iter().map(|vector| (vector, None));
+        let subjects = rows.enumerate().chain(blends.enumerate()).map(|(nth, (vector, row))| {
+            let kinds = of(row.is_none()).filter(|it| nth < it.1).map(|it| (it.0, it.0.k()));
+            let (kinds, (except, hidden)) = (Vec::from_iter(kinds), row.unzip());
+            let k = kinds.iter().map(|it| it.1).fold(1, usize::max);
+            let query = ScanQuery { vector, k, within: f32::INFINITY, filter: None, except };
+            self.bounded(Subject { query, hidden, kinds, live: None })
         });
         let subjects = stream::iter(Vec::from_iter(subjects)).buffer_unordered(AT_ONCE);
         subjects.collect::<Vec<_>>().await.into_iter().flatten().collect()
@@ -253,8 +269,8 @@ impl<'a> Batch<'a> {
         is_whole: bool,
     ) -> (Option<f32>, Vec<Trial>) {
         let mut trials = Vec::new();
-        for &k in subject.ks.iter().filter(|_| is_whole) {
-            trials.extend(self.replay(&subject, k, &nearest[..k.min(nearest.len())]).await);
+        for &(kind, k) in subject.kinds.iter().filter(|_| is_whole) {
+            trials.extend(self.replay(&subject, (kind, k), &nearest[..k.min(nearest.len())]).await);
         }
         let is_known = is_whole || !nearest.is_empty();
         let Some(live) = subject.live.as_ref().filter(|_| is_known) else { return (None, trials) };
@@ -269,8 +285,12 @@ impl<'a> Batch<'a> {
     }
 
     /// Searches at one rung after another, until one misses nothing.
-    async fn replay(&self, subject: &Subject, k: usize, nearest: &[Neighbour]) -> Option<Trial> {
-        let kind = SearchKind::of(k, subject.query.filter.is_some());
+    async fn replay(
+        &self,
+        subject: &Subject,
+        (kind, k): (SearchKind, usize),
+        nearest: &[Neighbour],
+    ) -> Option<Trial> {
         let target = self.handle.view().collections.get(&self.collection)?.target_recall;
         let mut replay = Replay::new(kind, distances(nearest), target);
         while let Some(rung) = replay.next_rung() {
@@ -338,8 +358,9 @@ impl Subject {
             (&other.query.vector, other.query.k, &other.query.filter)
                 == (&query.vector, query.k, &query.filter)
         };
-        let ks = if others.iter().any(is_same) { Vec::new() } else { vec![query.k] };
-        let mut subject = Self { query, hidden: None, ks, live: None };
+        let kind = (SearchKind::of(query.k, query.filter.is_some()), query.k);
+        let kinds = if others.iter().any(is_same) { Vec::new() } else { vec![kind] };
+        let mut subject = Self { query, hidden: None, kinds, live: None };
         subject.bound_by(&search.hits);
         Self { live: Some(search), ..subject }
     }

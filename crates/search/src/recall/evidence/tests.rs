@@ -110,3 +110,14 @@ fn a_lower_target_earns_no_rung_by_trials_that_were_made_under_a_higher_one() {
     };
     assert_eq!([0.95, 0.8].map(&mut rung_for), [2, 2]);
 }
+
+#[test]
+fn searches_that_resemble_the_blends_take_their_rung_until_such_searches_are_common() {
+    let blend = Trial { kind: TEN.blended(), ..trial(unlike(4), 0.1, 9) };
+    let rungs = |alike| {
+        let easy = [(alike, trial(unlike(4), 0.0, 0)), (4000, trial(COMMON, 0.0, 0))];
+        let evidence = after(&[easy[0], easy[1], (150, blend)]);
+        [COMMON, unlike(1), unlike(4)].map(|signs| rung(&evidence, signs).index())
+    };
+    assert_eq!([300, 20_000].map(rungs), [[0, 0, 9], [0, 0, 0]]);
+}

@@ -44,3 +44,9 @@ A copy draws a new branch when it is revived, or when it is admitted while anoth
 | The branch in the marker, by path | A revived disk that moves again cannot say which branch it is. |
 
 **What is left.** A copy that runs while its original is stopped has the bytes of a disk that moved, and the original then has those of a snapshot. So the original waits for `trellis revive`, which loses nothing of its own.
+
+## A keeper that dies
+
+**Problem.** A keeper that was killed, as by the kernel for want of memory, stayed dead, and nothing said so. The marker then fell behind for good. On real volumes, a rollback after that gave 104's and 118's lost writes again.
+
+**Chosen.** The thread that talks to the keeper checks it every 100 ms, logs its end, and starts another, at most once a second. Each new keeper is sent the present positions at once, and not only the next change.

@@ -140,8 +140,8 @@ impl Config {
         }
         let mut keeper = Command::new("/proc/self/exe");
         keeper.arg0("trellis").args(["keep-marker", "--"]).arg(data_dir).args(&self.marker_dir);
-        Marker::kept_by(&mut keeper).unwrap_or_else(|error| {
-            tracing::warn!("there is no marker, since its process cannot start: {error}");
+        Marker::kept_by(keeper).unwrap_or_else(|error| {
+            tracing::warn!("there is no marker, since its thread cannot start: {error}");
             Arc::default()
         })
     }

@@ -14,11 +14,11 @@ mod keeper;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +28,10 @@ pub use self::keeper::keep_marker;
 const KEYS: usize = 16;
 /// A start goes on without a marker that takes longer than this to read.
 const READ_WITHIN: Duration = Duration::from_secs(1);
+/// How often a keeper with nothing to save is checked, so that a new one is ready before it is needed.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A keeper that keeps failing is started no more often than this.
+const STARTS_APART: Duration = Duration::from_secs(1);
 
 /// Keys with their positions, the newest first.
 type Positions = Vec<[u64; 2]>;
@@ -61,20 +65,24 @@ pub struct Marker {
 
 impl Marker {
     /// Starts a command that runs [`keep_marker`] on its standard streams, and waits a moment for what it reads.
-    pub fn kept_by(keeper: &mut Command) -> io::Result<Arc<Self>> {
-        let keeper = keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut keeper = keeper.spawn()?;
-        let remarks = keeper.stderr.take().into_iter().flat_map(|it| BufReader::new(it).lines());
-        let thread = || thread::Builder::new().name("marker".into());
-        thread()
-            .spawn(|| remarks.map_while(Result::ok).for_each(|text| tracing::info!("{text}")))?;
-
+    /// The command is started again whenever it ends or fails to start, for as long as the marker lives.
+    pub fn kept_by(mut keeper: Command) -> io::Result<Arc<Self>> {
+        keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let (wake_sender, woken) = mpsc::sync_channel(1);
         let marker = Arc::new(Self { wake_sender: Some(wake_sender), ..Self::default() });
         let (own, (is_reading, read)) = (Arc::downgrade(&marker), mpsc::channel());
-        thread().spawn(move || {
-            talk(&mut keeper, &own, is_reading, &woken);
-            _ = keeper.wait();
+        marker_thread().spawn(move || {
+            let mut is_reading = Some(is_reading);
+            loop {
+                let started_at = Instant::now();
+                let end = run_keeper(&mut keeper, &own, is_reading.take(), &woken);
+                if own.strong_count() == 0 {
+                    return;
+                }
+                let reason = end.map_or_else(|error| error.to_string(), |exit| exit.to_string());
+                tracing::warn!("the marker's process is gone, and will be started again: {reason}");
+                thread::sleep(STARTS_APART.saturating_sub(started_at.elapsed()));
+            }
         })?;
         if read.recv_timeout(READ_WITHIN) == Err(RecvTimeoutError::Timeout) {
             tracing::warn!(
@@ -124,11 +132,31 @@ impl Known {
     }
 }
 
-/// Takes in the saved positions, and then sends every change, until the keeper or the marker is gone.
+fn marker_thread() -> thread::Builder {
+    thread::Builder::new().name("marker".into())
+}
+
+/// Runs one keeper to its end, and logs its remarks.
+fn run_keeper(
+    command: &mut Command,
+    marker: &Weak<Marker>,
+    is_reading: Option<Sender<()>>,
+    woken: &Receiver<()>,
+) -> io::Result<ExitStatus> {
+    let mut keeper = command.spawn()?;
+    let remarks = keeper.stderr.take().into_iter().flat_map(|it| BufReader::new(it).lines());
+    let log = || remarks.map_while(Result::ok).for_each(|text| tracing::info!("{text}"));
+    if marker_thread().spawn(log).is_ok() {
+        talk(&mut keeper, marker, is_reading, woken);
+    }
+    keeper.wait()
+}
+
+/// Takes in the saved positions, and then sends the present ones and every change, until the keeper or the marker is gone.
 fn talk(
     keeper: &mut Child,
     marker: &Weak<Marker>,
-    is_reading: Sender<()>,
+    is_reading: Option<Sender<()>>,
     woken: &Receiver<()>,
 ) -> Option<()> {
     let (mut output, mut files) = (BufReader::new(keeper.stdout.take()?), [0; 4]);
@@ -140,10 +168,16 @@ fn talk(
     }
     drop(is_reading);
     let mut input = keeper.stdin.take()?;
-    woken.iter().try_for_each(|()| {
-        let bytes = encode(&marker.upgrade()?.known.lock().unwrap().own);
-        input.write_all(&bytes).ok()
-    })
+    let mut sent = Positions::new();
+    while keeper.try_wait().ok()?.is_none() {
+        let own = marker.upgrade()?.known.lock().unwrap().own.clone();
+        if own != sent {
+            input.write_all(&encode(&own)).ok()?;
+            sent = own;
+        }
+        _ = woken.recv_timeout(CHECK_EVERY);
+    }
+    Some(())
 }
 
 fn encode(positions: &Positions) -> Encoded {
@@ -176,9 +210,25 @@ mod tests {
     #[test]
     fn a_keeper_that_fails_or_never_answers_stops_nothing() {
         for program in ["false", "cat"] {
-            let marker = Marker::kept_by(&mut Command::new(program)).unwrap();
+            let marker = Marker::kept_by(Command::new(program)).unwrap();
             (0..100_000).for_each(|position| marker.raise(7, position));
             assert_eq!(marker.position(7), 99_999);
+        }
+    }
+
+    #[test]
+    fn a_keeper_that_died_is_replaced_and_gets_the_position_that_it_missed() {
+        let folder = tempfile::tempdir().unwrap();
+        let script = r"printf '\0\0\0\0'; mkdir first && kill -9 $$; cat > saved";
+        let mut keeper = Command::new("sh");
+        keeper.args(["-c", script]).current_dir(&folder);
+        let marker = Marker::kept_by(keeper).unwrap();
+        marker.raise(7, 100);
+        let (saved, expected) = (folder.path().join("saved"), encode(&vec![[7, 100]]));
+        let give_up_at = Instant::now() + Duration::from_secs(60);
+        while !std::fs::read(&saved).is_ok_and(|bytes| bytes == expected) {
+            assert!(Instant::now() < give_up_at, "no second keeper got the position");
+            thread::sleep(CHECK_EVERY);
         }
     }
 

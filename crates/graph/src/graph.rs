@@ -235,6 +235,11 @@ impl Graph {
         }
     }
 
+    /// Undoes a packing. The slab's bytes stay as they are, so each replica may decide for itself.
+    pub fn unpack(&mut self, id: SlabId) {
+        self.slab_mut(id).unpack();
+    }
+
     /// Gives a slab other anchors. `live` gives each live vertex's code for them, by its index.
     pub fn reanchor(
         &mut self,

@@ -60,6 +60,8 @@ pub(crate) struct WriteContext {
     /// The memory that the results of their linking searches may take, and again the vectors that
     /// they have read to reassign.
     pub work_bytes: usize,
+    /// How far the replicas may still grow.
+    pub spare_bytes: u64,
     pub column_room: ColumnRoom,
     /// Whether upserts and reassignments must wait for this server's checkpoints.
     pub is_behind_with_saving: bool,
@@ -100,6 +102,7 @@ impl WriteContext {
             outbox_windows: ServerWindows::default(),
             linking_backlog: 0,
             work_bytes: usize::MAX,
+            spare_bytes: u64::MAX,
             column_room: ColumnRoom::default(),
             is_behind_with_saving: false,
             unsavable: Vec::new(),

@@ -50,6 +50,7 @@ mod rescue;
 mod salvage;
 mod state;
 mod topology;
+mod unpacker;
 mod upkeep;
 mod window;
 

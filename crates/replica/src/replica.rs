@@ -23,6 +23,7 @@ use crate::memory_gauge::MemoryGauge;
 use crate::message::{ItemResponse, ItemTicket};
 use crate::salvage::Salvage;
 use crate::state::{PartitionState, StateEvent};
+use crate::unpacker::Unpacker;
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
 
 /// The most disk reads for gets that may be under way. Further fetches are turned away, and their
@@ -37,6 +38,7 @@ pub(crate) struct Replica {
     pub saver: Saver,
     pub salvage: Option<Salvage>,
     memory_gauge: MemoryGauge,
+    unpacker: Unpacker,
     pub long_vectors: LongVectorTracker,
     /// The writes that this replica has proposed and not seen applied, each with its log index.
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
@@ -99,6 +101,7 @@ impl Replica {
             saver,
             salvage: None,
             memory_gauge: MemoryGauge::default(),
+            unpacker: Unpacker::default(),
             in_doubt: BTreeMap::new(),
             last_removal: None,
             fetches: 0,
@@ -221,6 +224,7 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.memory_gauge.poll(cx, &self.state);
+        self.unpacker.poll(cx, &self.state);
         self.follow_fields(cx);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.poll(cx, &self.state);

@@ -292,7 +292,7 @@ impl Slab {
         prefetch(&self.radii[self.position(index)]);
     }
 
-    /// The estimated scores of these slots, whatever their states. An erased slot's is infinite.
+    /// The estimated scores of these slots, whatever their states. A free slot's is infinite.
     pub fn scan(&self, scoring: Scoring, point: &[f32], slots: Range<usize>) -> Vec<f32> {
         let row_bytes = self.row_bytes();
         let rows = &*self.rows_of(slots.clone());
@@ -304,9 +304,9 @@ impl Slab {
         } else {
             Scorer::new(scoring, point, self.main_anchor()).scan(rows, row_bytes, &mut scores);
         }
-        if self.is_packed {
-            let blanks = slots.zip(&mut scores).filter(|&(index, _)| self.is_blank(index));
-            blanks.for_each(|(_, score)| *score = f32::INFINITY);
+        let free = self.free.iter().map(|&index| usize::from(index));
+        for index in free.filter(|index| slots.contains(index)) {
+            scores[index - slots.start] = f32::INFINITY;
         }
         scores
     }

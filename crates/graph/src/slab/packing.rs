@@ -16,6 +16,8 @@ use crate::radius::Radius;
 
 /// The position of the row and the list that blank slots share.
 const BLANK: u16 = 0;
+/// Packing is worth it while one slot in so many is blank.
+const SLOTS_PER_BLANK: usize = 8;
 
 impl Slab {
     /// How many free slots still take memory.
@@ -26,6 +28,17 @@ impl Slab {
     /// Erases the free slots, and gives back their memory.
     pub(crate) fn pack(&mut self) {
         self.repack(|slab, index| slab.state(index) == SlotState::Free);
+    }
+
+    /// Whether it is packed for so few slots that the memory is not worth the time. Finding a row in a packed
+    /// slab is one more cache miss, which nothing can prefetch.
+    pub fn is_needlessly_packed(&self) -> bool {
+        self.is_packed && SLOTS_PER_BLANK * self.blank_slots() < self.slots()
+    }
+
+    /// Gives each blank slot a row of its own.
+    pub(crate) fn unpack(&mut self) {
+        self.repack(|_, _| false);
     }
 
     /// Turns a slot's code in a fixed direction from its anchor. It keeps its length, since zeros would
@@ -66,7 +79,7 @@ impl Slab {
             self.positions[index] = self.stored as u16;
             self.store(self.stored + 1);
             if self.blank_slots() == 0 {
-                self.repack(|_, _| false);
+                self.unpack();
             }
         }
         self.position(index)

@@ -42,8 +42,6 @@ pub struct Partitions {
     gateway: Gateway,
     linker: Linker,
     checks: Vec<Check>,
-    /// How far the replicas may still grow.
-    spare_bytes: u64,
     /// How much may be unsaved before the disk lacks the room to save it.
     savable_bytes: u64,
     saving_until: Moment,
@@ -64,7 +62,6 @@ impl Partitions {
             gateway: Gateway::default(),
             linker: Linker::default(),
             checks: Vec::new(),
-            spare_bytes: u64::MAX,
             savable_bytes: u64::MAX,
             saving_until: Moment::ZERO,
         }
@@ -97,12 +94,12 @@ impl Partitions {
 
     /// Says how far the replicas are from filling the server's memory.
     pub fn set_spare_memory(&mut self, bytes: u64) {
-        self.spare_bytes = bytes;
+        self.cx.spare_bytes = bytes;
     }
 
     /// How much memory a piece of background work may take: its usual share, or half of what is spare.
     pub fn affordable_work_bytes(&self) -> u64 {
-        (self.spare_bytes / 2).max(self.cx.work_bytes as u64)
+        (self.cx.spare_bytes / 2).max(self.cx.work_bytes as u64)
     }
 
     /// Says how many bytes of unsaved entries the disk has room to checkpoint.
@@ -494,7 +491,8 @@ impl Partitions {
         if self.replicas.values().any(|replica| !replica.saver.is_idle()) {
             self.saving_until = self.cx.now + SAVING_GAP;
         }
-        let most_bytes = (self.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
+        let most_bytes =
+            (self.cx.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
         let savable = self.replicas.keys().filter(|id| !self.cx.unsavable.contains(id));
         let unsaved = savable.map(|&id| self.unsaved_entry_bytes_of(id));
         self.cx.is_behind_with_saving = self.cx.now < self.saving_until

@@ -1,8 +1,10 @@
 //! What rounds of reclaiming send, and how they are paced.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_replica::Write;
+use trellis_store::SharedIndex;
 use trellis_types::PartitionId;
 
 use crate::cluster::Cluster;
@@ -52,6 +54,34 @@ fn a_slow_linking_search_adds_no_edge_from_a_partition_that_had_nothing_to_sweep
     assert_eq!(tombstones(&cluster), 0);
     assert_no_edge_dangles(&cluster);
     assert_sound(&mut cluster, 2);
+}
+
+#[test]
+fn a_slab_that_is_packed_for_a_few_free_slots_is_unpacked_once_memory_has_room() {
+    let mut cluster = Cluster::new(5);
+    in_partition(&mut cluster, 0..400, 1);
+    save(&mut cluster, deletes(0..4));
+    assert_sound(&mut cluster, 396);
+    let packed = |cluster: &Cluster| {
+        let count = |index: &Arc<SharedIndex>| {
+            index.read().graph.all_slabs().filter(|slab| slab.is_needlessly_packed()).count()
+        };
+        cluster.searchable(PartitionId(1)).map(count).sum::<usize>()
+    };
+    for index in cluster.searchable(PartitionId(1)) {
+        let graph = &mut index.write().graph;
+        let slabs = Vec::from_iter(graph.all_slabs().map(|slab| slab.id()));
+        slabs.into_iter().for_each(|slab| graph.pack(slab));
+    }
+    let at_first = packed(&cluster);
+    assert!(at_first > 0);
+    for (spare_bytes, expected) in [(0, at_first), (u64::MAX, 0)] {
+        cluster.servers.values_mut().for_each(|it| it.partitions.set_spare_memory(spare_bytes));
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(packed(&cluster), expected);
+    }
+    in_partition(&mut cluster, 0..4, 1);
+    assert_sound(&mut cluster, 400);
 }
 
 #[test]

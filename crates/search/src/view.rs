@@ -55,15 +55,9 @@ pub struct CollectionView {
 
 impl CollectionView {
     /// The rung that a search for `k` results needs, given its signs.
-    pub(crate) fn earned_rung(
-        &self,
-        k: usize,
-        is_filtered: bool,
-        signs: &Signs,
-        is_saturated: bool,
-    ) -> Rung {
+    pub(crate) fn earned_rung(&self, k: usize, is_filtered: bool, signs: &Signs) -> Rung {
         let kind = SearchKind::of(k, is_filtered);
-        self.evidence.with(|evidence| evidence.rung(kind, signs, self.target_recall, is_saturated))
+        self.evidence.with(|evidence| evidence.rung(kind, signs, self.target_recall))
     }
 
     /// Whether `long` has all that a search must know of a partition's longest vectors.

@@ -9,7 +9,6 @@ use trellis_types::{Moment, ServerId};
 use super::Engine;
 use crate::baton::Baton;
 use crate::handoff::route::divert;
-use crate::ladder::climb::Headroom;
 use crate::request::EngineRequest;
 use crate::rerank::Reranking;
 use crate::schedule::coordinator::MIN_HEDGE_DELAY;
@@ -45,8 +44,8 @@ const MOST_RIVALS: usize = 8;
 /// searches do only because it is idle counts too, so that work never takes more.
 const IDLE_SHARE: f32 = 0.2;
 const BUSY_SPAN: Duration = Duration::from_millis(100);
-/// A server is saturated from this load on. It includes the time that messages take.
-const SATURATED_LOAD: f32 = 0.6;
+/// And only while its server's load is under this. That includes messages, which are most of what a hand-off costs.
+const IDLE_LOAD: f32 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Load {
@@ -245,15 +244,10 @@ impl Engine {
         divert(baton, &collection.layout, load_score, self.me.server)
     }
 
-    fn headroom(&self, view: &View, now: Moment) -> Headroom {
-        let busy_share = self.load.busy.get(now) / (1 + self.workers) as f32;
-        if view.loads.get(&self.me.server).is_some_and(|&load| load >= SATURATED_LOAD) {
-            Headroom::Saturated
-        } else if busy_share < IDLE_SHARE && self.backlog() == 0 {
-            Headroom::Idle
-        } else {
-            Headroom::Busy
-        }
+    fn is_idle(&self, view: &View, now: Moment) -> bool {
+        self.load.busy.get(now) < IDLE_SHARE * (1 + self.workers) as f32
+            && self.backlog() == 0
+            && view.loads.get(&self.me.server).is_none_or(|&load| load < IDLE_LOAD)
     }
 
     /// What the next slice of a walk that must end by `deadline` may do. It is the last unless there
@@ -272,8 +266,7 @@ impl Engine {
         let rivals =
             walks.take_while(|(place, other)| other.deadline() <= deadline + turn * *place);
         let is_last = baton.must_end_walk(deadline - now, turn * (2 + rivals.count() as u32));
-        let (shortlist_room, headroom) =
-            (self.scheduler.shortlist_room(), self.headroom(view, now));
-        Allowance { is_last, shortlist_room, headroom }
+        let (shortlist_room, is_idle) = (self.scheduler.shortlist_room(), self.is_idle(view, now));
+        Allowance { is_last, shortlist_room, is_idle }
     }
 }

@@ -22,14 +22,6 @@ const SURPRISES: f32 = 3.0;
 /// A search with less time does not go above it.
 const SPARE_TIME: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(4));
 
-/// How much of a search thread's time is free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Headroom {
-    Idle,
-    Busy,
-    Saturated,
-}
-
 /// What a search's own evidence says of its walk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Doubt {

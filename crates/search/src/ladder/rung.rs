@@ -45,7 +45,7 @@ pub(crate) const WIDEST_SLACK: f32 = 1.4;
 const LADDER: [Settings; Rung::COUNT] = [
     rung(0.6, 1.0, 1.0, 1.0, Scan::Near(0)),
     rung(0.8, 1.5, 1.0, 1.0, Scan::Near(0)),
-    rung(0.9, 2.0, 0.85, 1.0, Scan::Near(0)),
+    rung(1.0, 1.5, 1.0, 1.0, Scan::Near(0)),
     rung(1.0, 3.0, 0.7, 1.0, Scan::Near(1)),
     rung(1.2, 8.0, 0.4, 1.1, Scan::Near(4)),
     rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Near(16)),

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
-const CPU_SHARE: f64 = 0.03;
-
 /// A server's debt for trials, whoever began them. Each server that begins a batch waits, before its
 /// next, until every server has paid for it. So they take turns, and together keep to every budget.
 #[derive(Default)]
@@ -14,15 +12,15 @@ pub struct TrialBudget {
 }
 
 impl TrialBudget {
-    /// Charges CPU time to a server with so many search threads, and returns when it will have paid.
+    /// Charges CPU time to a server that can spare so many `cores`, and returns when it will have paid.
     /// The charge takes at least `spacing` to pay, since cheap trials need not be ever more frequent.
     pub fn charge(
         &mut self,
         (cost, spacing): (Duration, Duration),
-        threads: usize,
+        cores: f64,
         now: Moment,
     ) -> Moment {
-        let pause = cost.div_f64(CPU_SHARE * threads as f64).max(spacing);
+        let pause = cost.div_f64(cores).max(spacing);
         self.paid_at = self.paid_at.max(now) + pause;
         self.paid_at
     }
@@ -39,7 +37,8 @@ mod tests {
             let mut turns = vec![(Moment::ZERO, 0u32); servers];
             for _ in 0..4000 {
                 let (due, count) = turns.iter_mut().min().unwrap();
-                (*due, *count) = (budget.charge((cost, Duration::ZERO), 4, *due), *count + 1);
+                (*due, *count) =
+                    (budget.charge((cost, Duration::ZERO), 0.03 * 4.0, *due), *count + 1);
             }
             let share = (cost * 4000).div_duration_f64(budget.paid_at - Moment::ZERO) / 4.0;
             assert!((share - 0.03).abs() < 1e-6, "{share}");

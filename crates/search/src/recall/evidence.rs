@@ -1,9 +1,13 @@
 //! What a collection's trials have shown, and the rung that a search has earned by that.
 //!
 //! Each of a search's [`Signs`] falls in one *bin*. A bin counts its trials, and their misses at each
-//! rung. It earns the lowest rung at which its mean miss is well within what the target allows, and
-//! at which a confidence bound is within that too. A search takes the highest rung of its bins. So a
-//! rare kind of query is served by its own trials, as long as any one sign tells it from the rest.
+//! rung. It earns the lowest rung at which a confidence bound on its mean miss is within what the target
+//! allows. A search takes the highest rung of its bins. So a rare kind of query is served by its own
+//! trials, as long as any one sign tells it from the rest.
+//!
+//! A kind that no sign tells apart shows in how unevenly the misses are spread. If a few queries have
+//! most of them, more like those may come. So no search goes below the *floor*, which is the lowest rung
+//! at which all trials miss little and about alike.
 //!
 //! [Blends](super::blends) are counted apart, so that no easier query dilutes them. A search whose signs are far
 //! likelier among those than among its own kind takes their rung too.
@@ -25,17 +29,26 @@ const TRIALS_PER_FADE: f32 = 8000.0;
 const TURNOVER_PER_FADE: f32 = 0.25;
 /// A bin is dropped once it has faded to this many trials.
 const FORGOTTEN: f32 = 0.05;
-/// The chance that a bin earns a rung at which it truly misses more than is allowed.
-const DOUBT: f32 = 0.01;
-/// A bin's mean miss may be this share of what is allowed. The rest is left for the hard kinds of
-/// query that hide in it among easier ones. Saturated servers cannot afford to leave so much.
-const AIM: f32 = 0.25;
-const SATURATED_AIM: f32 = 0.5;
+/// A bin's bound is so many standard errors over its mean. It allows for one more trial, which misses this share.
+const SIGMAS: f32 = 2.0;
+const UNSEEN_MISS: f32 = 0.5;
+/// A bin's mean miss may be this share of what is allowed. The rest is left for harder kinds that hide in it.
+const PROVEN_AIM: f32 = 0.7;
+/// The same where the bound proves nothing, and for all bins together.
+const AIM: f32 = 0.5;
+/// At the floor, the root mean square of queries' chances to miss a result is at most this share of what
+/// is allowed. A kind that makes up a share s of the trials then misses at most that over the root of s.
+const SPREAD_AIM: f32 = 0.64;
 /// Blends are a mixture too, of which only the faintest are hard.
 const BLENDS_AIM: f32 = 0.1;
 /// No target allows fewer misses than this, since no number of trials could prove it.
 const LEAST_ALLOWED: f32 = 1e-3;
-/// A search with so many bins that are too rare to prove anything is unlike all that have been tried.
+/// A bin counts as telling, as rare, or as common by how many whole misses the target allows its trials.
+/// Only a common one earns a rung that scans nothing.
+const TELLING: f32 = 1.0;
+const RARE: f32 = 1.5;
+const COMMON: f32 = 4.5;
+/// A search with so many rare bins is unlike all that have been tried.
 const STRANGE_BINS: usize = 2;
 /// Stored rows are tried until each usual kind counts one trial for so many of them, within these
 /// bounds. Fewer would prove little, and so small a collection is nearly as cheap to scan as to walk.
@@ -49,7 +62,7 @@ const COSTLY_KIND_DIVISOR: u64 = 4;
 const BLENDS_WANTED: u64 = 128;
 const BLENDS_FADE: f32 = 30.0;
 /// A search resembles the blends if its signs are this many times as likely among them.
-const RESEMBLANCE: f32 = 30.0;
+const RESEMBLANCE: f32 = 100.0;
 
 /// Searches whose trials are counted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +132,7 @@ pub struct Evidence {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Table {
-    trials: f32,
+    whole: Counts,
     /// By the sign's number and its bin.
     bins: BTreeMap<(u8, u8), Counts>,
 }
@@ -127,7 +140,9 @@ struct Table {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Counts {
     trials: f32,
+    /// The sums of their misses at each rung, and of the squares of those.
     misses: [f32; Rung::COUNT],
+    squares: [f32; Rung::COUNT],
 }
 
 impl Evidence {
@@ -141,24 +156,38 @@ impl Evidence {
     }
 
     /// The lowest rung that a search with these signs may take. The walk's trigger may raise it.
-    pub fn rung(&self, kind: SearchKind, signs: &Signs, target: f32, is_saturated: bool) -> Rung {
-        let allowed = allowed_misses(target);
-        let aim = allowed * if is_saturated { SATURATED_AIM } else { AIM };
-        let table = self.tables.get(&kind);
-        let counts = |bin| table.and_then(|table| table.bins.get(&bin)).copied();
-        let bins = || bins_of(signs).map(|bin| counts(bin).unwrap_or_default());
+    pub fn rung(&self, kind: SearchKind, signs: &Signs, target: f32) -> Rung {
+        let (allowed, table) = (allowed_misses(target), self.table(kind));
+        let bins = std::array::from_fn::<_, { Signs::COUNT }, _>(|sign| table.bin(sign, signs));
         // No sign describes a filter, so one filter's trials prove nothing of another.
         if kind.is_filtered || self.is_inherited {
-            let unrefuted = bins().map(|bin| bin.lowest_unrefuted(Rung::USUAL, allowed, aim));
-            return unrefuted.fold(Rung::USUAL, Rung::max);
+            let unrefuted = bins.map(|bin| bin.lowest_unrefuted(Rung::USUAL, allowed, AIM));
+            return unrefuted.into_iter().fold(Rung::USUAL, Rung::max);
         }
-        let rare = bins().filter(|bin| !bin.proves(0.0, allowed)).count();
-        let least = if rare >= STRANGE_BINS { Rung::FALLBACK } else { Rung::LEAN };
-        let blends = self.tables.get(&kind.blended()).filter(|it| it.is_likelier(signs, table));
-        let for_blends =
-            |it: &Table| it.whole().lowest_unrefuted(least, allowed, allowed * BLENDS_AIM);
-        let least = blends.map_or(least, for_blends);
-        bins().map(|bin| bin.earned(allowed, aim)).fold(least, Rung::max)
+        let rare = bins.iter().filter(|bin| bin.trials * allowed < RARE).count();
+        let mut rung =
+            if rare >= STRANGE_BINS { Rung::FALLBACK } else { self.floor(kind, allowed) };
+        let blends = self.table(kind.blended());
+        if blends.is_likelier(signs, table) {
+            rung = blends.whole.lowest_unrefuted(rung, allowed, BLENDS_AIM);
+        }
+        bins.into_iter().map(|bin| bin.earned(allowed)).fold(rung, Rung::max)
+    }
+
+    /// The lowest rung at which a kind's trials miss little and about alike, or else the usual one.
+    fn floor(&self, kind: SearchKind, allowed: f32) -> Rung {
+        // One result cannot show whether a query's misses come together.
+        let several = SearchKind { k: kind.k.max(10), ..kind };
+        let is_even = |&rung: &Rung| {
+            self.table(kind).whole.mean_miss(rung) <= AIM * allowed
+                && self.table(several).whole.spread(rung, several.k) <= SPREAD_AIM * allowed
+        };
+        Rung::all().take_while(|&rung| rung < Rung::USUAL).find(is_even).unwrap_or(Rung::USUAL)
+    }
+
+    fn table(&self, kind: SearchKind) -> &Table {
+        static EMPTY: Table = Table { whole: Counts::NONE, bins: BTreeMap::new() };
+        self.tables.get(&kind).unwrap_or(&EMPTY)
     }
 
     pub fn add(&mut self, trials: &[Trial]) {
@@ -167,13 +196,11 @@ impl Evidence {
         for (kind, trials) in by_kind {
             let table = self.tables.entry(kind).or_default();
             table.fade(kind.fading() * trials.len() as f32 / TRIALS_PER_FADE);
-            table.trials += trials.len() as f32;
-            for (trial, bin) in
-                trials.iter().flat_map(|it| bins_of(&it.signs).map(move |b| (it, b)))
-            {
-                let counts = table.bins.entry(bin).or_default();
-                counts.trials += 1.0;
-                counts.misses.iter_mut().zip(trial.misses).for_each(|(sum, more)| *sum += more);
+            for trial in trials {
+                table.whole.add(trial);
+                for bin in (0..).zip(trial.signs.bins) {
+                    table.bins.entry(bin).or_default().add(trial);
+                }
             }
         }
         self.trials_added = self.trials_added.saturating_add(trials.len() as u64);
@@ -189,15 +216,25 @@ impl Evidence {
     /// Notes a new target. A lower one makes every rung laxer, so it is taken to miss as much more as is allowed.
     pub fn retarget(&mut self, target: f32) {
         let factor = (allowed_misses(target) / allowed_misses(self.target)).max(1.0);
-        for counts in self.tables.values_mut().flat_map(|table| table.bins.values_mut()) {
-            counts.misses = counts.misses.map(|misses| counts.trials.min(misses * factor));
+        for Table { whole, bins } in self.tables.values_mut() {
+            for counts in bins.values_mut().chain([whole]) {
+                counts.misses = counts.misses.map(|sum| counts.trials.min(sum * factor));
+                counts.squares = counts.squares.map(|sum| counts.trials.min(sum * factor * factor));
+            }
         }
         self.target = target;
     }
 
     /// How many trials still count, of all kinds.
     pub fn trials(&self) -> f32 {
-        self.tables.values().fold(0.0, |sum, table| sum + table.trials)
+        self.tables.values().fold(0.0, |sum, table| sum + table.whole.trials)
+    }
+
+    /// Whether so few trials count that searches pay much for it.
+    pub fn is_thin(&self) -> bool {
+        let kind = SearchKind::USUAL[0];
+        self.trials_lacking(kind, self.rows)
+            > Self::default().trials_lacking(kind, self.rows) * 3 / 4
     }
 
     /// How many more of a collection's rows should be tried for a kind.
@@ -206,7 +243,7 @@ impl Evidence {
         let wanted = if wanted < FEWEST_WANTED { 0 } else { wanted };
         let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted };
         let wanted = if kind.is_blend { wanted.min(BLENDS_WANTED) } else { wanted } as f32;
-        let counted = self.tables.get(&kind).map_or(0.0, |table| table.trials).min(wanted);
+        let counted = self.table(kind).whole.trials.min(wanted);
         // Each trial fades those before it.
         let most = TRIALS_PER_FADE / kind.fading();
         let room = |trials: f32| most - trials;
@@ -218,55 +255,61 @@ pub(super) fn allowed_misses(target: f32) -> f32 {
     (1.0 - target).max(LEAST_ALLOWED)
 }
 
-fn bins_of(signs: &Signs) -> impl Iterator<Item = (u8, u8)> + use<> {
-    (0..).zip(signs.bins)
-}
-
 impl Table {
-    /// All of its trials, as one bin.
-    fn whole(&self) -> Counts {
-        let mut whole = Counts { trials: self.trials, ..Counts::default() };
-        for counts in self.bins.range(..(1, 0)).map(|(_, counts)| counts) {
-            whole.misses.iter_mut().zip(counts.misses).for_each(|(sum, more)| *sum += more);
-        }
-        whole
+    fn bin(&self, sign: usize, signs: &Signs) -> &Counts {
+        self.bins.get(&(sign as u8, signs.bins[sign])).unwrap_or(&Counts::NONE)
     }
 
     /// Whether these signs are far likelier here than in the `other` table, if each is taken by itself.
-    fn is_likelier(&self, signs: &Signs, other: Option<&Self>) -> bool {
-        let share =
-            |table: &Self, bin| table.bins.get(&bin).map_or(0.0, |it| it.trials / table.trials);
+    fn is_likelier(&self, signs: &Signs, other: &Self) -> bool {
         // A bin that neither table has says nothing.
-        let unseen = 1.0 / self.trials.max(other.map_or(0.0, |other| other.trials));
-        let odds =
-            |bin| (share(self, bin) + unseen) / (other.map_or(0.0, |it| share(it, bin)) + unseen);
-        bins_of(signs).map(odds).product::<f32>() > RESEMBLANCE
+        let unseen = 1.0 / self.whole.trials.max(other.whole.trials);
+        let share = |table: &Self, sign| {
+            table.bin(sign, signs).trials / table.whole.trials.max(1.0) + unseen
+        };
+        let odds = (0..Signs::COUNT).map(|sign| share(self, sign) / share(other, sign));
+        odds.product::<f32>() > RESEMBLANCE
     }
 
     fn fade(&mut self, folds: f32) {
         let factor = (-folds).exp();
-        self.trials *= factor;
-        self.bins.retain(|_, counts| {
-            counts.trials *= factor;
-            counts.misses.iter_mut().for_each(|misses| *misses *= factor);
-            counts.trials > FORGOTTEN
-        });
+        self.whole.fade(factor);
+        self.bins.values_mut().for_each(|counts| counts.fade(factor));
+        self.bins.retain(|_, counts| counts.trials > FORGOTTEN);
     }
 }
 
 impl Counts {
-    fn earned(&self, allowed: f32, aim: f32) -> Rung {
-        let is_proven = |&rung: &Rung| {
-            self.mean_miss(rung) <= aim && self.proves(self.mean_miss(rung), allowed)
-        };
-        let unproven = if self.is_telling(allowed) { Rung::USUAL } else { Rung::STRICT };
-        let proven = Rung::all().take_while(|&rung| rung < unproven).find(is_proven);
-        proven.unwrap_or_else(|| self.lowest_unrefuted(unproven, allowed, aim))
+    const NONE: Self =
+        Self { trials: 0.0, misses: [0.0; Rung::COUNT], squares: [0.0; Rung::COUNT] };
+
+    fn add(&mut self, trial: &Trial) {
+        self.trials += 1.0;
+        for (at, miss) in trial.misses.into_iter().enumerate() {
+            self.misses[at] += miss;
+            self.squares[at] += miss * miss;
+        }
     }
 
-    /// The lowest rung from `least` on that the trials do not speak against.
+    fn fade(&mut self, factor: f32) {
+        self.trials *= factor;
+        self.misses.iter_mut().chain(&mut self.squares).for_each(|sum| *sum *= factor);
+    }
+
+    fn earned(&self, allowed: f32) -> Rung {
+        let least = if self.trials * allowed >= COMMON { Rung::LEAN } else { Rung::TRIGGERED };
+        let unproven = if self.trials * allowed >= TELLING { Rung::USUAL } else { Rung::STRICT };
+        let mut provable = Rung::all().filter(|rung| (least..unproven).contains(rung));
+        let proven = provable.find(|&rung| {
+            self.mean_miss(rung) <= PROVEN_AIM * allowed && self.most_miss(rung) <= allowed
+        });
+        proven.unwrap_or_else(|| self.lowest_unrefuted(unproven, allowed, AIM))
+    }
+
+    /// The lowest rung from `least` on that the trials do not show to miss over the share `aim` of what is allowed.
     fn lowest_unrefuted(&self, least: Rung, allowed: f32, aim: f32) -> Rung {
-        let is_unrefuted = |&rung: &Rung| !self.is_telling(allowed) || self.mean_miss(rung) <= aim;
+        let is_unrefuted =
+            |&rung: &Rung| self.trials * allowed < TELLING || self.mean_miss(rung) <= aim * allowed;
         Rung::all().filter(|&rung| rung >= least).find(is_unrefuted).unwrap_or(Rung::EXACT)
     }
 
@@ -274,16 +317,18 @@ impl Counts {
         self.misses[rung.index()] / self.trials
     }
 
-    /// Whether there are so many trials that one which missed everything would be allowed.
-    fn is_telling(&self, allowed: f32) -> bool {
-        self.trials * allowed >= 1.0
+    /// A confidence bound on the mean miss.
+    fn most_miss(&self, rung: Rung) -> f32 {
+        let squares = self.squares[rung.index()] + UNSEEN_MISS.powi(2);
+        self.mean_miss(rung) + SIGMAS * squares.sqrt() / self.trials
     }
 
-    /// Whether so low a mean is unlikely if the true one is over `allowed`. This is the Chernoff bound,
-    /// which holds however the misses are spread among the trials.
-    fn proves(&self, mean: f32, allowed: f32) -> bool {
-        let (mean, term) = (mean.max(f32::MIN_POSITIVE), |p: f32, q: f32| p * (p / q).ln());
-        self.trials * (term(mean, allowed) + term(1.0 - mean, 1.0 - allowed)) >= -DOUBT.ln()
+    /// The root mean square of the queries' chances to miss any one of `k` results. Chance alone spreads
+    /// their misses too, so this counts how often two results are missed together.
+    fn spread(&self, rung: Rung, k: u16) -> f32 {
+        let (at, each) = (rung.index(), 1.0 / f32::from(k));
+        let pairs = (self.squares[at] - each * self.misses[at]).max(0.0) / (1.0 - each);
+        ((pairs + UNSEEN_MISS.powi(2)) / self.trials).sqrt()
     }
 }
 

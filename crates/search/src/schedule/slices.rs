@@ -15,7 +15,6 @@ use trellis_types::{Moment, ServerId};
 use crate::baton::Baton;
 use crate::consistency::provisional;
 use crate::io::WorkCounts;
-use crate::ladder::climb::Headroom;
 use crate::rerank::Reranking;
 use crate::rerank::shortlist::Shortlist;
 use crate::rerank::sifting;
@@ -77,7 +76,7 @@ pub(crate) struct Allowance {
     pub is_last: bool,
     /// How many vertices the thread has room for on a long shortlist.
     pub shortlist_room: usize,
-    pub headroom: Headroom,
+    pub is_idle: bool,
 }
 
 /// How a slice ended.

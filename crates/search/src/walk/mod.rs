@@ -49,7 +49,7 @@ use crate::graph::beam::Beam;
 use crate::graph::local_graph::{LocalGraph, LockedReplicas};
 use crate::graph::visited::Visited;
 use crate::handoff::gain::Ballot;
-use crate::ladder::climb::{Action, Headroom, is_within_spare_time};
+use crate::ladder::climb::{Action, is_within_spare_time};
 use crate::ladder::effort::Rules;
 use crate::request::Reason;
 use crate::rerank::shortlist::Shortlist;
@@ -174,7 +174,7 @@ fn walk_over(
     collection: &CollectionView,
     Tools { scratch, slice_edges, time_left, is_first, allowance, me, view }: Tools,
 ) -> Walked {
-    let Allowance { is_last, shortlist_room, headroom } = allowance;
+    let Allowance { is_last, shortlist_room, is_idle } = allowance;
     let (Scratch { access, notes }, layout) = (scratch, &collection.layout);
     if !is_first && notes.read.iter().any(|&partition| replicas.get(partition).is_none()) {
         return Walked::Invalidated;
@@ -195,8 +195,7 @@ fn walk_over(
         point,
         length: dot(point, point).sqrt(),
         blur: layout.space.blur(point),
-        headroom,
-        is_in_spare_time,
+        has_time_to_spare: is_idle && is_in_spare_time,
         // A walk that has found nothing yet gets a whole slice, however late it is.
         slice_edges: if is_last && !is_first { 1 } else { slice_edges },
     };
@@ -230,9 +229,8 @@ struct Walk<'a, 'r> {
     point: &'a [f32],
     length: f32,
     blur: f64,
-    headroom: Headroom,
-    /// Whether the search is young enough to do more than it has earned.
-    is_in_spare_time: bool,
+    /// Whether the thread is idle enough, and the search young enough, to do more than it has earned.
+    has_time_to_spare: bool,
     /// The work that is left in this slice, in edges.
     slice_edges: usize,
 }

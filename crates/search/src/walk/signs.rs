@@ -1,16 +1,14 @@
 //! The end of the lean walk: the first holder reads its signs, and climbs to the rung that they have earned.
 
 use super::Walk;
-use crate::ladder::climb::Headroom;
 use crate::ladder::signs::Signs;
 use crate::view::CollectionView;
 
 impl Walk<'_, '_> {
     pub(super) fn climb(&mut self, collection: &CollectionView) {
         let (signs, query) = (self.signs(), &self.baton.query);
-        let is_saturated = self.headroom == Headroom::Saturated;
-        let earned = collection.earned_rung(query.k, query.filter.is_some(), &signs, is_saturated);
-        self.baton.climb.begin(earned, self.headroom == Headroom::Idle && self.is_in_spare_time);
+        let earned = collection.earned_rung(query.k, query.filter.is_some(), &signs);
+        self.baton.climb.begin(earned, self.has_time_to_spare);
         self.baton.progress.results.trace.signs = Some(signs);
     }
 

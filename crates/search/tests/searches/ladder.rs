@@ -70,7 +70,7 @@ fn an_idle_cluster_is_thorough_unless_the_deadline_is_short() {
 
     let deadline = Duration::from_millis(5);
     let hurried = answers(&mut rig, |request| EngineRequest { deadline, ..request });
-    let busy = answers(&mut under_load(rig_of(&BUILT), 1.0), |request| request);
+    let busy = answers(&mut under_load(rig_of(&BUILT), 0.15), |request| request);
     assert!(hurried.iter().zip(&busy).all(|(a, b)| a.trace.rung == b.trace.rung));
     assert!(busy.iter().any(|answer| answer.trace.rung < Some(Rung::SCANNING)));
 }

@@ -39,7 +39,9 @@ const REFRESH_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Pace {
-    Budgeted,
+    /// Within 1% of each server's search threads, or 3% while the evidence is thin.
+    Steady,
+    Brisk,
     /// For an import, which waits for the evidence.
     Hurried,
 }
@@ -47,12 +49,13 @@ pub enum Pace {
 impl Pace {
     /// Returns when this server will have paid for the work.
     pub fn charge(self, handle: &Handle, cost: Duration, spacing: Duration) -> Moment {
-        match self {
-            Self::Hurried => now(),
-            Self::Budgeted => {
-                handle.recall.budget.lock().charge((cost, spacing), handle.threads(), now())
-            }
-        }
+        let share = match self {
+            Self::Steady => 0.01,
+            Self::Brisk => 0.03,
+            Self::Hurried => return now(),
+        };
+        let cores = share * handle.threads() as f64;
+        handle.recall.budget.lock().charge((cost, spacing), cores, now())
     }
 }
 
@@ -102,7 +105,9 @@ pub async fn keep_trying(handle: &Arc<Handle>) {
             if wanted.is_empty() && live.is_empty() {
                 continue;
             }
-            let paid_at = Batch::new(handle, id, Pace::Budgeted).run((live, weight), &wanted).await;
+            let is_thin = handle.recall.keeper.evidence(id).is_thin();
+            let pace = if is_thin { Pace::Brisk } else { Pace::Steady };
+            let paid_at = Batch::new(handle, id, pace).run((live, weight), &wanted).await;
             has_worked |= now() < paid_at;
             while now() + REFRESH_EVERY < paid_at {
                 sleep(REFRESH_EVERY).await;

@@ -126,7 +126,7 @@ pub async fn serve(
 ) -> Result<Scanned> {
     let ScanRequest { partitions, queries, pace } = request;
     let _turn = match pace {
-        Pace::Budgeted => Some(handle.recall.scan_turn.lock().await),
+        Pace::Steady | Pace::Brisk => Some(handle.recall.scan_turn.lock().await),
         Pace::Hurried => None,
     };
     let (space, replicas) = leased(handle, id, &partitions)

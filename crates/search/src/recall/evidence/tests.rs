@@ -22,18 +22,22 @@ fn after(batches: &[(usize, Trial)]) -> Evidence {
 }
 
 fn rung(evidence: &Evidence, signs: Signs) -> Rung {
-    evidence.rung(TEN, &signs, 0.95, false)
+    evidence.rung(TEN, &signs, 0.95)
 }
 
 #[test]
 fn a_cheap_rung_takes_enough_trials_to_prove_it_and_a_higher_target_takes_more() {
     let perfect = |count| after(&[(count, trial(COMMON, 0.0, 0))]);
-    assert_eq!([0, 85, 95].map(|n| rung(&perfect(n), COMMON).index()), [7, 7, 0]);
-    let at_99 = |count| perfect(count).rung(TEN, &COMMON, 0.99, false);
-    assert_eq!([400, 500].map(at_99), [Rung::FALLBACK, Rung::LEAN]);
-    // This mean is within the aim, but only the larger sample shows that it is no accident.
-    let missing = |count| rung(&after(&[(count, trial(COMMON, 0.01, 2))]), COMMON).index();
-    assert_eq!([120, 250].map(missing), [2, 0]);
+    assert_eq!([0, 25, 95, 300].map(|n| rung(&perfect(n), COMMON).index()), [7, 7, 4, 0]);
+    let at_99 = |count| perfect(count).rung(TEN, &COMMON, 0.99).index();
+    assert_eq!([120, 500, 20_000].map(at_99), [7, 4, 0]);
+    // This mean is allowed, but only the larger sample shows that it is no accident.
+    let missing = |count: usize| {
+        let (miss, hit) = (trial(unlike(1), 0.1, 2), trial(unlike(1), 0.0, 0));
+        let common = (4000, trial(COMMON, 0.0, 0));
+        rung(&after(&[common, (count, miss), (2 * count, hit)]), unlike(1)).index()
+    };
+    assert_eq!([20, 32, 100].map(missing), [3, 2, 0]);
 }
 
 #[test]
@@ -46,23 +50,32 @@ fn a_rare_hard_kind_gets_its_own_rung_if_one_sign_tells_it_apart() {
 fn what_has_not_been_measured_is_strict() {
     let evidence = after(&[(4000, trial(COMMON, 0.0, 0))]);
     assert_eq!([1, 2].map(|n| rung(&evidence, unlike(n))), [Rung::STRICT, Rung::FALLBACK]);
-    let for_k = |k| evidence.rung(SearchKind::of(k, false), &COMMON, 0.95, false);
+    let for_k = |k| evidence.rung(SearchKind::of(k, false), &COMMON, 0.95);
     assert_eq!([1, 20, 100].map(for_k), [Rung::FALLBACK, Rung::LEAN, Rung::FALLBACK]);
 }
 
 #[test]
-fn only_saturated_servers_may_use_more_than_a_quarter_of_the_allowed_misses() {
-    let rungs = |miss| {
-        let evidence = after(&[(4000, trial(COMMON, miss, 3))]);
-        [false, true].map(|is_saturated| evidence.rung(TEN, &COMMON, 0.95, is_saturated).index())
+fn misses_that_a_few_queries_have_cost_a_higher_rung_than_as_many_that_are_spread_evenly() {
+    let rungs = |count, miss| {
+        let ones = (4000, Trial { kind: SearchKind::of(1, false), ..trial(COMMON, 0.0, 0) });
+        let evidence =
+            after(&[(4000 - count, trial(COMMON, 0.0, 0)), (count, trial(COMMON, miss, 6)), ones]);
+        [10, 1].map(|k| evidence.rung(SearchKind::of(k, false), &COMMON, 0.95).index())
     };
-    assert_eq!([0.012, 0.02, 0.03].map(rungs), [[0, 0], [3, 0], [3, 3]]);
+    assert_eq!([rungs(400, 0.1), rungs(50, 0.8)], [[0, 0], [4, 4]]);
+}
+
+#[test]
+fn all_searches_together_may_use_only_half_of_the_allowed_misses() {
+    let rung_for = |miss| rung(&after(&[(4000, trial(COMMON, miss, 3))]), COMMON).index();
+    assert_eq!([0.02, 0.03].map(rung_for), [0, 3]);
 }
 
 #[test]
 fn a_stream_that_turns_hard_loses_its_rung_soon_and_earns_it_again_later() {
     let (easy, hard) = (trial(COMMON, 0.0, 0), trial(COMMON, 0.2, 5));
-    assert_eq!(rung(&after(&[(50_000, easy), (600, hard)]), COMMON), Rung::STRICT);
+    assert_eq!(rung(&after(&[(50_000, easy), (600, hard)]), COMMON), Rung::USUAL);
+    assert_eq!(rung(&after(&[(50_000, easy), (2400, hard)]), COMMON), Rung::STRICT);
     assert_eq!(rung(&after(&[(50_000, hard), (25_000, easy)]), COMMON), Rung::LEAN);
 }
 
@@ -94,7 +107,7 @@ fn trials_can_only_raise_a_filtered_or_inherited_search_above_the_usual_effort()
         let kind = SearchKind::of(10, is_filtered);
         let mut rung_after = |count, trial| {
             evidence.add(&vec![Trial { kind, ..trial }; count]);
-            evidence.rung(kind, &COMMON, 0.95, true).index()
+            evidence.rung(kind, &COMMON, 0.95).index()
         };
         assert_eq!([0, 1000].map(|count| rung_after(count, trial(COMMON, 0.0, 0))), [4, 4]);
         assert_eq!(rung_after(1000, trial(COMMON, 0.3, 8)), 8);
@@ -106,7 +119,7 @@ fn a_lower_target_earns_no_rung_by_trials_that_were_made_under_a_higher_one() {
     let mut evidence = after(&[(4000, trial(COMMON, 0.04, 2))]);
     let mut rung_for = |target| {
         evidence.retarget(target);
-        evidence.rung(TEN, &COMMON, target, false).index()
+        evidence.rung(TEN, &COMMON, target).index()
     };
     assert_eq!([0.95, 0.8].map(&mut rung_for), [2, 2]);
 }

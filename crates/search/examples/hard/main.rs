@@ -7,10 +7,14 @@
 //! narrowest fixed beam that reaches the target.
 
 mod case;
+mod evidence;
 mod filters;
 #[allow(dead_code)]
 #[path = "../../tests/searches/rig.rs"]
 mod rig;
+#[allow(dead_code)]
+#[path = "../../tests/searches/trials.rs"]
+mod trials;
 mod world;
 
 use std::path::PathBuf;
@@ -49,9 +53,10 @@ struct Args {
     /// Also search with each of these filters, such as `random:0.1`. filters.rs describes the fields.
     #[arg(long, value_delimiter = ',')]
     filters: Vec<Below>,
-    /// The rungs of effort to search at.
-    #[arg(long, value_delimiter = ',', default_value = "3,4,6", value_parser = rung)]
-    rungs: Vec<Rung>,
+    /// The rungs of effort to search at. Under `earned`, each search takes the one that trials of the
+    /// collection's own rows have earned, as a rare kind of query does on a busy cluster.
+    #[arg(long, value_delimiter = ',', default_value = "earned", value_parser = rung)]
+    rungs: Vec<Effort>,
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
@@ -72,8 +77,15 @@ struct Args {
     target: f32,
 }
 
-fn rung(index: &str) -> Result<Rung> {
-    Rung::at(index.parse()?).with_context(|| format!("the rungs are 0 to {}", Rung::COUNT - 1))
+/// A pinned rung, if any.
+type Effort = Option<Rung>;
+
+fn rung(index: &str) -> Result<Effort> {
+    if index == "earned" {
+        return Ok(None);
+    }
+    let rung = Rung::at(index.parse()?);
+    rung.map(Some).with_context(|| format!("the rungs are 0 to {}", Rung::COUNT - 1))
 }
 
 fn main() -> Result<()> {
@@ -96,6 +108,9 @@ fn main() -> Result<()> {
         if args.warm {
             world.warm();
         }
+        if args.rungs.contains(&None) {
+            world.evidence = Some(evidence::earn(&world, &case));
+        }
         let mut kinds = case.kinds(None)?;
         for &filter in &args.filters {
             kinds.extend(case.kinds(Some(filter))?);
@@ -113,10 +128,10 @@ fn main() -> Result<()> {
             for &k in args.k.iter().filter(|&&k| k <= kind.truth[0].len()) {
                 let fixed = args.fixed.then(|| narrowest_fixed(&world, &kind, k)).flatten();
                 for &rung in &args.rungs {
-                    let round = |_| Score::of(&world, &kind, k, (Some(rung), None));
+                    let round = |_| Score::of(&world, &kind, k, (rung, None));
                     let mut rounds = Vec::from_iter((0..args.rounds.max(1)).map(round));
                     rounds.sort_by(|a, b| a.micros.total_cmp(&b.micros));
-                    rounds[rounds.len() / 2].print(&name, k, rung, fixed);
+                    rounds[rounds.len() / 2].print(&name, k, fixed);
                 }
             }
         }
@@ -127,6 +142,8 @@ fn main() -> Result<()> {
 /// Means over a kind's searches.
 #[derive(Clone, Copy)]
 struct Score {
+    /// The rung at which they ended.
+    rung: f64,
     recall: f64,
     /// The recall of the worst tenth, if the queries are in order of their last result's distance.
     worst_tenth: f64,
@@ -179,6 +196,7 @@ impl Score {
         let tenths = by_distance.chunks(answers.len().div_ceil(10));
         let tenths = tenths.map(|of| of.iter().map(|one| one.1).sum::<f64>() / of.len() as f64);
         Self {
+            rung: mean(|answer| answer.trace.rung.map_or(0, Rung::index)),
             worst_tenth: tenths.fold(1.0, f64::min),
             recall: recalls.clone().sum::<f64>() / count,
             away: away.sum::<f64>() / count,
@@ -194,14 +212,14 @@ impl Score {
         }
     }
 
-    fn print(self, name: &str, k: usize, rung: Rung, fixed: Option<f64>) {
+    fn print(self, name: &str, k: usize, fixed: Option<f64>) {
         let Score { recall, poor, steps, scanned, reads, handoffs, handoffs_p99, micros, .. } =
             self;
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
-            "{name:38} {k:3} {:4} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
+            "{name:38} {k:3} {:4.1} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
-            rung.index(),
+            self.rung,
             self.worst_tenth,
             100.0 * poor,
             self.scanned_p99,

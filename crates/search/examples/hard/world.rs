@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
 use trellis_graph::{FarGroups, LongVectors, Longest};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
+use trellis_search::recall::Evidence;
 use trellis_store::{
     Blobs, BlockCache, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex,
 };
@@ -20,6 +21,7 @@ use trellis_vector::Space;
 use crate::case::Case;
 use crate::filters::Payloads;
 use crate::rig::{Rig, cache_of};
+use crate::trials::rely_on;
 
 /// How many vertices are linked at once. Their searches see each other only as fresh vertices.
 const LINKED_TOGETHER: usize = 128;
@@ -36,6 +38,8 @@ pub struct World {
     pub addresses: Vec<Address>,
     pub slice_time: Duration,
     pub target_recall: f32,
+    /// With this, searches choose their own rungs.
+    pub evidence: Option<Evidence>,
     long: Vec<Arc<LongVectors>>,
     cache: Option<Arc<BlockCache>>,
 }
@@ -80,6 +84,7 @@ impl World {
         collections
             .for_each(|it| (it.long, it.target_recall) = (self.long.clone(), self.target_recall));
         rig.slice_time = self.slice_time;
+        self.evidence.iter().for_each(|evidence| rely_on(&mut rig, evidence));
         self.cache.iter().fold(rig, Rig::with_cache)
     }
 
@@ -112,6 +117,7 @@ impl World {
             addresses,
             slice_time: Duration::ZERO,
             target_recall: 0.95,
+            evidence: None,
             long,
             cache: None,
         }

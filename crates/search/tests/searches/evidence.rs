@@ -1,28 +1,13 @@
 //! Searches that take the rungs which trials have earned for them.
 
-use std::sync::Arc;
-
 use trellis_import::BuiltCollection;
-use trellis_search::recall::{self, Evidence, RecallMeter, RecallSums, Replay, SearchKind, Trial};
+use trellis_search::recall::{self, Evidence, RecallMeter, RecallSums, Trial};
 use trellis_search::{Answer, EngineRequest, Rung};
 
 use crate::effort::work;
 use crate::rig::{Rig, request};
+use crate::trials::{rely_on, trial, truth};
 use crate::{BASE, BUILT, queries, recall, rig_of};
-
-fn truth(rig: &mut Rig, request: &EngineRequest) -> Vec<f32> {
-    let exact = rig.search(EngineRequest { rung: Some(Rung::EXACT), ..request.clone() }).unwrap();
-    exact.hits.iter().map(|hit| hit.distance).collect()
-}
-
-pub fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
-    let mut replay = Replay::new(SearchKind::of(request.k, false), truth(rig, &request), 0.95);
-    while let rung @ Some(_) = replay.next_rung() {
-        let shadow = EngineRequest { is_shadow: true, rung, ..request.clone() };
-        replay.note(rig.search(shadow).ok().as_ref());
-    }
-    replay.into_trial().unwrap()
-}
 
 /// About `count` trials of stored rows, as an import makes them.
 pub fn trials_of_rows(
@@ -38,15 +23,6 @@ pub fn trials_of_rows(
         EngineRequest { hidden: Some(vertex), ..request(own, 10) }
     });
     hiding.map(|request| trial(rig, request)).collect()
-}
-
-/// Has searches choose their rungs by this evidence, on saturated servers.
-pub fn rely_on(rig: &mut Rig, evidence: &Evidence) {
-    rig.rung = None;
-    for view in rig.views.values_mut() {
-        view.loads.values_mut().for_each(|load| *load = 1.0);
-        view.collections.values().for_each(|it| it.evidence.set(Arc::new(evidence.clone())));
-    }
 }
 
 #[test]

@@ -10,8 +10,9 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{Metric, Schema};
 
 use crate::effort::{noise, work};
-use crate::evidence::{rely_on, trials_of_rows};
+use crate::evidence::trials_of_rows;
 use crate::rig::{Rig, request};
+use crate::trials::rely_on;
 use crate::unfitted::normal;
 use crate::{BASE, BUILT, QUERIES, SCHEMA, ids, queries, recall, rig_of};
 

@@ -5,16 +5,16 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_search::recall::{Evidence, SearchKind, Trial, blend, unlisted_outlier};
+use trellis_search::recall::{Evidence, SearchKind};
 use trellis_search::{Engine, EngineRequest, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
 use trellis_vector::{dot, squared_distance};
 
 use crate::effort::{noise, perturbed, tell_of_groups};
-use crate::evidence::{rely_on, trial};
 use crate::exact::exact;
 use crate::rig::{Rig, request};
+use crate::trials::{rely_on, trial, trial_of_blend};
 use crate::{
     BASE, QUERIES, ROWS, SCHEMA, home_partition, ids, insert, partition_of, replicas, rig_of,
 };
@@ -116,21 +116,6 @@ impl Collection {
         let mut evidence = Evidence::default();
         evidence.add(&Vec::from_iter(each));
         rely_on(&mut self.rig, &evidence);
-    }
-
-    /// Trials of blends, which are made as a server makes them.
-    fn trials_of_blends(&mut self, kind: SearchKind, count: usize) -> Vec<Trial> {
-        let views = Vec::from_iter(self.rig.views.values().flat_map(|it| it.collections.values()));
-        let with_outlier = |(nth, ordinary): (usize, _)| {
-            let (replica, vertex) = unlisted_outlier(views[nth % views.len()], nth).unwrap();
-            let index = replica.read();
-            let record = index.records.locate(index.graph.place(vertex).unwrap()).unwrap().read();
-            blend(&self.rig.layout.space.load(&record.unwrap().vector), ordinary)
-        };
-        let queries =
-            Vec::from_iter(self.rows.chunks(DIM).take(count).enumerate().map(with_outlier));
-        let tried = queries.iter().map(|query| trial(&mut self.rig, request(query, kind.k())));
-        tried.map(|trial| Trial { kind, ..trial }).collect()
     }
 
     fn blends(&self) -> Vec<f32> {
@@ -314,7 +299,9 @@ fn a_faint_likeness_finds_a_lone_row_that_farther_ones_keep_off_the_lists() {
     };
     let (kind, before) = (SearchKind::BLENDS[1], scanning(&mut collection.rig, &evidence));
     let count = evidence.trials_lacking(kind, (collection.rows.len() / DIM) as u64);
-    evidence.add(&collection.trials_of_blends(kind, count));
+    let rows = collection.rows.chunks(DIM).take(count).enumerate();
+    let tried = rows.filter_map(|(nth, row)| trial_of_blend(&mut collection.rig, kind, nth, row));
+    evidence.add(&Vec::from_iter(tried));
     rely_on(&mut collection.rig, &evidence);
     let recall = collection.recall(&faint, 1);
     assert!(recall >= 0.98, "{recall}");

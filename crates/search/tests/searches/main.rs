@@ -23,6 +23,7 @@ mod rig;
 mod slices;
 mod spot_checks;
 mod spreading;
+mod trials;
 mod unfitted;
 mod walks;
 

@@ -33,11 +33,11 @@ fn a_cheap_rung_takes_enough_trials_to_prove_it_and_a_higher_target_takes_more()
     assert_eq!([120, 500, 20_000].map(at_99), [7, 4, 0]);
     // This mean is allowed, but only the larger sample shows that it is no accident.
     let missing = |count: usize| {
-        let (miss, hit) = (trial(unlike(1), 0.1, 2), trial(unlike(1), 0.0, 0));
+        let (miss, hit) = (trial(unlike(1), 0.3, 2), trial(unlike(1), 0.0, 0));
         let common = (4000, trial(COMMON, 0.0, 0));
-        rung(&after(&[common, (count, miss), (2 * count, hit)]), unlike(1)).index()
+        rung(&after(&[common, (count, miss), (8 * count, hit)]), unlike(1)).index()
     };
-    assert_eq!([20, 32, 100].map(missing), [3, 2, 0]);
+    assert_eq!([7, 12, 40].map(missing), [3, 2, 0]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
 
 ## Searching
+- [versions.md](versions.md): versioned writes, with a stamp for each path and a grave for each delete.
 - [query-pipeline.md](query-pipeline.md): one way from any protocol's search to its hits, with one charge of memory and one kind of grouping.
 - [paging.md](paging.md): why later pages repeated hits and groups, and what stops that.
 - [disk-layout.md](disk-layout.md): why codes and edges are in RAM, and searches read only full vectors from disk.

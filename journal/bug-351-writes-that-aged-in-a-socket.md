@@ -32,6 +32,6 @@ A write that is over a second old by that date when it is parsed is refused, and
 backlog the socket must be empty for 250 ms in all. That makes the price of a pause one second of refusals. Bytes that were there before `accept` are dated by `TCP_INFO`, as old as their connection (`net/age.rs`).
 
 ## What is left
-Delays that the server cannot see, as [guarantees.md](../docs/guarantees.md#limits) says. Only versions on writes can end those.
+Delays that the server cannot see, as [guarantees.md](../docs/guarantees.md#limits) says. [Versions on writes](versions.md) end those.
 
 **Tests.** `test_no_kind_of_write_is_made_after_it_has_waited_for_a_paused_server`, and `a_write_that_has_waited_*` for gRPC and TLS, and `test_a_write_behind_*`.

@@ -1,4 +1,4 @@
-// Package races runs the calls that write many points, writes by filter and `import --append`, against other
+// Package races runs the calls that write many points, writes by filter, `import --append` and feeds, against other
 // writers of the same ids. Each race is set up so that every order of its writes leaves the same points.
 package races
 
@@ -52,7 +52,7 @@ func (c *Clients) Run(ctx context.Context) {
 		name  string
 		race  func(t track, firstID int) (contested int)
 		pause time.Duration
-	}{{"by-filter", track.raceByFilter, 200 * time.Millisecond}, {"appends", track.raceAppend, time.Second}}
+	}{{"by-filter", track.raceByFilter, 200 * time.Millisecond}, {"appends", track.raceAppend, time.Second}, {"feeds", track.raceFeed, time.Second}}
 	parallel.AtMost(len(kinds), len(kinds), func(i int) {
 		t, contested := track{c, c.Prefix + kinds[i].name}, 0
 		for ctx.Err() == nil && api.Call(http.MethodPut, t.anyURL(), patience, c.Space.Settings(history.Dim), nil) != nil {

@@ -88,3 +88,12 @@ def test_filters_under_an_index(cluster: Any, tmp_path: Path, seed: int, kind: s
         both.index(key, kind)
     both.upsert({id: chance.payload(is_odd=False) for id in range(30, 60)})
     both.compare_all([chance.filter() for _ in range(FILTERS)])
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_conditional_upserts(cluster: Any, tmp_path: Path, seed: int) -> None:
+    chance, both = Chance(seed, "keyword"), Both(cluster.urls[seed % 3], f"if-{seed}", tmp_path)
+    for round in range(30):
+        payloads = {id: chance.payload(is_odd=False) for id in chance.sample(range(9 + round), 9)}
+        mode = chance.choice(["upsert", "insert_only", "update_only"])
+        both.upsert_if(payloads, mode, chance.filter() if round % 4 else None)

@@ -82,3 +82,16 @@ class Both:
         with ThreadPoolExecutor(8) as pool:
             total, *counts = map(len, pool.map(self.compare, [{}, *filters]))
         assert sum(0 < count < total for count in counts) > len(filters) / 5
+
+    def upsert_if(self, payloads: dict[int, Json], mode: str, filter: Json | None) -> None:
+        """Makes a conditional upsert in both, and compares all of their payloads."""
+        points = [{"id": id, "vector": [id, 0.0], "payload": it} for id, it in payloads.items()]
+        self.call("PUT", "/points", points=points, update_mode=mode, update_filter=filter)
+        own_mode = getattr(edge.UpdateMode, mode.title().replace("_", ""))
+        own_points = [edge.Point(**it) for it in points]
+        self.shard.update(
+            edge.UpdateOperation.upsert_points(own_points, filter and clauses(filter), own_mode)
+        )
+        expected, _ = self.shard.scroll(edge.ScrollRequest(limit=ALL, with_payload=True))
+        found = self.call("POST", "/points/scroll", limit=ALL)["points"]
+        assert found == [{"id": it.id, "payload": it.payload} for it in expected], (mode, filter)

@@ -13,12 +13,17 @@ impl RowBatch {
         Self::with_texts(ids, vectors, &[])
     }
 
-    /// `texts` is empty, or has each row's string id and payload.
-    pub fn with_texts(ids: Vec<u64>, vectors: Bytes, texts: &[[&str; 2]]) -> Self {
-        let text_lengths = texts.as_flattened().iter().map(|text| text.len() as u32).collect();
-        let texts = texts.as_flattened().concat().into();
+    /// `texts` is empty, or has each row's string id, payload and version.
+    pub fn with_texts(ids: Vec<u64>, vectors: Bytes, texts: &[[&str; 3]]) -> Self {
+        let per_row = if texts.iter().all(|[.., version]| version.is_empty()) { 2 } else { 3 };
+        let lengths = texts.iter().flat_map(|row| &row[..per_row]).map(|text| text.len() as u32);
+        let (text_lengths, texts) = (lengths.collect(), texts.as_flattened().concat().into());
         let batch = Self { ids, vectors, checksum: None, texts, text_lengths };
         Self { checksum: Some(batch.hash()), ..batch }
+    }
+
+    pub fn has_versions(&self) -> bool {
+        self.text_lengths.len() > 2 * self.ids.len()
     }
 
     /// Each row's key and stored payload, once they are found valid. Plain rows give none.
@@ -30,20 +35,23 @@ impl RowBatch {
         let malformed =
             || Error::invalid("send two texts in UTF-8, with their lengths, for each id");
         let mut rest = str::from_utf8(texts).map_err(|_| malformed())?;
-        let point = |(&number, lengths): (&u64, &[u32; 2])| {
-            let [id, json] = lengths.map(|len| {
+        let per_row = 2 + usize::from(self.has_versions());
+        let point = |(&number, lengths): (&u64, &[u32])| {
+            let [id, json, version] = [0, 1, 2].map(|at| {
                 let text;
-                (text, rest) = rest.split_at_checked(len as usize).ok_or_else(malformed)?;
+                let len = lengths.get(at).map_or(0, |&len| len as usize);
+                (text, rest) = rest.split_at_checked(len).ok_or_else(malformed)?;
                 Ok::<_, Error>(Some(text).filter(|text| !text.is_empty()))
             });
-            let id = Id::of(number, id?.map(str::to_owned));
-            payload::to_import(&id, json?, schema).map_err(|bad| {
+            let (id, version) = (Id::of(number, id?.map(str::to_owned)), version?.unwrap_or(""));
+            let stamped = |(key, stored)| Ok((key, payload::with_stamps(stored, version)?));
+            payload::to_import(&id, json?, schema).and_then(stamped).map_err(|bad| {
                 Error::invalid(format!("the row with id {id:.80} is bad: {}", bad.message))
             })
         };
         let points =
-            ids.iter().zip(text_lengths.as_chunks().0).map(point).collect::<Result<_>>()?;
-        let is_whole = rest.is_empty() && text_lengths.len() == 2 * ids.len();
+            ids.iter().zip(text_lengths.chunks(per_row)).map(point).collect::<Result<_>>()?;
+        let is_whole = rest.is_empty() && text_lengths.len() == per_row * ids.len();
         is_whole.then_some(points).ok_or_else(malformed)
     }
 

@@ -51,6 +51,9 @@ pub struct Point {
     /// It replaces the whole of any payload that the id had, even if it is left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
+    /// The source's version of the point. A write that is older than what the id has is refused as `stale`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    version: Option<u64>,
 }
 
 /// A point as it is stored: rounded to the collection's datatype, but otherwise as it was given.
@@ -61,6 +64,9 @@ pub struct StoredPoint {
     partition: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
+    /// The newest version that has written any of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    version: Option<u64>,
 }
 
 /// One of the nearest points.
@@ -81,6 +87,9 @@ pub struct Hit {
 pub struct PayloadChange {
     id: Id,
     set: Payload,
+    /// As a point's, but it counts only for the members that it sets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    version: Option<u64>,
 }
 
 /// How the write of one id ended.
@@ -93,7 +102,7 @@ pub struct WriteResult {
     /// Why the write was not saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
-    /// Set for a refusal that would only be repeated: `not_found` or `too_large`.
+    /// Set for a refusal that would only be repeated: `stale`, `not_found`, `too_large` or `invalid_argument`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     code: Option<String>,
 }
@@ -110,11 +119,12 @@ pub struct IdPage {
 }
 
 /// Converts between a shape and its message. They have an id, the listed fields, and perhaps a payload.
+/// The message may have one more, which JSON lacks.
 macro_rules! convert {
-    ($name:ident: $($field:ident),* $(; $payload:ident)?) => {
+    ($name:ident: $($field:ident),* $(; $payload:ident $(; $hidden:ident)?)?) => {
         impl From<crate::$name> for $name {
             fn from(message: crate::$name) -> Self {
-                let crate::$name { id, string_id, $($field,)* $($payload)? } = message;
+                let crate::$name { id, string_id, $($field,)* $($payload, $($hidden: _)?)? } = message;
                 Self { id: Id::of(id, string_id), $($field,)* $($payload: $payload.map(Payload))? }
             }
         }
@@ -122,26 +132,26 @@ macro_rules! convert {
         impl From<$name> for crate::$name {
             fn from($name { id, $($field,)* $($payload)? }: $name) -> Self {
                 let (id, string_id) = id.into_fields();
-                Self { id, string_id, $($field,)* $($payload: $payload.map(|json| json.0))? }
+                Self { id, string_id, $($field,)* $($payload: $payload.map(|json| json.0), $($hidden: None)?)? }
             }
         }
     };
 }
 
-convert!(Point: vector; payload);
-convert!(StoredPoint: vector, partition; payload);
+convert!(Point: vector, version; payload; stamps);
+convert!(StoredPoint: vector, partition, version; payload; stamps);
 convert!(Hit: distance; payload);
 convert!(WriteResult: outcome, partition, reason, code);
 
 impl From<crate::PayloadChange> for PayloadChange {
-    fn from(crate::PayloadChange { id, string_id, set }: crate::PayloadChange) -> Self {
-        Self { id: Id::of(id, string_id), set: Payload(set) }
+    fn from(crate::PayloadChange { id, string_id, set, version }: crate::PayloadChange) -> Self {
+        Self { id: Id::of(id, string_id), set: Payload(set), version }
     }
 }
 
 impl From<PayloadChange> for crate::PayloadChange {
-    fn from(PayloadChange { id, set }: PayloadChange) -> Self {
-        Self::new(id, set.0)
+    fn from(PayloadChange { id, set, version }: PayloadChange) -> Self {
+        Self { version, ..Self::new(id, set.0) }
     }
 }
 

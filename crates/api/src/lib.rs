@@ -33,7 +33,8 @@ pub use export_runs::ExportRuns;
 pub use id::Id;
 pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time, parse_filter};
 pub use point::{
-    IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
+    DeleteRequest, IdsRequest, ListIdsRequest, STALE, SetPayloadRequest, UpsertRequest, WriteReply,
+    WriteResult,
 };
 pub use proto::{
     Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use trellis_filter::{Json, first_misfit, loose_path};
 use trellis_types::payload::Payload;
+use trellis_types::stamps::Stamps;
 use trellis_types::{FieldType, Fields, PointKey, PointSchema};
 
 use crate::limits::{MAX_FIELDS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DEPTH};
@@ -34,6 +35,16 @@ pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointK
 pub fn to_import(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
     json.iter().try_for_each(|json| validate_imported(json, &of.fields))?;
     encode(id, json, of)
+}
+
+/// Gives a row of an import the version or the stamps that this text spells.
+pub fn with_stamps(stored: Bytes, text: &str) -> Result<Bytes> {
+    if text.is_empty() {
+        return Ok(stored);
+    }
+    let stamps = Stamps::parse(text).ok_or_else(|| Error::invalid("its version is malformed"))?;
+    let stamped = Payload::decode(&stored).and_then(|it| it.encode_with(&stamps.to_string()));
+    Ok(stamped.ok_or_else(|| Error::invalid("its payload and versions are over 64 KiB"))?.into())
 }
 
 fn encode(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {

@@ -1,6 +1,7 @@
 //! Writing and reading points by id.
 
 use serde::{Deserialize, Serialize};
+use trellis_types::stamps::Stamps;
 use utoipa::ToSchema;
 
 use crate::{Hit, Id, IdPage, Outcome, PayloadChange, Point, StoredPoint, proto};
@@ -14,7 +15,23 @@ pub struct UpsertRequest {
     pub points: Vec<Point>,
 }
 
-/// The ids to get or to delete.
+/// The `code` of a versioned write that is no newer than what its id has. It has changed nothing.
+pub const STALE: &str = "stale";
+
+/// The ids to delete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteRequest {
+    #[schema(max_items = 10_000)]
+    #[serde(deserialize_with = "crate::limits::batch_of")]
+    pub ids: Vec<Id>,
+    /// Each id's version, which is remembered for a day. It may be left out, or empty.
+    #[schema(max_items = 10_000)]
+    #[serde(default, deserialize_with = "crate::limits::batch_of")]
+    pub versions: Vec<u64>,
+}
+
+/// The ids to get.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct IdsRequest {
@@ -36,7 +53,11 @@ impl Point {
     /// A point with no payload.
     pub fn new(id: impl Into<Id>, vector: Vec<f32>) -> Self {
         let (id, string_id) = id.into().into_fields();
-        Self { id, string_id, vector, payload: None }
+        Self { id, string_id, vector, ..Self::default() }
+    }
+
+    pub fn with_version(self, version: u64) -> Self {
+        Self { version: Some(version), ..self }
     }
 
     /// Sets the payload to a JSON object, which may be text or a `serde_json::Value`.
@@ -49,7 +70,11 @@ impl PayloadChange {
     /// `set` is a JSON object, which may be text or a `serde_json::Value`.
     pub fn new(id: impl Into<Id>, set: impl ToString) -> Self {
         let (id, string_id) = id.into().into_fields();
-        Self { id, string_id, set: set.to_string() }
+        Self { id, string_id, set: set.to_string(), version: None }
+    }
+
+    pub fn with_version(self, version: u64) -> Self {
+        Self { version: Some(version), ..self }
     }
 }
 
@@ -80,6 +105,15 @@ impl proto::IdsRequest {
 
     pub fn into_parts(self) -> (String, Vec<Id>) {
         (self.collection, join(self.ids, self.string_ids))
+    }
+}
+
+impl StoredPoint {
+    /// Sets `version` and `stamps` from the text that is stored.
+    pub fn with_stamps(self, text: &str) -> Self {
+        let stamps = Stamps::parse(text).unwrap_or_default();
+        let version = stamps.newest();
+        Self { version, stamps: (version != stamps.sole()).then(|| text.to_owned()), ..self }
     }
 }
 
@@ -131,8 +165,19 @@ pub struct WriteResult {
     pub partition: Option<u32>,
     /// Why the write was not saved.
     pub reason: Option<String>,
-    /// Set for a refusal that would only be repeated: `not_found` or `too_large`.
+    /// Set for a refusal that would only be repeated: `stale`, `not_found`, `too_large` or `invalid_argument`.
     pub code: Option<String>,
+}
+
+impl WriteResult {
+    pub fn is_stale(&self) -> bool {
+        self.code.as_deref() == Some(STALE)
+    }
+
+    /// Whether the id has this write, or a newer one.
+    pub fn is_done(&self) -> bool {
+        self.outcome == Outcome::Saved || self.is_stale()
+    }
 }
 
 /// One result for each item, in the order of the request.

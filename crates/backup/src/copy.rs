@@ -9,9 +9,9 @@ use futures::StreamExt;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 use trellis_store::Cut;
-use trellis_types::format;
+use trellis_types::{PointKey, format};
 
-use crate::pack::{Digest, Key, Keys, Pack, Part};
+use crate::pack::{Deletes, Digest, Key, Keys, Pack, Part};
 use crate::{Name, ObjectId, Repository};
 
 const PACK_BYTES: usize = 4 << 20;
@@ -46,7 +46,7 @@ pub struct Copied {
 pub async fn copy(
     repository: &Repository,
     backup: Name,
-    cut: Cut,
+    (cut, deletes): (Cut, Vec<(PointKey, u64)>),
     earlier: Option<ObjectId>,
     host: &mut impl Host,
 ) -> Result<Copied> {
@@ -71,7 +71,11 @@ pub async fn copy(
     let mut packs = packer.finish().await?;
     let pack_bytes: u64 = packs.iter().map(|pack| pack.keys.len + pack.bodies.len).sum();
     packs.extend(earlier.into_kept());
-    let part = repository.put(backup, format::encode(&Part(packs))).await?;
+    let mut part = format::encode(&Part(packs));
+    if !deletes.is_empty() {
+        format::append(&Deletes(deletes), &mut part);
+    }
+    let part = repository.put(backup, part).await?;
     Ok(Copied { part, new_bytes: pack_bytes + part.len })
 }
 

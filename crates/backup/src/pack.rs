@@ -45,6 +45,16 @@ pub struct Pack<Id = ObjectId> {
 #[derive(Serialize, Deserialize)]
 pub struct Part<Id = ObjectId>(pub Vec<Pack<Id>>);
 
+/// The ids that a partition knows to have been deleted, with their versions. Any follow its [`Part`] in one file.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Deletes(pub Vec<(PointKey, u64)>);
+
+impl Format for Deletes {
+    const NAME: &'static str = "backup deletes";
+    const READ_FROM: FormatVersion = FormatVersion::EVIDENCE;
+    const WRITTEN_FROM: FormatVersion = FormatVersion::EVIDENCE;
+}
+
 impl Format for Keys {
     const NAME: &'static str = "backup keys";
     const READ_FROM: FormatVersion = FormatVersion(7);
@@ -85,7 +95,19 @@ impl Pack {
 
 impl Repository {
     pub(crate) async fn packs_of(&self, part: ObjectId) -> Result<Vec<Pack>> {
-        Ok(format::decode::<Part>(&self.get(part).await?)?.0)
+        Ok(self.read_part(part).await?.0.0)
+    }
+
+    async fn read_part(&self, part: ObjectId) -> Result<(Part, Deletes)> {
+        let mut rest = &self.get(part).await?[..];
+        let part = format::take(&mut rest)?;
+        Ok((part, if rest.is_empty() { Deletes::default() } else { format::decode(rest)? }))
+    }
+
+    /// Those of all partitions. An id may come more than once, and may have been written again.
+    pub fn deletes(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<(PointKey, u64)>>> {
+        let parts = stream::iter(manifest.parts.values().copied());
+        parts.then(async |part| Ok(self.read_part(part).await?.1.0))
     }
 
     pub(crate) fn packs(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<Pack>>> {
@@ -130,6 +152,7 @@ mod tests {
     #[test]
     fn golden_bytes_are_unchanged() {
         trellis_golden::check::<super::Keys>();
+        trellis_golden::check::<super::Deletes>();
         // An id is stored as text, but a sample's text names no object.
         trellis_golden::check::<super::Part<String>>();
     }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tonic::Streaming;
-use trellis_api::proto::BackupEvent;
 use trellis_api::proto::backup_client::BackupClient;
 use trellis_api::proto::backup_event::Event;
 pub use trellis_api::proto::{BackedUp, BackupRequest};
+use trellis_api::proto::{BackupEvent, Deletes};
 use trellis_api::{Error, ErrorCode, Result};
+use trellis_types::PointKey;
 
 use crate::Client;
 
@@ -19,6 +20,23 @@ const BEGIN_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_SERVERS_ASKED: usize = 3;
 
 impl Client {
+    /// Tells a restored collection of some of the deletes that its backup remembered. It may be repeated.
+    pub async fn restore_deletes(
+        &self,
+        collection: &str,
+        deletes: &[(PointKey, u64)],
+    ) -> Result<()> {
+        let keys = deletes.iter().flat_map(|(key, _)| key.bits().to_le_bytes()).collect();
+        let versions = deletes.iter().map(|&(_, version)| version).collect();
+        let server = self.routes.any_server(&[]);
+        let url = server.map_or_else(|| self.routes.seed.1.clone(), |it| it.url.clone());
+        let mut client = BackupClient::new(self.routes.dialer.channel(&url, PING_TIMEOUT)?);
+        client
+            .restore_deletes(Deletes { collection: collection.to_owned(), keys, versions })
+            .await?;
+        Ok(())
+    }
+
     /// Has the servers back a collection up, to the place that they were started with. `progress` is told
     /// how many points have been read. If the server that was asked fails or loses the place, another
     /// begins again. Dropping the call abandons the backup.

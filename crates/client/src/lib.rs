@@ -58,7 +58,7 @@ pub use crate::backup::{BackedUp, BackupRequest};
 pub use crate::by_filter::SearchPages;
 use crate::call::{Failure, call};
 pub use crate::import::*;
-pub use crate::resend::resend_refused;
+pub use crate::resend::{resend_refused, resend_versioned};
 use crate::routes::Routes;
 pub use crate::slow_log::SlowSearch;
 

@@ -13,21 +13,50 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// It stops at the first unknown outcome. A second copy of that item could undo another client's
 /// write, and its being saved would not stop the first from taking effect later.
 pub async fn resend_refused<T: Clone, E>(
-    mut items: Vec<T>,
+    items: Vec<T>,
     patience: Duration,
     write: impl AsyncFn(Vec<T>) -> Result<Vec<WriteResult>, E>,
 ) -> Result<Vec<WriteResult>, E> {
+    resend(items, patience, false, write).await
+}
+
+/// The same for items that all have versions, which are also sent again if their outcome is unknown. It returns
+/// the results that are neither saved nor stale.
+pub async fn resend_versioned<T: Clone, E>(
+    items: Vec<T>,
+    patience: Duration,
+    write: impl AsyncFn(Vec<T>) -> Result<Vec<WriteResult>, E>,
+) -> Result<Vec<WriteResult>, E> {
+    resend(items, patience, true, write).await
+}
+
+async fn resend<T: Clone, E>(
+    mut items: Vec<T>,
+    patience: Duration,
+    has_versions: bool,
+    write: impl AsyncFn(Vec<T>) -> Result<Vec<WriteResult>, E>,
+) -> Result<Vec<WriteResult>, E> {
+    let mut is_in_doubt = vec![false; items.len()];
     let mut last_saved_at = Instant::now();
     loop {
         let results = write(items.clone()).await?;
         let sent = items.len();
-        let unsaved: Vec<_>;
-        (items, unsaved) =
-            items.into_iter().zip(results).filter(|(_, of)| of.outcome != Outcome::Saved).unzip();
+        let mut unsaved = Vec::new();
+        let tried = items.into_iter().zip(is_in_doubt).zip(results).filter(|(_, of)| !of.is_done());
+        (items, is_in_doubt) = (Vec::new(), Vec::new());
+        for ((item, was_in_doubt), result) in tried {
+            // An earlier copy may still take effect, whatever became of this one.
+            let outcome = if was_in_doubt { Outcome::Unknown } else { result.outcome };
+            items.push(item);
+            is_in_doubt.push(outcome == Outcome::Unknown);
+            unsaved.push(WriteResult { outcome, ..result });
+        }
         if unsaved.len() < sent {
             last_saved_at = Instant::now();
         }
-        let is_final = |one: &WriteResult| one.outcome == Outcome::Unknown || one.code.is_some();
+        let is_final = |one: &WriteResult| {
+            one.outcome == Outcome::Unknown && !has_versions || one.code.is_some()
+        };
         if unsaved.is_empty() || unsaved.iter().any(is_final) || last_saved_at.elapsed() > patience
         {
             return Ok(unsaved);

@@ -64,8 +64,28 @@ impl Client {
         ids: impl IntoIterator<Item: Into<Id>>,
     ) -> Result<Vec<WriteResult>> {
         let ids: Vec<Id> = ids.into_iter().map(Into::into).collect();
+        self.delete_at(collection, ids, Vec::new()).await
+    }
+
+    /// Deletes each id unless it has a newer version, and has the cluster remember the version for a day.
+    pub async fn delete_versioned(
+        &self,
+        collection: &str,
+        deletes: impl IntoIterator<Item = (impl Into<Id>, u64)>,
+    ) -> Result<Vec<WriteResult>> {
+        let (ids, versions) = deletes.into_iter().map(|(id, version)| (id.into(), version)).unzip();
+        self.delete_at(collection, ids, versions).await
+    }
+
+    async fn delete_at(
+        &self,
+        collection: &str,
+        ids: Vec<Id>,
+        versions: Vec<u64>,
+    ) -> Result<Vec<WriteResult>> {
         limits::batch("ids", ids.len())?;
-        let request = proto::IdsRequest::new(collection, ids.clone());
+        let request =
+            proto::IdsRequest { versions, ..proto::IdsRequest::new(collection, ids.clone()) };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_QUERY_BYTES)?;
         let timeout = timeout(&ids, &request);
         results(&ids, call!(self, delete(request), IfNotTaken, timeout))

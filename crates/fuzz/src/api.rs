@@ -47,7 +47,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
         proto::CreateCollectionRequest { collection: collection(), settings: settings.clone() };
     let points = vec![proto::Point::new(2, vector())];
     let upsert = proto::UpsertRequest { collection: collection(), points };
-    let by_id = proto::IdsRequest { string_ids: Vec::new(), collection: collection(), ids: ids() };
+    let by_id = proto::IdsRequest { collection: collection(), ids: ids(), ..Default::default() };
     let k = Some(3);
     let deadline_ms = Some(50);
     let beam = Some(9);

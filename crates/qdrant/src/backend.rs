@@ -28,6 +28,16 @@ pub struct PayloadEdit {
     pub replaces: bool,
 }
 
+/// Which points an upsert may write.
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateMode {
+    #[default]
+    Upsert,
+    InsertOnly,
+    UpdateOnly,
+}
+
 /// A call that has yet to end.
 pub trait Pending<T>: Future<Output = Result<T>> + Send {}
 
@@ -67,6 +77,14 @@ pub trait Backend: Sync {
 
     fn search(&self, target: &Target, query: Query) -> impl Pending<Found>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
+    /// Skips the points that `mode` rules out, and those that exist and do not match. They have no results.
+    fn upsert_if(
+        &self,
+        target: &Target,
+        points: Vec<Point>,
+        mode: UpdateMode,
+        filter: &Filter,
+    ) -> impl Pending<WriteReply>;
     /// Skips the points that do not exist.
     fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;
     /// Deletes the matches if there is no `edit`.

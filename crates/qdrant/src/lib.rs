@@ -25,7 +25,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use trellis_api::{Error, Result};
 
-pub use self::backend::{Backend, Catalog, PayloadEdit, Target};
+pub use self::backend::{Backend, Catalog, PayloadEdit, Target, UpdateMode};
 pub use self::filter::Filter;
 use self::ids::PointId;
 use self::reads::Shown;

@@ -13,7 +13,7 @@ use crate::ids::PointId;
 use crate::route::WriteKind;
 use crate::scores::as_stored;
 use crate::values::{Checked, List, Unnamed, Unsupported};
-use crate::{Backend, JsonBody, PayloadEdit, Points, unsupported};
+use crate::{Backend, JsonBody, PayloadEdit, Points, UpdateMode, unsupported};
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
@@ -40,8 +40,8 @@ struct Operations {
 struct Upsert {
     points: Option<List<NewPoint>>,
     batch: Option<Columns>,
-    update_mode: Option<String>,
-    update_filter: Unsupported,
+    update_mode: Option<UpdateMode>,
+    update_filter: Option<FilterJson>,
     shard_key: Unsupported,
 }
 
@@ -125,7 +125,7 @@ impl<B: Backend> Points<'_, B> {
     async fn carry_out(&self, operation: Operation) -> Result<()> {
         self.time_left_ms()?;
         let (set, selected, replaces) = match operation {
-            Operation::Upsert(upsert) => return self.upsert(upsert.into_columns()?).await,
+            Operation::Upsert(upsert) => return self.upsert(upsert).await,
             Operation::Delete(selected) => return self.change(selected, None).await,
             Operation::SetPayload(mut selected) => (selected.take_set()?, selected, false),
             Operation::OverwritePayload(mut selected) => (selected.take_set()?, selected, true),
@@ -136,8 +136,10 @@ impl<B: Backend> Points<'_, B> {
         self.change(selected, Some(PayloadEdit { json, replaces })).await
     }
 
-    async fn upsert(&self, columns: Columns) -> Result<()> {
-        let Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads } = columns;
+    async fn upsert(&self, mut upsert: Upsert) -> Result<()> {
+        let (mode, filter) = (upsert.update_mode.unwrap_or_default(), upsert.update_filter.take());
+        let Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads } =
+            upsert.into_columns()?;
         let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
         if ids.len() != vectors.len() || ids.len() != payloads.len() {
             return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
@@ -154,7 +156,14 @@ impl<B: Backend> Points<'_, B> {
         };
         let points =
             ids.into_iter().zip(vectors).zip(payloads).map(point).collect::<Result<_>>()?;
-        all_saved(&self.backend.upsert(target, points).await?.results)
+        let reply = match (mode, filter) {
+            (UpdateMode::Upsert, None) => self.backend.upsert(target, points).await?,
+            (mode, filter) => {
+                let filter = self.filter(filter).await?;
+                self.backend.upsert_if(target, points, mode, &filter).await?
+            }
+        };
+        all_saved(&reply.results)
     }
 
     /// Deletes the points if there is no `edit`.
@@ -188,9 +197,6 @@ impl<B: Backend> Points<'_, B> {
 
 impl Upsert {
     fn into_columns(self) -> Result<Columns> {
-        if self.update_mode.is_some_and(|mode| mode != "upsert") {
-            return Err(unsupported("an `update_mode` other than `upsert`"));
-        }
         match (self.points, self.batch) {
             (Some(List(points)), None) => {
                 let rows = points.into_iter().map(|new| (new.id, new.vector.0, new.payload));

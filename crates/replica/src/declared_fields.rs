@@ -8,12 +8,11 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use trellis_filter::{Json, first_misfit};
-use trellis_types::patch;
 use trellis_types::payload::Payload;
-use trellis_types::{CollectionId, Fields};
+use trellis_types::{CollectionId, Fields, patch, stamps};
 
 use crate::message::{Action, ItemResponse};
-use crate::{Edit, Refusal};
+use crate::{Edit, Refusal, Versioned};
 
 /// The fields of the collections that have declared some since they were created.
 #[derive(Default)]
@@ -47,13 +46,16 @@ impl DeclaredFields {
 /// The JSON that a client's write puts into a payload.
 fn new_json(action: &Action) -> Option<Cow<'_, str>> {
     match action {
-        Action::Upsert(upsert) | Action::Merge(upsert) => {
+        Action::Upsert(upsert) | Action::Merge(upsert) | Action::Guarded(upsert, _) => {
             Some(Payload::decode(&upsert.payload)?.json.into())
         }
         Action::SetPayload(json) | Action::Edit(Edit::Merge(json) | Edit::Replace(json), _) => {
             str::from_utf8(json).ok().map(Cow::from)
         }
         Action::Edit(Edit::Patch(changes), _) => patch::contents(changes).ok().map(Cow::from),
+        Action::Versioned(Versioned::Change(changes)) => {
+            stamps::contents(changes).ok().map(Cow::from)
+        }
         _ => None,
     }
 }

@@ -31,17 +31,65 @@ pub enum Precondition {
     Matches(Arc<Filter>),
     /// The payload, in its stored form, is still this one.
     HasPayload(Bytes),
+    /// This and the next are for upserts, and since format 9.
+    Absent,
+    AbsentOr(Arc<Filter>),
+}
+
+/// What an upsert depends on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Guard {
+    Holds(Precondition),
+    /// It has this [version](trellis_types::stamps).
+    Version(u64),
+    /// The same for one that keeps the members which it lacks.
+    MergeVersion(u64),
+}
+
+/// A write with a [version](trellis_types::stamps), and no vector.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Versioned {
+    Delete(u64),
+    /// Remembers such a delete only if the point is absent, as a restore does.
+    Deleted(u64),
+    /// Some [changes](trellis_types::stamps::Draft::change) of the payload.
+    Change(Bytes),
+}
+
+impl Precondition {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Matches(filter) | Self::AbsentOr(filter) => filter.memory_bytes(),
+            Self::HasPayload(stored) => stored.len(),
+            Self::Exists | Self::Absent => 0,
+        }
+    }
+
+    pub(crate) fn needs_record(&self) -> bool {
+        !matches!(self, Self::Exists | Self::Absent)
+    }
+}
+
+impl Guard {
+    pub(crate) fn bytes(&self) -> usize {
+        if let Self::Holds(precondition) = self { precondition.bytes() } else { 0 }
+    }
+
+    pub(crate) fn needs_record(&self) -> bool {
+        !matches!(self, Self::Holds(precondition) if !precondition.needs_record())
+    }
+}
+
+impl Versioned {
+    pub(crate) fn bytes(&self) -> usize {
+        if let Self::Change(changes) = self { changes.len() } else { 0 }
+    }
 }
 
 impl Edit {
     /// About how large the edit is with its precondition.
     pub(crate) fn bytes(&self, precondition: &Precondition) -> usize {
-        let precondition_bytes = match precondition {
-            Precondition::Matches(filter) => filter.memory_bytes(),
-            Precondition::HasPayload(stored) => stored.len(),
-            Precondition::Exists => 0,
-        };
-        precondition_bytes + self.json_bytes()
+        precondition.bytes() + self.json_bytes()
     }
 
     pub fn json_bytes(&self) -> usize {
@@ -62,7 +110,10 @@ pub(crate) fn replaced(stored: &[u8], json: &[u8]) -> Option<Vec<u8>> {
 pub(crate) fn overlaid(stored: &[u8], given: &[u8]) -> Option<Vec<u8>> {
     match Payload::decode(given)?.json {
         "" => Some(stored.to_vec()),
-        json => replaced(stored, overlay(Payload::decode(stored)?.json, json).as_bytes()),
+        json => {
+            let new = replaced(stored, overlay(Payload::decode(stored)?.json, json).as_bytes())?;
+            payload::keep_stamps(stored, new)
+        }
     }
 }
 

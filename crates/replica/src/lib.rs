@@ -60,7 +60,7 @@ pub use checkpoint::{
 };
 pub use context::Output;
 pub use declared_fields::DeclaredFields;
-pub use edit::{Edit, Precondition};
+pub use edit::{Edit, Guard, Precondition, Versioned};
 pub use erasure::{EraseWithin, ErasureReason};
 pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
@@ -73,6 +73,6 @@ pub use request::{
     StoredVector, Wanted, Write, WriteOutcome, WritePathReply, Written,
 };
 pub use rescue::Wreck;
-pub use state::{IdPage, may_begin_a_write};
+pub use state::{Graves, IdPage, may_begin_a_write};
 pub use topology::{KnownPlacement, Topology};
 pub use upkeep::{Booking, COPY_COST_PER_MIB, Chore, Loads, REASSIGNMENT_COST, UpkeepBudget};

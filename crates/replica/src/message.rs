@@ -15,7 +15,7 @@ use crate::leader::RevivalMessage;
 use crate::linker::{LinkSearch, LinkingTicket};
 use crate::salvage::{Found, Wanted};
 use crate::state::{BackEdge, DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
-use crate::{Edit, Precondition, Refusal};
+use crate::{Edit, Guard, Precondition, Refusal, Versioned};
 
 /// The messages for one server. A packet may be lost or late, but the host must not deliver it
 /// twice, since a repeated request would be a second write.
@@ -68,6 +68,8 @@ impl ReplicaMessage {
             Self::Request { request, .. } => match &request.action {
                 Action::SetPayload(change) => change.len(),
                 Action::Edit(edit, only_if) => edit.bytes(only_if),
+                Action::Versioned(write) => write.bytes(),
+                Action::Guarded(new, guard) => new.vector.len() + new.payload.len() + guard.bytes(),
                 other => other.upsert().map_or(0, |new| new.vector.len() + new.payload.len()),
             },
             Self::Response { response: ItemResponse::Fetched(Some(record)), .. }
@@ -164,12 +166,19 @@ pub(crate) enum Action {
     Peek,
     /// Since format 9: as `Upsert`, but its payload is laid over the one that the id has.
     Merge(Upsert),
+    /// This and the next are since format 9 too.
+    Guarded(Upsert, Box<Guard>),
+    Versioned(Versioned),
 }
 
 impl Action {
     /// The vector to be written, if there is one.
     pub fn upsert(&self) -> Option<&Upsert> {
-        if let Self::Upsert(upsert) | Self::Merge(upsert) | Self::Reassign { upsert, .. } = self {
+        if let Self::Upsert(upsert)
+        | Self::Merge(upsert)
+        | Self::Guarded(upsert, _)
+        | Self::Reassign { upsert, .. } = self
+        {
             Some(upsert)
         } else {
             None

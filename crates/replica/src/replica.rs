@@ -141,7 +141,7 @@ impl Replica {
                     let answer = RevivalMessage::Compared { revivals, position };
                     answer.send(cx, self.state.partition, with);
                 }
-                StateEvent::Intended { ticket, .. } => {
+                StateEvent::Intended { ticket, .. } | StateEvent::Buried { ticket, .. } => {
                     cx.writes_seen += 1;
                     self.in_doubt.remove(&ticket);
                 }
@@ -350,7 +350,9 @@ impl Replica {
             is_sealed: self.state.is_sealed(),
             ids: None,
             field_counts: Vec::new(),
-            memory_bytes: (self.memory_gauge.bytes(&index) + directory.memory_bytes()) as u64,
+            memory_bytes: (self.memory_gauge.bytes(&index)
+                + directory.memory_bytes()
+                + protocol.graves.memory_bytes()) as u64,
         }
     }
 

@@ -11,7 +11,7 @@ use trellis_types::patch::PatchError;
 use trellis_types::payload::PayloadRef;
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
-use crate::{Edit, IdPage, Precondition, WriteLayout};
+use crate::{Edit, Graves, Guard, IdPage, Precondition, Versioned, WriteLayout};
 
 /// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +44,8 @@ pub enum Operation {
     List(PointKey),
     /// Waits for the collection's backlogs to drain, and audits its graph.
     Check,
+    /// Copies the graves of this server's replica of a partition.
+    Graves(PartitionId),
 }
 
 /// The points that a read is for.
@@ -78,15 +80,43 @@ pub(crate) struct AcceptedRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
     /// `payload` is in [its stored form](trellis_types::payload), and replaces the id's whole payload.
-    Upsert { id: PointKey, vector: Vec<f32>, payload: Bytes },
+    Upsert {
+        id: PointKey,
+        vector: Vec<f32>,
+        payload: Bytes,
+    },
     /// Removes the id, if it exists.
-    Delete { id: PointKey },
+    Delete {
+        id: PointKey,
+    },
     /// [Merges](trellis_types::payload::merge) a JSON object into the id's payload.
-    SetPayload { id: PointKey, change: Bytes },
+    SetPayload {
+        id: PointKey,
+        change: Bytes,
+    },
     /// Edits the point if it meets the precondition. Since format 8.
-    Edit { id: PointKey, edit: Edit, only_if: Precondition },
+    Edit {
+        id: PointKey,
+        edit: Edit,
+        only_if: Precondition,
+    },
     /// An upsert that keeps whatever of the id's payload `payload` does not replace. Since format 9.
-    Merge { id: PointKey, vector: Vec<f32>, payload: Bytes },
+    Merge {
+        id: PointKey,
+        vector: Vec<f32>,
+        payload: Bytes,
+    },
+    /// An upsert that depends on what the id has. This and the next are since format 9.
+    Guarded {
+        id: PointKey,
+        vector: Vec<f32>,
+        payload: Bytes,
+        guard: Box<Guard>,
+    },
+    Versioned {
+        id: PointKey,
+        write: Versioned,
+    },
 }
 
 impl Write {
@@ -101,7 +131,9 @@ impl Write {
             | Self::Delete { id }
             | Self::SetPayload { id, .. }
             | Self::Edit { id, .. }
-            | Self::Merge { id, .. } => id,
+            | Self::Merge { id, .. }
+            | Self::Guarded { id, .. }
+            | Self::Versioned { id, .. } => id,
         }
     }
 }
@@ -160,6 +192,8 @@ pub enum Refusal {
     /// Since format 9.
     #[error("a path leads through a member that is not an object; set that member as a whole")]
     NotAnObject,
+    #[error("the point has been written or deleted with a version that is at least as new")]
+    Stale,
 }
 
 impl Refusal {
@@ -168,7 +202,7 @@ impl Refusal {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
-            Self::NoSuchPoint | Self::PayloadTooLarge => None,
+            Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale => None,
             Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
         }
     }
@@ -223,6 +257,7 @@ pub enum WritePathReply {
     FoundSome(Vec<StoredVector>, Vec<PartitionId>),
     Listed(IdPage),
     Report(CheckSummary),
+    Graves(Graves),
 }
 
 /// Why a request failed, in words that say what to change.

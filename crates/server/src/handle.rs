@@ -181,12 +181,19 @@ impl Handle {
 
     /// Refuses fields that some server of the cluster may not understand.
     pub fn check_fields(&self, fields: &Fields) -> Result<()> {
-        let is_final = self.metadata()?.format() >= FormatVersion::EVIDENCE;
-        match fields.iter().find(|&(path, &kind)| kind == FieldType::Uuid || path.contains('[')) {
-            Some((path, _)) if !is_final => Err(Error::invalid(format!(
-                "`{path}` can be declared as a uuid, or with `[]`, only once the upgrade is finalized"
-            ))),
-            _ => Ok(()),
+        let is_new = |&(path, &kind): &(&String, _)| kind == FieldType::Uuid || path.contains('[');
+        fields.iter().find(is_new).map_or(Ok(()), |(path, _)| {
+            self.require_newest_format(&format!(
+                "`{path}` can be declared as a uuid, or with `[]`,"
+            ))
+        })
+    }
+
+    /// Refuses `what` until every server of the cluster understands it.
+    pub fn require_newest_format(&self, what: &str) -> Result<()> {
+        match self.metadata()?.format() < FormatVersion::EVIDENCE {
+            true => Err(Error::invalid(format!("{what} only once the upgrade is finalized"))),
+            false => Ok(()),
         }
     }
 
@@ -280,6 +287,7 @@ impl Handle {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
             Operation::Get(_) | Operation::Read { .. } | Operation::List(_) => REQUEST_TIMEOUT,
+            Operation::Graves(_) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
         let timeout = timeout.saturating_sub(spent);

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use trellis_api::{CollectionSettings, Id, StoredPoint};
 use trellis_node::DataDirectories;
+use trellis_replica::StoredVector;
 use trellis_store::{Disk, Error, ReadOnlyDisk, RealDisk, WholeRecord};
+use trellis_types::PartitionId;
 use trellis_types::payload::Payload;
 use trellis_vector::Space;
 
 use crate::backup::settings_of;
-use crate::reads::unpack;
+use crate::reads::{stored_point, unpack};
 
 pub struct Salvager(DataDirectories);
 
@@ -59,10 +61,13 @@ impl Salvager {
         let (space, id_type) = (Space::new(collection.schema), collection.point_schema.id_type);
         let mut unconfirmed = Vec::new();
         let report = self.0.salvage(collection)?.finish(|record: WholeRecord, is_confirmed| {
-            let (id, payload) = unpack(record.id, id_type, &record.payload)?;
-            unconfirmed.extend((!is_confirmed).then(|| id.clone()));
-            let ((id, string_id), vector) = (id.into_fields(), space.load(&record.vector));
-            visit(StoredPoint { id, string_id, vector, payload, partition: 0 })
+            let (id, vector, partition) = (record.id, space.load(&record.vector), PartitionId(0));
+            let point = stored_point(
+                StoredVector { id, vector, payload: record.payload, partition },
+                id_type,
+            )?;
+            unconfirmed.extend((!is_confirmed).then(|| point.id()));
+            visit(point)
         })?;
         let spell = |key: trellis_types::PointKey| {
             let (id, _) = unpack(key, id_type, &Payload::default().encode()).ok()?;

@@ -321,7 +321,10 @@ impl<'a> RecordedWrite<'a> {
             Write::Upsert { vector, payload, .. } => (Some(vector.as_slice()), last_write(payload)),
             Write::Delete { .. } => (None, None),
             Write::SetPayload { .. } => unreachable!("it is a call of its own"),
-            Write::Edit { .. } | Write::Merge { .. } => {
+            Write::Edit { .. }
+            | Write::Merge { .. }
+            | Write::Guarded { .. }
+            | Write::Versioned { .. } => {
                 unreachable!("no simulated client sends one")
             }
         };

@@ -65,6 +65,37 @@ pub fn run(seed: u64) -> Result<RunSummary, Breach> {
     run_beside(world, goes_back.then(new_world))
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct FeedSummary {
+    pub stale: u64,
+    pub unknown: u64,
+    pub generations: u32,
+}
+
+/// Runs one seed's faults with a shuffled feed of versioned writes in place of the clients.
+pub fn replay_feed(seed: u64) -> Result<FeedSummary, Breach> {
+    let (mut world, mut nemesis) = (World::new(seed), Nemesis::default());
+    (world.scenario.upgrades, world.scenario.life_cycle_gap) = (false, None);
+    without_panic(&mut world, |world| {
+        (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
+        wait_until_whole(world)?;
+        world.create_lasting_collection()?;
+        wait_until_whole(world)?;
+        world.start_feed();
+        let end = world.now() + TROUBLED_FOR;
+        while world.now() < end {
+            nemesis.episode(world)?;
+        }
+        wait_until_whole(world)?;
+        world
+            .wait_for("the feed", 2 * RECOVERY, |world| world.has_consumed_feed().then_some(()))?;
+        world.run_for(LAST_REPLIES);
+        world.check_feed()?;
+        let generations = world.layout.as_ref().map_or(0, |layout| layout.version.generation);
+        Ok(FeedSummary { stale: world.feed.stale, unknown: world.feed.unknown, generations })
+    })
+}
+
 #[cfg(test)]
 pub(crate) fn run_world(world: World) -> Result<RunSummary, Breach> {
     run_beside(world, None)

@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
     Client, Collection, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
+    resend_versioned,
 };
 
 use crate::interruption::interruption;
@@ -27,19 +28,27 @@ const FIRST_SLOW_BUCKET: usize = 13;
 /// How long a batch may go without any of its points being saved.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// With `merges`, a point keeps the members of its payload that its row lacks.
+/// Whether a point keeps the members of its payload that its row lacks.
+#[derive(Clone, Copy)]
+pub struct Merges {
+    pub unversioned: bool,
+    pub versioned: bool,
+}
+
 pub async fn append(
     client: &Client,
     collection: &Collection,
     source: Arc<GoodRows>,
-    merges: bool,
+    merges: Merges,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
     let (name, rows) = (&format!("{}@{}", collection.name, collection.id), source.len());
     progress.set_length(rows);
     let (window, interrupted) = (Cell::new(1), interruption()?);
-    let saving =
-        save_all(batches(&source), &window, |batch| save(client, name, batch, merges, progress));
+    let stale = &Cell::new(0);
+    let saving = save_all(batches(&source), &window, |batch| {
+        save(client, name, batch, merges, (progress, stale))
+    });
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
@@ -51,7 +60,13 @@ pub async fn append(
             progress.position()
         )
     })?;
-    Ok(ImportSummary { rows, partitions: client.collection(name).await?.partitions })
+    if stale.get() > 0 {
+        progress.suspend(|| eprintln!("Stale rows that changed nothing: {}", stale.get()));
+    }
+    Ok(ImportSummary {
+        rows: rows - stale.get(),
+        partitions: client.collection(name).await?.partitions,
+    })
 }
 
 /// All of the rows, in batches that are fit to send.
@@ -135,23 +150,39 @@ fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {
     Some(batch).filter(|batch| !batch.is_empty())
 }
 
-/// Returns the results of the points that are not known to be saved.
+/// Returns the results of the points that are not known to be saved or `stale`.
 async fn save(
     client: &Client,
     name: &str,
     batch: Vec<Point>,
-    merges: bool,
-    progress: &ProgressBar,
+    merges: Merges,
+    (progress, stale): (&ProgressBar, &Cell<u64>),
 ) -> Result<Vec<WriteResult>> {
-    let upsert = async |points| {
+    let upsert = async |points, merges| {
         let results = match merges {
             true => client.merge(name, points).await?,
             false => client.upsert(name, points).await?,
         };
-        progress.inc(results.iter().filter(|one| one.outcome == Outcome::Saved).count() as u64);
-        Ok(results)
+        progress.inc(results.iter().filter(|one| one.is_done()).count() as u64);
+        stale.update(|count| count + results.iter().filter(|one| one.is_stale()).count() as u64);
+        anyhow::Ok(results)
     };
-    resend_refused(batch, PATIENCE, upsert).await
+    // A row of an export counts as written whole by its newest version.
+    let (versioned, plain): (Vec<_>, _) = batch
+        .into_iter()
+        .map(|row| Point { stamps: None, ..row })
+        .partition(|row| row.version.is_some());
+    let mut unsaved = Vec::new();
+    if !plain.is_empty() {
+        unsaved =
+            resend_refused(plain, PATIENCE, async |rows| upsert(rows, merges.unversioned).await)
+                .await?;
+    }
+    if !versioned.is_empty() {
+        let upsert = async |rows| upsert(rows, merges.versioned).await;
+        unsaved.extend(resend_versioned(versioned, PATIENCE, upsert).await?);
+    }
+    Ok(unsaved)
 }
 
 /// Fails unless `unsaved` is empty, and names every id whose row may still take effect.

@@ -118,15 +118,18 @@ async fn copy(
     draft: &NamedTempFile,
 ) -> Result<(u64, bool)> {
     let is_partial = Cell::new(false);
-    // Nothing says beforehand whether a collection has payloads. A file with no column for them is far
+    // Nothing says beforehand whether a collection has payloads or versions. A file with no column for them is far
     // quicker to import, so that is tried first.
-    let mut has_payloads = !collection.fields.is_empty();
+    let (mut has_payloads, mut has_versions) = (!collection.fields.is_empty(), false);
     let (mut export, rows) = loop {
         draft.as_file().set_len(0)?;
-        let mut export = Export::new(draft.reopen()?, &collection.settings(), has_payloads)?;
+        let mut export = match has_versions {
+            true => Export::with_versions(draft.reopen()?, &collection.settings())?,
+            false => Export::new(draft.reopen()?, &collection.settings(), has_payloads)?,
+        };
         match copy_points(client, args, collection, &mut export, &is_partial).await? {
-            Some(rows) => break (export, rows),
-            None => has_payloads = true,
+            Ok(rows) => break (export, rows),
+            Err(misfit) => (has_payloads, has_versions) = (true, misfit.version.is_some()),
         }
     };
     // A partition may have been given up since the last page was listed, and its ids then seemed deleted.
@@ -145,14 +148,14 @@ async fn copy(
     export.finish().map(|()| (rows, is_partial.get()))
 }
 
-/// Returns how many rows were written, or `None` at the first point that the file cannot hold.
+/// Returns how many rows were written, or else the first point that the file cannot hold.
 async fn copy_points(
     client: &Client,
     args: &Args,
     collection: &Collection,
     export: &mut Export,
     is_partial: &Cell<bool>,
-) -> Result<Option<u64>> {
+) -> Result<Result<u64, trellis_client::StoredPoint>> {
     let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
     let ids_per_get = Cell::new(batch_ids);
     let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
@@ -166,14 +169,14 @@ async fn copy_points(
     let mut batches = pin!(batches.try_buffered(args.parallel as usize));
     let progress = ProgressBar::new(collection.count);
     while let Some(points) = batches.try_next().await? {
-        if !points.iter().all(|point| export.can_hold(point)) {
-            return Ok(None);
+        if let Some(misfit) = points.iter().find(|point| !export.can_hold(point)) {
+            return Ok(Err(misfit.clone()));
         }
         progress.inc(points.len() as u64);
         points.into_iter().try_for_each(|point| export.push(point))?;
     }
     is_partial.set(skipping.report() || is_partial.get());
-    Ok(Some(progress.position()))
+    Ok(Ok(progress.position()))
 }
 
 fn ids(

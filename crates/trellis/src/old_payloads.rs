@@ -14,7 +14,7 @@ use trellis_client::{Client, Collection, Id, Point, RowSource};
 use trellis_types::format::FormatVersion;
 use trellis_types::json_text;
 
-use crate::append::{PATIENCE, batches};
+use crate::append::{Merges, PATIENCE, batches};
 use crate::reads::get;
 
 const GETS_AT_ONCE: usize = 4;
@@ -32,14 +32,14 @@ pub struct OldPayloads {
 
 impl OldPayloads {
     /// Whether rows must be merged into their points, and not replace them.
-    pub async fn must_merge(&self, client: &Client) -> Result<bool> {
+    pub async fn must_merge(&self, client: &Client) -> Result<Merges> {
         let can_merge = client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0);
         ensure!(
             can_merge || !self.keep_payloads,
             "--keep-payloads needs the upgrade to be finalized"
         );
-        // With no flag, a merge spares whatever is written after `check` has looked.
-        Ok(can_merge && !self.drop_payloads)
+        // With no flag, a merge spares whatever is written after `check` has looked. So does a version.
+        Ok(Merges { unversioned: can_merge && !self.drop_payloads, versioned: self.keep_payloads })
     }
 
     /// Unless a flag has decided, fails if a point would lose any member of its payload.

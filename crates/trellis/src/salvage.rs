@@ -78,7 +78,7 @@ fn write_collection(
     out: &Path,
 ) -> Result<()> {
     let draft = NamedTempFile::new_in(out)?;
-    let (mut export, mut rows) = (Export::new(draft.reopen()?, settings, true)?, 0);
+    let (mut export, mut rows) = (Export::with_versions(draft.reopen()?, settings)?, 0);
     let shortfall = salvager.salvage(name, |point| export.push(point).map(|()| rows += 1))?;
     export.mark_partial();
     export.finish()?;

@@ -11,6 +11,7 @@ pub mod patch;
 pub mod payload;
 mod point_key;
 mod schema;
+pub mod stamps;
 mod time;
 pub mod timing;
 

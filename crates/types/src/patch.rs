@@ -55,7 +55,8 @@ fn patched(json: &str, patch: &[u8]) -> Result<String, PatchError> {
 }
 
 /// A JSON value, which is taken apart only where a path enters it, and only once however many do.
-enum Part<'a> {
+#[derive(Clone)]
+pub(crate) enum Part<'a> {
     Text(&'a str),
     Object(BTreeMap<String, Part<'a>>),
 }
@@ -79,7 +80,7 @@ impl<'a> Part<'a> {
     }
 
     /// Its members. `null` counts as an object that has none.
-    fn open(&mut self) -> Result<&mut BTreeMap<String, Self>, PatchError> {
+    pub(crate) fn open(&mut self) -> Result<&mut BTreeMap<String, Self>, PatchError> {
         if let Self::Text(text) = *self {
             let members = json_text::members(if text == "null" { "{}" } else { text });
             let members = members.ok_or(PatchError::NotAnObject)?.into_iter();
@@ -91,7 +92,7 @@ impl<'a> Part<'a> {
         }
     }
 
-    fn into_text(self) -> String {
+    pub(crate) fn into_text(self) -> String {
         match self {
             Self::Text(text) => text.to_owned(),
             Self::Object(members) => json_text::object(

@@ -1,7 +1,8 @@
 //! A point's payload in its stored form, and how changes are merged into one.
 //!
 //! The stored form is the length of the id's text in two bytes, that text, and then a JSON object as
-//! its writer spelled it. A point that has neither stores no bytes at all.
+//! its writer spelled it. A point that has neither stores no bytes at all. If the length's top bit is set, the
+//! point's [stamps](crate::stamps) come straight after it, behind two bytes with their own length.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,11 @@ pub const MAX_JSON_BYTES: usize = 64 << 10;
 pub const MAX_JSON_DEPTH: usize = 32;
 /// The longest string id.
 pub const MAX_ID_BYTES: usize = 512;
-pub const MAX_STORED_BYTES: usize = size_of::<u16>() + MAX_ID_BYTES + MAX_JSON_BYTES;
+/// One version always fits. The stamps of changes take their room from the JSON.
+pub const MAX_STORED_BYTES: usize =
+    2 * size_of::<u16>() + VERSION_BYTES + MAX_ID_BYTES + MAX_JSON_BYTES;
+const VERSION_BYTES: usize = 20;
+const HAS_STAMPS: u16 = 1 << 15;
 /// The most bytes of stored payloads in one reply.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 
@@ -43,18 +48,48 @@ impl<'a> Payload<'a> {
         [&len.to_le_bytes(), self.id_text.as_bytes(), self.json.as_bytes()].concat()
     }
 
-    pub fn decode(stored: &'a [u8]) -> Option<Self> {
-        if stored.is_empty() {
-            return Some(Self::default());
+    /// As [`Self::encode`], with the text of some stamps, unless that makes it too long.
+    pub fn encode_with(self, stamps: &str) -> Option<Vec<u8>> {
+        if stamps.is_empty() {
+            return Some(self.encode());
         }
-        let (len, text) = stored.split_first_chunk()?;
-        let (id_text, json) =
-            str::from_utf8(text).ok()?.split_at_checked(u16::from_le_bytes(*len).into())?;
-        Some(Self { id_text, json })
+        let lengths = [self.id_text.len() as u16 | HAS_STAMPS, stamps.len().try_into().ok()?];
+        let texts = [stamps, self.id_text, self.json].map(str::as_bytes);
+        let stored =
+            [&[lengths.map(u16::to_le_bytes).as_flattened()], &texts[..]].concat().concat();
+        (stored.len() <= MAX_STORED_BYTES).then_some(stored)
+    }
+
+    pub fn decode(stored: &'a [u8]) -> Option<Self> {
+        Some(Self::decode_with_stamps(stored)?.0)
+    }
+
+    /// Also gives the text of its stamps, which is empty if it has none.
+    pub fn decode_with_stamps(stored: &'a [u8]) -> Option<(Self, &'a str)> {
+        if stored.is_empty() {
+            return Some(Default::default());
+        }
+        let take_length = |bytes: &'a [u8]| {
+            bytes.split_first_chunk().map(|(length, rest)| (u16::from_le_bytes(*length), rest))
+        };
+        let (id_len, rest) = take_length(stored)?;
+        let (stamps_len, text) =
+            if id_len & HAS_STAMPS == 0 { (0, rest) } else { take_length(rest)? };
+        let (stamps, text) = str::from_utf8(text).ok()?.split_at_checked(stamps_len.into())?;
+        let (id_text, json) = text.split_at_checked((id_len & !HAS_STAMPS).into())?;
+        Some((Self { id_text, json }, stamps))
     }
 
     pub fn members(self) -> Option<Members<'a>> {
         if self.json.is_empty() { Some(Members::new()) } else { json_text::members(self.json) }
+    }
+}
+
+/// Gives a payload that was made from `old` the stamps of that, unless it has its own. `None` if it is then too long.
+pub fn keep_stamps(old: &[u8], new: Vec<u8>) -> Option<Vec<u8>> {
+    match (Payload::decode_with_stamps(old)?.1, Payload::decode_with_stamps(&new)?) {
+        (stamps, (payload, "")) if !stamps.is_empty() => payload.encode_with(stamps),
+        _ => Some(new),
     }
 }
 

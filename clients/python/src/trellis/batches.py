@@ -100,6 +100,15 @@ def as_ids(ids: AnyIds) -> Ids:
     return ids.astype(np.uint64)
 
 
+def as_versions(versions: Iterable[int], count: int) -> list[int]:
+    listed = [operator.index(version) for version in as_list(versions)]
+    if len(listed) != count:
+        raise ValueError(f"there are {count} ids and {len(listed)} versions")
+    if not all(0 <= version < 2**64 for version in listed):
+        raise ValueError("versions must be from 0 to 2**64 - 1")
+    return listed
+
+
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
     if isinstance(vectors, memoryview):
         vectors = np.asarray(vectors)

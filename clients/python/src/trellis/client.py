@@ -45,7 +45,7 @@ from .results import (
     from_json,
 )
 from .servers import Servers
-from .writes import Progress, Rows, Write
+from .writes import Progress, Rows, Write, versions_of, with_versions
 
 MAX_DEADLINE_MS = 600_000
 
@@ -190,59 +190,84 @@ class AsyncCollection:
         vectors: ArrayLike,
         payloads: Iterable[AnyPayload | None] | None = None,
         *,
+        versions: Iterable[int] | None = None,
         progress: Progress = True,
-    ) -> None:
+    ) -> Ids:
         """Inserts or overwrites any number of points. An id that repeats ends with its last vector.
 
         If this returns, all are saved and every later search sees them. Otherwise a `WriteError`
         says what became of each; any other `TrellisError` means that nothing was written.
         `progress` shows a bar once the write has taken two seconds, or is a function that is told
         how many are saved, and of how many. A point keeps nothing of its former payload.
+
+        With the source's `versions`, the newest write of an id stands, in whatever order they come.
+        A row that is no newer than its point changes nothing: its id is returned, and a
+        `WriteError` counts it as saved. A row whose outcome is unknown is sent again.
         """
         row_ids, matrix = await off_loop(as_ids, ids), await off_loop(as_floats, vectors, 2)
         if len(row_ids) != len(matrix):
             raise ValueError(f"there are {len(row_ids)} ids and {len(matrix)} vectors")
         texts = [] if payloads is None else await off_loop(as_json, payloads, len(row_ids))
+        numbers = await versions_of(versions, len(row_ids))
 
         def body(rows: Rows) -> Any:
             points = [{"id": row_ids[row], "vector": matrix[row]} for row in rows]
             if texts:
                 for point, row in zip(points, rows, strict=True):
                     point["payload"] = Fragment(texts[row])
-            return {"points": points}
+            return {"points": with_versions(points, rows, numbers)}
 
         client = self._client
-        write = Write(client._servers, self._path, "upsert", row_ids, body, client.timeout)
-        await write.run(min(batch_points(matrix.shape[1]), batch_payloads(texts)), progress)
+        write = Write(client._servers, self._path, "upsert", row_ids, body, client.timeout, numbers)
+        return await write.run(min(batch_points(matrix.shape[1]), batch_payloads(texts)), progress)
 
     async def set_payload(
-        self, ids: AnyIds, changes: Iterable[AnyPayload], *, progress: Progress = True
-    ) -> None:
+        self,
+        ids: AnyIds,
+        changes: Iterable[AnyPayload],
+        *,
+        versions: Iterable[int] | None = None,
+        progress: Progress = True,
+    ) -> Ids:
         """Merges a dict into each point's payload, and ends as `upsert` does.
 
         A member replaces the one of its name, or removes it if `None`. Absent ids are refused.
         A name with dots, such as `"seller.banned"`, is a path unless it is within double quotes.
+        A version counts only for the members that its change names.
         """
         row_ids = await off_loop(as_ids, ids)
-        texts = await off_loop(as_json, await off_loop(combined, row_ids, changes), len(row_ids))
+        numbers = await versions_of(versions, len(row_ids))
+        # With versions every row is sent, so none is combined with another.
+        groups = row_ids if numbers is None else np.arange(len(row_ids))
+        texts = await off_loop(as_json, await off_loop(combined, groups, changes), len(row_ids))
 
         def body(rows: Rows) -> Any:
-            return {"points": [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]}
+            points = [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]
+            return {"points": with_versions(points, rows, numbers)}
 
         client = self._client
-        write = Write(client._servers, self._path, "payload", row_ids, body, client.timeout)
-        await write.run(min(MAX_BATCH_POINTS, batch_payloads(texts)), progress)
+        write = Write(
+            client._servers, self._path, "payload", row_ids, body, client.timeout, numbers
+        )
+        return await write.run(min(MAX_BATCH_POINTS, batch_payloads(texts)), progress)
 
-    async def delete(self, ids: AnyIds, *, progress: Progress = True) -> None:
-        """Deletes any number of points, and ends as `upsert` does. Absent ids are no error."""
+    async def delete(
+        self, ids: AnyIds, *, versions: Iterable[int] | None = None, progress: Progress = True
+    ) -> Ids:
+        """Deletes any number of points, and ends as `upsert` does. Absent ids are no error.
+
+        A version is remembered for a day, so that no older write brings its point back.
+        """
         row_ids = await off_loop(as_ids, ids)
+        numbers = await versions_of(versions, len(row_ids))
 
         def body(rows: Rows) -> Any:
-            return {"ids": row_ids[rows].tolist()}
+            given = {} if numbers is None else {"versions": [numbers[row] for row in rows]}
+            return {"ids": row_ids[rows].tolist(), **given}
 
         client = self._client
-        write = Write(client._servers, self._path, "delete", row_ids, body, client.timeout)
-        await write.run(MAX_BATCH_POINTS, progress)
+        write = Write(client._servers, self._path, "delete", row_ids, body, client.timeout, numbers)
+        return await write.run(MAX_BATCH_POINTS, progress)
 
     async def get(self, ids: AnyIds) -> Points:
         """The stored vectors. Absent ids are left out."""
@@ -257,7 +282,8 @@ class AsyncCollection:
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
             found = await self._ids_of(reply["points"], reply)
             payloads = [point.get("payload") for point in reply["points"]]
-            return Points(found, vectors, reply.get("partial", False), payloads)
+            versions = [point.get("version") for point in reply["points"]]
+            return Points(found, vectors, reply.get("partial", False), payloads, None, versions)
 
         # The vectors count as the longest there are, until a reply has shown their length.
         parts, rest, size = [], wanted, get_points(MAX_DIM)
@@ -279,7 +305,9 @@ class AsyncCollection:
             return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32), partial)
         vectors = np.vstack([part.vectors for part in parts])
         payloads = [payload for part in parts for payload in part.payloads]
-        return Points(np.hstack([part.ids for part in parts]), vectors, partial, payloads)
+        versions = [version for part in parts for version in part.versions]
+        found = np.hstack([part.ids for part in parts])
+        return Points(found, vectors, partial, payloads, None, versions)
 
     async def scroll(
         self, filter: AnyPayload | None = None, *, start: str | None = None, limit: int = 100
@@ -291,9 +319,9 @@ class AsyncCollection:
         if not len(vectors):
             vectors = np.empty((0, (await self.info()).dim), np.float32)
         payloads = [point.get("payload") for point in reply["points"]]
-        return Points(
-            await self._ids_of(reply["points"], reply), vectors, False, payloads, reply["next"]
-        )
+        versions = [point.get("version") for point in reply["points"]]
+        found = await self._ids_of(reply["points"], reply)
+        return Points(found, vectors, False, payloads, reply["next"], versions)
 
     async def count(self, filter: AnyPayload | None = None) -> int:
         """How many points match."""

@@ -94,6 +94,8 @@ class Points:
     payloads: list[Payload | None] = field(default_factory=list)
     next: str | None = None
     """After `scroll`, where the next page starts, unless this is the last."""
+    versions: list[int | None] = field(default_factory=list)
+    """The newest version that has written any part of each, if one has."""
 
 
 Record = TypeVar("Record", CollectionInfo, Trace)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from time import monotonic
 from typing import Any
 
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from tqdm import tqdm
 
-from .batches import each
+from .batches import as_versions, each
 from .errors import TrellisError, UnknownOutcome, WriteRefused
 from .offload import off_loop
 from .pinning import Pin
@@ -24,7 +24,7 @@ Progress = bool | Callable[[int, int], object]
 BATCHES_AT_ONCE = 4
 FIRST_PAUSE_S, MAX_PAUSE_S = 0.05, 1.0
 SECONDS_BEFORE_BAR = 2
-REFUSED, UNKNOWN, SAVED = range(3)
+REFUSED, UNKNOWN, SAVED, STALE = range(4)
 OUTCOMES = {"refused": REFUSED, "unknown": UNKNOWN, "saved": SAVED}
 
 
@@ -38,8 +38,23 @@ def last_rows(ids: Ids) -> Rows:
     return np.sort(len(ids) - 1 - from_end)
 
 
+async def versions_of(versions: Iterable[int] | None, count: int) -> list[int] | None:
+    return None if versions is None else await off_loop(as_versions, versions, count)
+
+
+def with_versions(
+    points: list[dict[str, Any]], rows: Rows, versions: list[int] | None
+) -> list[dict[str, Any]]:
+    if versions is None:
+        return points
+    return [point | {"version": versions[row]} for point, row in zip(points, rows, strict=True)]
+
+
 class Write:
-    """Sends refused items again, until nothing at all has been saved for `patience_s`."""
+    """Sends refused items again, until nothing at all has been saved for `patience_s`.
+
+    With `versions` it also sends again those whose outcome is unknown, and a stale one is done.
+    """
 
     def __init__(
         self,
@@ -49,7 +64,9 @@ class Write:
         ids: Ids,
         body: Callable[[Rows], Any],
         patience_s: float,
+        versions: list[int] | None = None,
     ) -> None:
+        self._versions = versions
         self._servers, self._ids, self._body = servers, ids, body
         self._pin, self._verb = Pin(path), verb
         self._patience_s = patience_s
@@ -61,9 +78,13 @@ class Write:
         self._reasons: dict[int, str] = {}
         self._rejection: TrellisError | None = None
 
-    async def run(self, batch_size: int, progress: Progress) -> None:
-        # Batches overtake each other, so only the last row of an id may be sent.
-        rows = await off_loop(last_rows, self._ids)
+    async def run(self, batch_size: int, progress: Progress) -> Ids:
+        """Returns the ids of the rows that were stale."""
+        if self._versions is None:
+            # Batches overtake each other, so only the last row of an id may be sent.
+            rows = await off_loop(last_rows, self._ids)
+        else:
+            rows = np.arange(len(self._ids))
         self._give_up_at = monotonic() + self._patience_s
         saved = 0
 
@@ -80,6 +101,7 @@ class Write:
             await each(batches, lambda batch: self._save(batch, count), BATCHES_AT_ONCE)
         if saved < len(rows):
             raise self._failure(rows)
+        return self._ids[np.flatnonzero(self._outcomes == STALE)]
 
     async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
         pause_s = FIRST_PAUSE_S
@@ -87,12 +109,15 @@ class Write:
             async with self._pin.turn(), self._link:
                 if self._rejection or monotonic() >= self._give_up_at:
                     return
+                before = self._outcomes[rows]
                 is_final = await self._send(rows)
-            outcomes = self._outcomes[rows]
-            if saved := int(np.sum(outcomes == SAVED)):
+            # An earlier copy may still take effect, even if this one was refused.
+            outcomes = self._outcomes[rows] = np.maximum(before, self._outcomes[rows])
+            if saved := int(np.sum(outcomes >= SAVED)):
                 self._give_up_at = monotonic() + self._patience_s
                 count(saved)
-            rows = rows[(outcomes == REFUSED) & ~is_final]
+            may_resend = outcomes <= (REFUSED if self._versions is None else UNKNOWN)
+            rows = rows[may_resend & ~is_final]
             if len(rows) == 0:
                 return
             await asyncio.sleep(pause_s * random.uniform(0.5, 1))
@@ -117,12 +142,16 @@ class Write:
         # A server that is behind may refuse them all for a collection that has been dropped.
         if any(result["outcome"] != "refused" for result in results):
             self._pin.learn(reply)
-        self._outcomes[rows] = [OUTCOMES[result["outcome"]] for result in results]
-        self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in results if "reason" in r}
+        self._outcomes[rows] = [
+            STALE if result.get("code") == "stale" else OUTCOMES[result["outcome"]]
+            for result in results
+        ]
+        failed = [result for result in results if result.get("code") != "stale"]
+        self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in failed if "reason" in r}
         return np.array(["code" in result for result in results], np.bool_)
 
     def _failure(self, rows: Rows) -> TrellisError:
-        ids, outcomes = self._ids[rows], self._outcomes[rows]
+        ids, outcomes = self._ids[rows], np.minimum(self._outcomes[rows], SAVED)
         saved, refused, unknown = (ids[outcomes == kind] for kind in (SAVED, REFUSED, UNKNOWN))
         if len(unknown):
             return UnknownOutcome(saved, refused, unknown, self._reasons[UNKNOWN])

@@ -116,7 +116,8 @@ impl Folder {
         for (partition, cut) in (0..).zip(cuts) {
             rows += cut.rows();
             let earlier = last.as_ref().map(|last| last.parts[&partition]);
-            let copied = copy(&self.repository, name, cut, earlier, &mut Idle).await.unwrap();
+            let copied =
+                copy(&self.repository, name, (cut, Vec::new()), earlier, &mut Idle).await.unwrap();
             parts.insert(partition, copied.part);
             new_bytes += copied.new_bytes;
         }

@@ -77,8 +77,8 @@ impl RowSource for LiveRows {
     fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
         let rows = self.read(range)?;
         let texts = |&id: &u64| RowTexts {
-            string_id: None,
             payload: Some(catalogue::payload(&self.standin, id)),
+            ..RowTexts::default()
         };
         let texts =
             rows.ids.iter().take_while(|_| self.population.has_payloads).map(texts).collect();

@@ -288,12 +288,13 @@ fn into_batches(
     if !texts.is_empty() && texts.len() != ids.len() {
         return Err(Error::invalid("the source must give texts for every row, or for none"));
     }
-    let texts = texts
-        .iter()
-        .map(|row| [&row.string_id, &row.payload].map(|text| text.as_deref().unwrap_or("")));
+    let texts = texts.iter().map(|row| {
+        [&row.string_id, &row.payload, &row.version].map(|text| text.as_deref().unwrap_or(""))
+    });
     let texts = Vec::from_iter(texts);
-    let row_bytes =
-        |row: usize| 4 * dim + 8 + texts.get(row).map_or(0, |[id, json]| 8 + id.len() + json.len());
+    let row_bytes = |row: usize| {
+        4 * dim + 8 + texts.get(row).map_or(0, |row| row.iter().map(|text| 4 + text.len()).sum())
+    };
     let (mut batches, mut start) = (Vec::new(), 0);
     while start < ids.len() {
         let mut bytes = row_bytes(start);

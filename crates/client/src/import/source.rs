@@ -21,6 +21,8 @@ pub struct RowTexts {
     pub string_id: Option<String>,
     /// A JSON object.
     pub payload: Option<String>,
+    /// Its version in digits, or the `stamps` of a stored point.
+    pub version: Option<String>,
 }
 
 /// Numbered rows to import. Several threads read different ranges at once, and may block doing so.

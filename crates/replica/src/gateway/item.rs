@@ -9,7 +9,7 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::DirectoryEntry;
-use crate::{Edit, Precondition, Refusal, RequestId, WriteLayout};
+use crate::{Edit, Guard, Precondition, Refusal, RequestId, Versioned, Write, WriteLayout};
 
 pub(super) struct PendingItem {
     pub request: RequestId,
@@ -43,12 +43,12 @@ pub(super) enum ItemTask {
         payload: Bytes,
         home: Option<CellId>,
         from: Option<(DirectoryEntry, bool)>,
-        /// Set for a [`Write::Merge`](crate::Write::Merge).
-        keeps_payload: bool,
+        mode: UpsertMode,
     },
     /// A change to be merged into the id's payload.
     SetPayload(Bytes),
     Edit(Edit, Precondition),
+    Versioned(Versioned),
     /// A read of a hit's payload. It needs no directory, so it queues for the partition that stores it.
     Payload(DirectoryEntry),
     /// A delete of the item's id.
@@ -63,6 +63,22 @@ pub(super) enum ItemTask {
         from: PointKey,
         shares: usize,
     },
+}
+
+pub(super) enum UpsertMode {
+    Replace,
+    Merge,
+    Guarded(Box<Guard>),
+}
+
+impl UpsertMode {
+    pub fn of(write: &Write) -> Self {
+        match write {
+            Write::Merge { .. } => Self::Merge,
+            Write::Guarded { guard, .. } => Self::Guarded(guard.clone()),
+            _ => Self::Replace,
+        }
+    }
 }
 
 /// Each flow of items has its own queues, so that a flood of one does not hold up the others.
@@ -90,6 +106,7 @@ impl PendingItem {
             ItemTask::Upsert { .. }
             | ItemTask::Delete
             | ItemTask::SetPayload(_)
+            | ItemTask::Versioned(_)
             | ItemTask::Edit(..) => Flow::Writes,
             ItemTask::Get | ItemTask::Peek | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
@@ -125,6 +142,7 @@ impl PendingItem {
             }
             ItemTask::SetPayload(change) => size_of::<Self>() + change.len(),
             ItemTask::Edit(edit, _) => size_of::<Self>() + edit.json_bytes(),
+            ItemTask::Versioned(write) => size_of::<Self>() + write.bytes(),
             _ => size_of::<Self>(),
         }
     }
@@ -135,7 +153,13 @@ impl PendingItem {
         let record_bytes = self.layout.space.schema().vector_bytes() + payload_bytes;
         64 + match &self.task {
             ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get | ItemTask::Peek => record_bytes,
-            ItemTask::Upsert { payload, keeps_payload: true, .. } => record_bytes + payload.len(),
+            ItemTask::Upsert { payload, mode: UpsertMode::Merge, .. } => {
+                record_bytes + payload.len()
+            }
+            ItemTask::Upsert { payload, mode: UpsertMode::Guarded(guard), .. } => {
+                record_bytes + payload.len() + guard.bytes()
+            }
+            ItemTask::Versioned(write) => record_bytes + write.bytes(),
             ItemTask::Upsert { vector, payload, .. } => vector.len() + payload.len(),
             ItemTask::SetPayload(change) => record_bytes + change.len(),
             ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
@@ -148,17 +172,21 @@ impl PendingItem {
     pub fn message(&mut self, ticket: ItemTicket, now: Moment) -> ReplicaMessage {
         let (id, partition) = (self.id, self.directory_owner);
         let action = match &mut self.task {
-            ItemTask::Upsert { vector, payload, home, from, keeps_payload } => {
+            ItemTask::Upsert { vector, payload, home, from, mode } => {
                 let cell = *home.get_or_insert_with(|| self.layout.home(vector));
                 let generation = self.layout.version.written_generation();
                 let upsert =
                     Upsert { cell, generation, vector: vector.clone(), payload: payload.clone() };
-                match *from {
-                    Some((from, has_payload)) => Action::Reassign { from, has_payload, upsert },
-                    None if *keeps_payload => Action::Merge(upsert),
-                    None => Action::Upsert(upsert),
+                match (*from, mode) {
+                    (Some((from, has_payload)), _) => {
+                        Action::Reassign { from, has_payload, upsert }
+                    }
+                    (None, UpsertMode::Replace) => Action::Upsert(upsert),
+                    (None, UpsertMode::Merge) => Action::Merge(upsert),
+                    (None, UpsertMode::Guarded(guard)) => Action::Guarded(upsert, guard.clone()),
                 }
             }
+            ItemTask::Versioned(write) => Action::Versioned(write.clone()),
             ItemTask::SetPayload(change) => Action::SetPayload(change.clone()),
             ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,

@@ -25,7 +25,7 @@ use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
 
 use self::batch::{RequestBatch, Results};
-use self::item::{Flow, ItemTask, PendingItem};
+use self::item::{Flow, ItemTask, PendingItem, UpsertMode};
 use self::sending::{Congestion, DirectoryQueue};
 use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
@@ -77,14 +77,16 @@ impl Gateway {
         // Each vector is freed once it has its stored form, so that the batch is never held twice.
         for write in writes {
             let task = match &write {
-                Write::Upsert { id, vector, payload } | Write::Merge { id, vector, payload } => {
+                Write::Upsert { id, vector, payload }
+                | Write::Merge { id, vector, payload }
+                | Write::Guarded { id, vector, payload, .. } => {
                     match request.layout.space.store(vector) {
                         Ok(bytes) => ItemTask::Upsert {
                             vector: bytes.into(),
                             payload: payload.clone(),
                             home: None,
                             from: None,
-                            keeps_payload: matches!(write, Write::Merge { .. }),
+                            mode: UpsertMode::of(&write),
                         },
                         Err(why) => {
                             return cx
@@ -93,6 +95,7 @@ impl Gateway {
                     }
                 }
                 Write::Edit { edit, only_if, .. } => ItemTask::Edit(edit.clone(), only_if.clone()),
+                Write::Versioned { write, .. } => ItemTask::Versioned(write.clone()),
                 Write::Delete { .. } => ItemTask::Delete,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };
@@ -166,7 +169,7 @@ impl Gateway {
                     payload: Bytes::new(),
                     home: Some(home),
                     from: Some((dir_entry, has_payload)),
-                    keeps_payload: false,
+                    mode: UpsertMode::Replace,
                 },
             )
         };

@@ -171,6 +171,8 @@ impl Custodian {
             Action::Upsert(_)
             | Action::Reassign { .. }
             | Action::Merge(_)
+            | Action::Guarded(..)
+            | Action::Versioned(_)
             | Action::Delete
             | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),

@@ -11,6 +11,7 @@
 
 mod payloads;
 mod rewrites;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -23,6 +24,7 @@ use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::rewrites::Rewrites;
+use self::versions::Resolved;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
 use crate::edit::replaced;
@@ -137,6 +139,8 @@ pub(super) struct DirectoryOwner {
     /// Whether [`Self::propose_frame`] has made its choice.
     has_seen_upserts: bool,
     rewrites: Rewrites,
+    /// When the graves are next to be aged, if there are any.
+    grave_tick: Option<Moment>,
 }
 
 impl DirectoryOwner {
@@ -232,6 +236,7 @@ impl DirectoryOwner {
             self.expire(turn.cx, turn.state);
         }
         self.resume_changes(turn);
+        self.age_graves(turn);
         self.propose_frame(turn);
         for id in std::mem::take(&mut self.ready) {
             if let Some(table) = self.advance(turn, id) {
@@ -256,7 +261,9 @@ impl DirectoryOwner {
         }
         let waiting = self.queues.values().flat_map(|queue| &queue.waiting);
         let upserts = waiting.filter_map(|waiting| match &waiting.request.action {
-            Action::Upsert(upsert) | Action::Merge(upsert) => Some(&upsert.vector),
+            Action::Upsert(upsert) | Action::Merge(upsert) | Action::Guarded(upsert, _) => {
+                Some(&upsert.vector)
+            }
             _ => None,
         });
         let whole = upserts.filter(|vector| vector.len() == layout.space.schema().vector_bytes());
@@ -392,7 +399,18 @@ impl DirectoryOwner {
             }
         }
         let is_reassignment = matches!(action, Action::Reassign { .. });
+        let mut grave = None;
         let mut new = match (action, old) {
+            (action @ (Action::Guarded(..) | Action::Versioned(_)), _) => {
+                match self.resolve(turn, (ticket, id), action, old) {
+                    Some(Resolved::Upsert(upsert)) => Some(upsert),
+                    Some(Resolved::Delete(version)) => {
+                        grave = Some(version);
+                        None
+                    }
+                    None => return,
+                }
+            }
             (Action::Locate, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
@@ -483,6 +501,7 @@ impl DirectoryOwner {
             new,
             is_reassignment,
             coalesced_in,
+            grave,
         });
     }
 

@@ -22,6 +22,9 @@ const REREAD_PAUSE: Duration = Duration::from_millis(250);
 /// several ranges just as a large one does.
 const FIRST_DIR_ENTRIES: usize = 8;
 
+/// Bounds a range's graves, as its entries are bounded.
+const GRAVES_PER_PERIOD: usize = 1024;
+
 pub(super) struct Donor {
     step: HandoverStep,
     max_dir_entries: usize,
@@ -55,10 +58,12 @@ impl Donor {
                 dir_entries.truncate(self.max_dir_entries);
                 self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
                 let first = turn.state.next_to_hand_over();
+                let graves = first.map(|first| turn.state.leaving_graves(first..=last));
                 turn.proposals.push(PartitionCommand::HandOver(IdRange {
                     last,
                     dir_entries,
                     first,
+                    graves: graves.unwrap_or_default(),
                 }));
                 self.step = HandoverStep::Proposed { last };
             }
@@ -87,7 +92,9 @@ impl Donor {
                     && turn.cx.due(self.paused_until)
                     && are_all_up(turn.cx)
                 {
-                    let ids = state.directory.id_range_from(first);
+                    let last = *state.directory.id_range_from(first).end();
+                    let of_graves = state.protocol.graves.end_of_range(first, GRAVES_PER_PERIOD);
+                    let ids = first..=of_graves.map_or(last, |end| end.min(last));
                     directory_owner.hold(ids.clone());
                     self.go(turn.cx, HandoverStep::Draining(ids));
                 }

@@ -174,6 +174,10 @@ impl Leader {
                     self.peeks.handle_intended(id);
                     self.directory_owner.handle_intended(id);
                 }
+                StateEvent::Buried { ticket, id } => {
+                    cx.respond(ticket, ItemResponse::Saved(state.partition));
+                    self.directory_owner.handle_intended(id);
+                }
                 StateEvent::Finished { id } => {
                     self.peeks.handle_finished(cx, id);
                     self.outbox_sender.handle_finished(cx, id);

@@ -38,6 +38,14 @@ impl Partitions {
                 self.gateway.read(cx, request, wanted, most_payload_bytes)
             }
             Operation::List(from) => self.gateway.list(cx, request, from),
+            Operation::Graves(partition) => {
+                let graves =
+                    self.replicas.get(&partition).map(|it| it.state.protocol.graves.clone());
+                cx.reply(
+                    id,
+                    graves.map(crate::WritePathReply::Graves).ok_or_else(Error::not_served),
+                )
+            }
             Operation::Check if self.checks.len() >= MAX_CHECKS => {
                 cx.reply(id, Err(Error::Overloaded))
             }

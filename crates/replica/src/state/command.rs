@@ -25,6 +25,9 @@ pub(crate) enum PartitionCommand {
         is_reassignment: bool,
         /// The partitions that would have stored the upserts that were coalesced into this one.
         coalesced_in: BTreeSet<PartitionId>,
+        /// The version of a delete that has one.
+        #[serde(with = "Since::<9>")]
+        grave: Option<u64>,
     },
     /// Apply a batch of outbox messages from the partition `from`.
     Deliver { from: PartitionId, batch: OutboxBatch },
@@ -94,6 +97,10 @@ pub(crate) enum PartitionCommand {
     Reanchor { slab: Address, anchors: Arc<[f32]> },
     /// Note some vertices' codes for those anchors, and change the slab if no live vertex lacks one.
     Recode(Vec<(Address, AnchoredCode)>),
+    /// Remember the version of a delete whose id is absent. This and the next are since format 9.
+    Bury { ticket: ItemTicket, id: PointKey, version: u64 },
+    /// Count one tick against every grave.
+    AgeGraves,
 }
 
 impl Format for PartitionCommand {
@@ -128,7 +135,7 @@ impl PartitionCommand {
             Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Connect { .. } | Self::AddBackEdges(_) => "link",
-            Self::Amend { .. } => "write",
+            Self::Amend { .. } | Self::Bury { .. } | Self::AgeGraves => "write",
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",
@@ -143,7 +150,7 @@ impl PartitionCommand {
     /// The tickets of the write that the command begins, if it begins one.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
         let (first, merged) = match self {
-            Self::Intend { ticket, .. } => (Some(ticket), &[][..]),
+            Self::Intend { ticket, .. } | Self::Bury { ticket, .. } => (Some(ticket), &[][..]),
             Self::Amend { ticket, merged, .. } => (Some(ticket), &merged[..]),
             _ => (None, &[][..]),
         };

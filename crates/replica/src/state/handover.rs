@@ -7,6 +7,7 @@
 //! one range have none, while the message is in transit.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::directory_share;
@@ -35,6 +36,10 @@ pub(crate) struct IdRange {
     /// The range's first id, if it was handed over in format 4 or later.
     #[serde(with = "Since::<4>")]
     pub first: Option<PointKey>,
+    /// The graves of the ids that change owner. The donor keeps its own until they expire, so that a backup
+    /// has them even while they are on their way.
+    #[serde(with = "Since::<9>")]
+    pub graves: Vec<(PointKey, u64)>,
 }
 
 /// A range that a donor has sent, and that its recipient may not have.
@@ -48,7 +53,7 @@ pub(crate) struct InTransit {
 impl InTransit {
     /// Whether a record of an id that belongs to `owner` had been deleted when the range was sent.
     pub fn shows_deleted(&self, owner: PartitionId, id: PointKey, version: u64) -> bool {
-        let IdRange { first, last, dir_entries } = &self.range;
+        let IdRange { first, last, dir_entries, .. } = &self.range;
         owner == self.to
             && first.is_some_and(|first| (first..=*last).contains(&id))
             && version <= self.last_version
@@ -101,6 +106,12 @@ impl PartitionState {
         self.recipient(id) != self.partition
     }
 
+    /// The graves to hand over with these ids. Those that an earlier generation has taken are out of date.
+    pub fn leaving_graves(&self, ids: RangeInclusive<PointKey>) -> Vec<(PointKey, u64)> {
+        let is_due = |&(id, _): &_| self.donor(id) == self.partition && self.is_leaving(id);
+        self.protocol.graves.within(ids).filter(is_due).collect()
+    }
+
     /// The first id of the next range, if this directory has one to hand over.
     pub fn next_to_hand_over(&self) -> Option<PointKey> {
         let (donors, recipients) = self.donors_and_recipients();
@@ -131,7 +142,7 @@ impl PartitionState {
         ranges
     }
 
-    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries, first }: IdRange) {
+    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries, first, graves }: IdRange) {
         let recipients = self.donors_and_recipients().1.iter();
         let mut shares: BTreeMap<_, _> =
             recipients.map(|&recipient| (recipient, Vec::new())).collect();
@@ -144,7 +155,12 @@ impl PartitionState {
         self.protocol.handover.handed = Some(last);
         self.protocol.handover.unacked += shares.len();
         for (recipient, dir_entries) in shares {
-            let id_range = IdRange { last, dir_entries, first };
+            let graves = graves
+                .iter()
+                .filter(|&&(id, _)| self.recipient(id) == recipient)
+                .copied()
+                .collect();
+            let id_range = IdRange { last, dir_entries, first, graves };
             let last_version = self.protocol.last_version;
             self.enqueue(recipient, OutboxMessage::TakeOver { id_range, last_version });
         }
@@ -154,6 +170,7 @@ impl PartitionState {
         for (id, dir_entry) in id_range.dir_entries {
             self.directory.replace(id, None, Some(dir_entry));
         }
+        id_range.graves.into_iter().for_each(|(id, version)| self.protocol.graves.add(id, version));
         self.protocol.last_version = self.protocol.last_version.max(last_version);
         self.protocol.handover.received.insert(donor, id_range.last);
     }

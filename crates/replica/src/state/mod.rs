@@ -11,6 +11,7 @@ mod directory;
 mod edges;
 mod epochs;
 mod frame;
+mod graves;
 mod handover;
 mod outbox;
 mod prepare;
@@ -42,6 +43,8 @@ pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
+pub(crate) use self::graves::GRAVE_TICK;
+pub use self::graves::Graves;
 use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};
 pub(crate) use self::outbox::Mailboxes;
@@ -102,6 +105,8 @@ pub(crate) struct ProtocolState {
     forwarded_to: LogPositions,
     #[serde(with = "Since::<8>")]
     pub reanchoring: Option<Reanchoring>,
+    #[serde(with = "Since::<9>")]
+    pub graves: Graves,
 }
 
 impl Format for ProtocolState {
@@ -131,6 +136,8 @@ pub(crate) enum StateEvent {
     Relisted { id: PointKey, old: Option<DirectoryEntry>, new: Option<DirectoryEntry> },
     /// A write of the id has begun, so it is certain to finish.
     Intended { ticket: ItemTicket, id: PointKey },
+    /// An absent id has been given a grave, which is all that its write does.
+    Buried { ticket: ItemTicket, id: PointKey },
     /// The id's write has finished, so its next write may begin.
     Finished { id: PointKey },
     /// A message that a client waits for is in the outbox.
@@ -190,7 +197,20 @@ impl PartitionState {
 
     fn apply_command(&mut self, command: PartitionCommand) {
         match command {
-            PartitionCommand::Intend { ticket, id, old, new, is_reassignment, coalesced_in } => {
+            PartitionCommand::Intend {
+                ticket,
+                id,
+                old,
+                new,
+                is_reassignment,
+                coalesced_in,
+                grave,
+            } => {
+                match (grave, old) {
+                    (Some(version), _) => self.protocol.graves.add(id, version),
+                    (None, None) => self.protocol.graves.remove(id),
+                    (None, Some(_)) => {}
+                }
                 self.protocol.writes_in_generation += u64::from(!is_reassignment);
                 self.protocol.totals.writes += u64::from(!is_reassignment);
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
@@ -199,6 +219,11 @@ impl PartitionState {
             PartitionCommand::Amend { ticket, merged, old, record } => {
                 self.intend_amendment(ticket, merged, old, record)
             }
+            PartitionCommand::Bury { ticket, id, version } => {
+                self.protocol.graves.add(id, version);
+                self.events.push(StateEvent::Buried { ticket, id });
+            }
+            PartitionCommand::AgeGraves => self.protocol.graves.tick(),
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
             PartitionCommand::Acknowledge { from, ack } => {
                 self.protocol.epochs.note_seen(from, ack.follows);

@@ -117,7 +117,10 @@ impl OutboxMessage {
                 vector.len() + payload.len()
             }
             Self::Supersede { vector, .. } | Self::ForwardingPointer { vector, .. } => vector.len(),
-            Self::TakeOver { id_range, .. } => size_of_val(id_range.dir_entries.as_slice()),
+            Self::TakeOver { id_range, .. } => {
+                size_of_val(id_range.dir_entries.as_slice())
+                    + size_of_val(id_range.graves.as_slice())
+            }
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
             Self::Reclaiming { cells, .. } | Self::RefersTo { cells, .. } => size_of_val(&**cells),

@@ -5,6 +5,7 @@
 //! A server writes only under its own `--backups`, with its own credentials.
 
 mod coordinator;
+mod deletes;
 mod worker;
 
 pub use self::coordinator::settings_of;
@@ -17,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::backup_server::{Backup, BackupServer};
-use trellis_api::proto::{BackupEvent, BackupRequest, CopyEvent, CopyStep};
+use trellis_api::proto::{BackupEvent, BackupRequest, CopyEvent, CopyStep, Deletes, Empty};
 use trellis_api::{Error, ErrorCode};
 use trellis_backup::Place;
 
@@ -50,6 +51,11 @@ impl Backup for Backups {
         self.start(&self.coordinators, request.into_inner(), coordinator::run, |error| {
             tracing::warn!("a backup failed: {error:#}");
         })
+    }
+
+    async fn restore_deletes(&self, request: Request<Deletes>) -> GrpcResult<Empty> {
+        deletes::restore(&self.handle, request.into_inner()).await?;
+        Ok(Response::new(Empty {}))
     }
 
     async fn copy(

@@ -12,7 +12,7 @@ use trellis_api::proto::copy_event::Event;
 use trellis_api::proto::copy_step::Step;
 use trellis_api::proto::{CopiedPart, CopyEvent, CopyStep, Empty};
 use trellis_backup::{Copied, Host, Place};
-use trellis_replica::Chore;
+use trellis_replica::{Chore, Operation, WritePathReply};
 use trellis_store::{SharedIndex, Watch};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PartitionId};
@@ -69,11 +69,25 @@ impl Worker<'_> {
         catch_up(&replicas).await?;
         let cuts = Vec::from_iter(watches.into_iter().map(Watch::cut));
         drop(replicas);
+        let mut graves = Vec::new();
+        for &partition in order.partitions.keys() {
+            let copied = self.handle.operate(id, Operation::Graves(PartitionId(partition))).await?;
+            let WritePathReply::Graves(copied) = copied else { unreachable!() };
+            graves.push(copied);
+        }
 
-        for ((partition, earlier), cut) in order.partitions.into_iter().zip(cuts) {
+        for (((partition, earlier), cut), graves) in
+            order.partitions.into_iter().zip(cuts).zip(graves)
+        {
             let (rows, earlier) = (cut.rows(), earlier.parse().ok());
-            let Copied { part, new_bytes } =
-                trellis_backup::copy(&repository, backup, cut, earlier, self).await?;
+            let Copied { part, new_bytes } = trellis_backup::copy(
+                &repository,
+                backup,
+                (cut, graves.within(..).collect()),
+                earlier,
+                self,
+            )
+            .await?;
             self.claim = None;
             let part = part.to_string();
             let copied = CopiedPart { partition, part, rows, new_bytes, verified: true };

@@ -102,7 +102,8 @@ fn needed(method: &Method, path: &str) -> Trust {
             | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
             | "ListAliases" | "Scroll" | "Count",
         ] => Trust::Reader,
-        ["trellis.v1.Import", "Run" | "SendRows"] | ["trellis.v1.Backup", "Run"] => Trust::Writer,
+        ["trellis.v1.Import", "Run" | "SendRows"]
+        | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => Trust::Writer,
         ["trellis.v1.Import" | "trellis.v1.Backup" | "trellis.v1.Recall", ..] => Trust::Peer,
         ["trellis.v1.Trellis", "CountReplicas" | "ScanReplicas"] => Trust::Peer,
         _ => Trust::Writer,

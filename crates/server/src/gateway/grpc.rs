@@ -127,8 +127,14 @@ impl Trellis for Grpc {
     }
 
     async fn delete(&self, request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
-        let (call, (collection, ids)) = open(request.map(IdsRequest::into_parts));
-        reply(self.0.delete(&call, &compact(collection), ids).await)
+        let (call, mut request) = open(request);
+        let (versions, (collection, ids)) =
+            (std::mem::take(&mut request.versions), request.into_parts());
+        reply(
+            self.0
+                .delete(&call, &compact(collection), trellis_api::DeleteRequest { ids, versions })
+                .await,
+        )
     }
 
     async fn get(&self, request: Request<IdsRequest>) -> GrpcResult<GetReply> {

@@ -334,6 +334,22 @@ impl Backend for OwnCalls<'_> {
         self.counted(self.service.upsert(self.call, &target.name, points).await, is_saved)
     }
 
+    async fn upsert_if(
+        &self,
+        target: &Target,
+        points: Vec<Point>,
+        mode: trellis_qdrant::UpdateMode,
+        filter: &Filter,
+    ) -> Result<WriteReply> {
+        let written = self.service.upsert_if(self.call, &target.name, points, (mode, filter)).await;
+        let is_skipped = |code: &str| code == ErrorCode::NotFound.name();
+        let tried = written.map(|mut reply| {
+            reply.results.retain(|one| !one.code.as_deref().is_some_and(is_skipped));
+            reply
+        });
+        self.counted(tried, is_saved)
+    }
+
     async fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> Result<()> {
         let edit = self.admit(target, edit).await?;
         self.counted(self.service.edit_ids(self.call, &target.name, &ids, edit).await, |()| true)
@@ -356,7 +372,8 @@ impl Backend for OwnCalls<'_> {
     }
 
     async fn delete(&self, target: &Target, ids: Vec<Id>) -> Result<WriteReply> {
-        self.counted(self.service.delete(self.call, &target.name, ids).await, is_saved)
+        let request = trellis_api::DeleteRequest { ids, versions: Vec::new() };
+        self.counted(self.service.delete(self.call, &target.name, request).await, is_saved)
     }
 
     async fn count(&self, target: &Target, filter: &Filter, deadline_ms: u32) -> Result<u64> {

@@ -70,6 +70,9 @@ impl Import for Imports {
         let SendRowsRequest { import, round, rows } = request.into_inner();
         let rows = rows.unwrap_or_default();
         rows.verify()?;
+        if rows.has_versions() {
+            self.handle.require_newest_format("rows can have versions")?;
+        }
         let (worker, disk) = self.worker(CollectionId(import))?;
         disk.unless_hung(worker.route(round, rows)).await?;
         Ok(Response::new(Empty {}))

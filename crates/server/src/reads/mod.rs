@@ -194,7 +194,9 @@ pub fn cursor_at(key: PointKey, id_type: IdType) -> String {
 pub fn stored_point(found: StoredVector, id_type: IdType) -> Result<StoredPoint> {
     let (id, payload) = unpack(found.id, id_type, &found.payload)?;
     let (id, string_id) = id.into_fields();
-    Ok(StoredPoint { id, string_id, vector: found.vector, payload, partition: found.partition.0 })
+    let (vector, partition) = (found.vector, found.partition.0);
+    let point = StoredPoint { id, string_id, vector, payload, partition, ..StoredPoint::default() };
+    Ok(point.with_stamps(Payload::decode_with_stamps(&found.payload).unwrap_or_default().1))
 }
 
 pub fn decode(stored: &[u8]) -> Result<Payload<'_>> {

@@ -1,16 +1,15 @@
 //! Turns a call's changes of payload into one write for each id.
 //!
 //! Changes that name only top-level members are merged, which lets a directory log many as one. An id with
-//! any path among its names gets a [patch] instead.
+//! any path among its names gets a [patch] instead, and one with versions gets [those with them](stamps::Draft::change).
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use trellis_api::{Error, PayloadChange, Result, payload};
-use trellis_replica::{Edit, Precondition, Write};
-use trellis_types::json_text;
+use trellis_replica::{Edit, Precondition, Versioned, Write};
 use trellis_types::patch::{self, PatchError};
-use trellis_types::{Fields, PointKey, PointSchema, Schema};
+use trellis_types::{Fields, PointKey, PointSchema, Schema, json_text, stamps};
 
 use crate::reads::at_item;
 
@@ -24,7 +23,7 @@ pub fn validate(
     let mut by_key = BTreeMap::<PointKey, Vec<(usize, Change)>>::new();
     for (index, change) in changes.iter().enumerate() {
         let key = change.id().key(of.id_type).map_err(placed(index))?;
-        let change = Change::parse(&change.set, &of.fields).map_err(placed(index))?;
+        let change = Change::parse(change, &of.fields).map_err(placed(index))?;
         by_key.entry(key).or_default().push((index, change));
     }
     let mut valid = vec![Default::default(); changes.len()];
@@ -37,8 +36,9 @@ pub fn validate(
 }
 
 /// The write for what [`validate`] gave.
-pub fn write(id: PointKey, change: Bytes) -> Write {
+pub fn write(id: PointKey, change: Bytes, has_versions: bool) -> Write {
     match change.starts_with(b"[") {
+        _ if has_versions => Write::Versioned { id, write: Versioned::Change(change) },
         true => Write::Edit { id, edit: Edit::Patch(change), only_if: Precondition::Exists },
         false => Write::SetPayload { id, change },
     }
@@ -46,12 +46,16 @@ pub fn write(id: PointKey, change: Bytes) -> Write {
 
 struct Change<'a> {
     json: &'a str,
+    version: Option<u64>,
     /// Whether any name is a path, or is in quotes.
     has_paths: bool,
 }
 
 impl<'a> Change<'a> {
-    fn parse(json: &'a str, fields: &Fields) -> Result<Self> {
+    fn parse(
+        PayloadChange { set: json, version, .. }: &'a PayloadChange,
+        fields: &Fields,
+    ) -> Result<Self> {
         payload::check_length(json)?;
         let mut has_paths = false;
         for name in json_text::members(json).unwrap_or_default().keys() {
@@ -63,12 +67,21 @@ impl<'a> Change<'a> {
         } else {
             payload::validate(json, fields)?;
         }
-        Ok(Self { json, has_paths })
+        Ok(Self { json, version: *version, has_paths })
     }
 }
 
 /// One object with all of these changes, or else a patch.
-fn combined(changes: Vec<Change>) -> Result<String> {
+fn combined(mut changes: Vec<Change>) -> Result<String> {
+    if changes.iter().any(|change| change.version.is_some()) {
+        changes.sort_by_key(|change| change.version);
+        let spelt =
+            changes.iter().map(|change| Some(format!("{},{}", change.version?, change.json)));
+        let list = spelt.collect::<Option<Vec<_>>>().ok_or_else(super::versions::mixed)?.join(",");
+        payload::check_length(&list)?;
+        let list = format!("[{list}]");
+        return stamps::contents(list.as_bytes()).map_err(unfit).map(|_| list);
+    }
     if changes.iter().any(|change| change.has_paths) {
         let list = Vec::from_iter(changes.iter().map(|change| change.json)).join(",");
         payload::check_length(&list)?;
@@ -82,12 +95,16 @@ fn combined(changes: Vec<Change>) -> Result<String> {
 }
 
 fn contents(patch: &str) -> Result<String> {
-    patch::contents(patch.as_bytes()).map_err(|error| match error {
+    patch::contents(patch.as_bytes()).map_err(unfit)
+}
+
+fn unfit(error: PatchError) -> Error {
+    match error {
         PatchError::NotAnObject => {
             Error::invalid("it sets a member to what is not an object, and also a path within that")
         }
         PatchError::TooLarge => Error::invalid("its paths would make a payload of over 64 KiB"),
-    })
+    }
 }
 
 fn unclear_name(name: &str) -> Error {

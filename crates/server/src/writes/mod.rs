@@ -5,19 +5,19 @@
 
 mod changes;
 pub mod edits;
+mod versions;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use trellis_api::{
-    Error, ErrorCode, Id, Outcome, PayloadChange, Point, Result, WriteReply, WriteResult, limits,
-    payload,
+    DeleteRequest, Error, ErrorCode, Id, Outcome, PayloadChange, Point, Result, STALE, WriteReply,
+    WriteResult, limits, payload,
 };
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
-use trellis_replica::{Refusal, Write, WriteOutcome, Written};
-use trellis_types::format::FormatVersion;
+use trellis_replica::{Guard, Refusal, Versioned, Write, WriteOutcome, Written};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -47,19 +47,20 @@ struct Batch {
 
 impl Service {
     pub async fn upsert(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
-        let write = |point: Point, id, payload| {
-            (Write::Upsert { id, vector: point.vector, payload }, Id::of(point.id, point.string_id))
+        let write = |vector, id, payload, version: Option<_>| match version.map(Guard::Version) {
+            Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
+            None => Write::Upsert { id, vector, payload },
         };
         self.write_points(call, name, points, write).await
     }
 
     /// An upsert that keeps the members of stored payloads that the points lack.
     pub async fn merge(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
-        if self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
-            return Err(Error::invalid("payloads can be kept only once the upgrade is finalized"));
-        }
-        let write = |point: Point, id, payload| {
-            (Write::Merge { id, vector: point.vector, payload }, Id::of(point.id, point.string_id))
+        self.handle.require_newest_format("payloads can be kept")?;
+        let write = |vector, id, payload, version: Option<_>| match version.map(Guard::MergeVersion)
+        {
+            Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
+            None => Write::Merge { id, vector, payload },
         };
         self.write_points(call, name, points, write).await
     }
@@ -69,8 +70,11 @@ impl Service {
         call: &Call,
         name: &str,
         points: Vec<Point>,
-        write: fn(Point, PointKey, Bytes) -> (Write, Id),
+        write: impl Fn(Vec<f32>, PointKey, Bytes, Option<u64>) -> Write,
     ) -> Result<WriteReply> {
+        let write = |Point { id, string_id, vector, version, .. }, key, payload| {
+            (write(vector, key, payload, version), Id::of(id, string_id))
+        };
         let vector_bytes = points.iter().map(|point| size_of_val(&point.vector[..])).sum();
         let text_bytes =
             points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
@@ -89,27 +93,38 @@ impl Service {
         let text_bytes =
             changes.iter().map(|change| change.string_id().len() + change.set.len()).sum();
         let write = |sent: PayloadChange, id, change| {
-            (changes::write(id, change), Id::of(sent.id, sent.string_id))
+            (changes::write(id, change, sent.version.is_some()), Id::of(sent.id, sent.string_id))
         };
         let batch =
             self.admit(call, name, changes, [0, text_bytes], changes::validate, write).await?;
-        if self.handle.metadata()?.format() < FormatVersion::EVIDENCE
-            && batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. }))
-        {
-            return Err(Error::invalid("a path can be changed only once the upgrade is finalized"));
+        if batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. })) {
+            self.handle.require_newest_format("a path can be changed")?;
         }
         self.write(call, name, batch).await
     }
 
-    pub async fn delete(&self, call: &Call, name: &str, ids: Vec<Id>) -> Result<WriteReply> {
+    pub async fn delete(
+        &self,
+        call: &Call,
+        name: &str,
+        request: DeleteRequest,
+    ) -> Result<WriteReply> {
+        let DeleteRequest { ids, versions } = request;
         limits::batch("ids", ids.len())?;
+        if !versions.is_empty() && versions.len() != ids.len() {
+            return Err(Error::invalid("give as many `versions` as `ids`, or none"));
+        }
         call.reserve(ids.len() * BYTES_PER_ID).await?;
         let began = Instant::now();
         let (collection, (id_type, _, keys)) = self
             .resolve_ids(name, &ids, |_| Ok(()))
             .await
             .inspect_err(self.count_unwritten(name, ids.len()))?;
-        let writes = keys.into_iter().map(|id| Write::Delete { id }).zip(ids).collect();
+        let delete = |(at, id)| match versions.get(at) {
+            Some(&version) => Write::Versioned { id, write: Versioned::Delete(version) },
+            None => Write::Delete { id },
+        };
+        let writes = keys.into_iter().enumerate().map(delete).zip(ids).collect();
         self.write(call, name, Batch { collection, id_type, writes, spent: began.elapsed() }).await
     }
 
@@ -142,7 +157,7 @@ impl Service {
         items: Vec<T>,
         [vector_bytes, text_bytes]: [usize; 2],
         validator: Validator<T>,
-        write: fn(T, PointKey, Bytes) -> (Write, Id),
+        write: impl Fn(T, PointKey, Bytes) -> (Write, Id),
     ) -> Result<Batch> {
         limits::batch("points", items.len())?;
         // Each vector and payload is copied into its stored form.
@@ -183,7 +198,16 @@ impl Service {
             let (outcome, partition, reason, code) = (Outcome::Refused, None, None, None);
             (write, WriteResult { id, string_id, outcome, partition, reason, code })
         };
-        let (writes, mut results): (_, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
+        let (mut writes, mut results): (Vec<_>, Vec<_>) =
+            batch.writes.into_iter().map(refused).unzip();
+        let mut outdated = Vec::new();
+        if writes
+            .iter()
+            .any(|write| matches!(write, Write::Guarded { .. } | Write::Versioned { .. }))
+        {
+            self.handle.require_newest_format("writes can have versions or conditions")?;
+            outdated = versions::keep_newest(&mut writes)?;
+        }
         if self.handle.searchers().admit_write(call.searcher().key()) {
             let began = Instant::now();
             let written = self
@@ -191,12 +215,17 @@ impl Service {
                 .operate_after(batch.spent, batch.collection, Operation::Write(writes))
                 .await;
             self.metrics.time_write(began.elapsed());
-            let WritePathReply::Written(written) = written
+            let WritePathReply::Written(mut written) = written
                 .map_err(about(name))
                 .inspect_err(self.count_unwritten(name, results.len()))?
             else {
                 unreachable!()
             };
+            for at in outdated {
+                if written[at].outcome == WriteOutcome::Saved {
+                    written[at].outcome = WriteOutcome::Refused(Refusal::Stale);
+                }
+            }
             results.iter_mut().zip(written).for_each(|(result, written)| record(result, written));
         } else {
             // Refuse each item instead of failing the call. A client would retry a failed call on
@@ -215,6 +244,9 @@ fn validate_points(
 ) -> Result<Vec<(PointKey, Bytes)>> {
     let space = Space::new(schema);
     let validate = |point: &Point| {
+        if point.stamps.is_some() {
+            return Err(Error::invalid("only an import takes `stamps`; give `version`"));
+        }
         let stored = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
         space.store(&point.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         Ok(stored)
@@ -238,6 +270,7 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::PreconditionFailed) => {
             Some(ErrorCode::NotFound.name().into())
         }
+        WriteOutcome::Refused(Refusal::Stale) => Some(STALE.into()),
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
         WriteOutcome::Refused(Refusal::WrongFieldType | Refusal::NotAnObject) => {
             Some(ErrorCode::InvalidArgument.name().into())

@@ -36,6 +36,8 @@ pub enum Rule {
     /// A get returns the payload that was upserted with its vector, merged with every change that has
     /// been saved or seen since, and with no change that was refused or that came before.
     PayloadIsCurrent,
+    /// Once every write of a feed has been saved or found stale, each point is as if they had come in order.
+    NewestVersionStands,
     /// A vector that was refused, or never sent, is never returned.
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.

@@ -264,12 +264,15 @@ impl World {
             stored_in.chain([layout.directory_owner(id)]).chain(recipient)
         };
         let of_write = |write: &Write| match write {
-            Write::Upsert { id, vector, .. } | Write::Merge { id, vector, .. } => {
+            Write::Upsert { id, vector, .. }
+            | Write::Merge { id, vector, .. }
+            | Write::Guarded { id, vector, .. } => {
                 of_id(*id).chain(homes(vector).next_back()).collect()
             }
-            Write::Delete { id } | Write::SetPayload { id, .. } | Write::Edit { id, .. } => {
-                of_id(*id).collect()
-            }
+            Write::Delete { id }
+            | Write::SetPayload { id, .. }
+            | Write::Edit { id, .. }
+            | Write::Versioned { id, .. } => of_id(*id).collect(),
         };
         match call {
             // Only a gentle run has a calm period in which a partition is lost.

@@ -19,6 +19,8 @@ pub enum WorldEvent {
     Inspection,
     /// Some client makes a request.
     Client,
+    /// The consumer of a feed takes its replies, and sends a write.
+    Feed,
     /// The owner of the second name creates, imports or drops a collection.
     Owner,
     /// The operations on the second name take their next steps.

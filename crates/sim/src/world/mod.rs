@@ -6,6 +6,7 @@ mod builds;
 mod clients;
 mod control;
 mod event_queue;
+mod feed;
 mod lifecycle;
 mod machine;
 mod network;
@@ -56,6 +57,7 @@ pub struct World {
     pub workload: Workload,
     pub owner: Owner,
     pub history: History,
+    pub feed: feed::Feed,
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
     pub events: u64,
@@ -99,6 +101,7 @@ impl World {
             workload: Workload::new(&scenario, &mut rng),
             owner: Owner::new(Workload::new(&scenario, &mut rng)),
             history: History::default(),
+            feed: Default::default(),
             fingerprint: 0,
             events: 0,
             read_replicas_seen: 0,
@@ -137,6 +140,7 @@ impl World {
                 }
                 WorldEvent::Inspection => self.inspect(),
                 WorldEvent::Client => self.act_as_client(),
+                WorldEvent::Feed => self.consume_feed(),
                 WorldEvent::Owner => self.act_as_owner(),
                 WorldEvent::NameSteps => self.take_name_steps(),
                 WorldEvent::NameChanged => self.follow_up_change(),

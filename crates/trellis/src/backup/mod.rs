@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use futures::TryStreamExt;
 use indicatif::{HumanCount, ProgressBar};
 use trellis_backup::{Contents, Manifest, Name, PACKS_AT_ONCE, Place, Pruned, Repository};
 use trellis_client::{Access, BackupRequest, Client, ErrorCode, ImportOptions, RowSource};
@@ -180,6 +181,22 @@ async fn ensure_unused(client: &Client, name: &str) -> Result<()> {
     }
 }
 
+async fn restore_deletes(
+    client: &Client,
+    name: &str,
+    repository: &Repository,
+    manifest: &Manifest,
+) -> Result<()> {
+    let mut parts = std::pin::pin!(repository.deletes(manifest));
+    while let Some(deletes) = parts.try_next().await? {
+        for deletes in deletes.chunks(trellis_api::limits::MAX_BATCH) {
+            let patience_s = crate::append::PATIENCE.as_secs();
+            crate::reads::insist(patience_s, || client.restore_deletes(name, deletes)).await?;
+        }
+    }
+    Ok(())
+}
+
 async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> Result<()> {
     let (client, began) = (Client::pinned(access).await?, Instant::now());
     let wanted = new_name.as_ref().unwrap_or(&backup.folder.collection);
@@ -194,8 +211,8 @@ async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> R
     let own_name = manifest.collection.clone().filter(|own| new_name.is_none() && own != wanted);
     let name = own_name.as_ref().unwrap_or(wanted);
     ensure_unused(&client, name).await?;
-    let contents = Contents::open(repository, &manifest).await?;
-    let Manifest { name: from, settings, .. } = manifest;
+    let contents = Contents::open(repository.clone(), &manifest).await?;
+    let Manifest { name: from, settings, .. } = manifest.clone();
     let rows = Arc::new(BackupRows::new(contents, &settings));
     if rows.is_empty() {
         client.create_collection(name, settings).await?;
@@ -205,6 +222,9 @@ async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> R
             ImportOptions { metric, datatype, target_recall: Some(settings.target_recall) };
         crate::import::import(&client, name, options, rows.clone()).await?;
     }
+    restore_deletes(&client, name, &repository, &manifest).await.with_context(|| {
+        format!("`{name}` has all of its points, but not all versions of deleted ones; delete it, and restore again")
+    })?;
     let (seconds, points) = (began.elapsed().as_secs_f64(), HumanCount(rows.len()));
     print(&format!("`{name}` is restored from {from} after {seconds:.1} s (points: {points})."))?;
     if own_name.is_some() {

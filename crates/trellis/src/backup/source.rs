@@ -60,11 +60,13 @@ impl BackupRows {
     }
 
     fn texts(&self, row: &Row) -> Result<RowTexts> {
-        let Payload { id_text, json } =
-            Payload::decode(&row.payload).context("a payload is malformed")?;
+        let (Payload { id_text, json }, stamps) =
+            Payload::decode_with_stamps(&row.payload).context("a payload is malformed")?;
         let text = || string_key::text_of(row.id).unwrap_or_else(|| id_text.to_owned());
         let string_id = (self.schema.id_type == IdType::String).then(text);
-        Ok(RowTexts { string_id, payload: (!json.is_empty()).then(|| json.to_owned()) })
+        let [payload, version] =
+            [json, stamps].map(|text| (!text.is_empty()).then(|| text.to_owned()));
+        Ok(RowTexts { string_id, payload, version })
     }
 
     async fn read_range(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>)> {

@@ -7,6 +7,7 @@ use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Schema, TypePtr};
 use trellis_client::IdType;
 
+use super::export::VERSION_NAME;
 use super::pandas::RangeIndex;
 use super::payload_column;
 
@@ -22,6 +23,9 @@ pub struct ColumnChoice {
     /// A Parquet file's column of ids [default: `id` or `ids`]
     #[arg(long, value_name = "NAME")]
     id_column: Option<String>,
+    /// A Parquet file's column with each row's version; with --append, a row that is not newer is skipped
+    #[arg(long, value_name = "NAME")]
+    version_column: Option<String>,
     /// Use row numbers as ids, and leave out a Parquet file's column `id` or `ids`
     #[arg(long, conflicts_with = "id_column")]
     pub(super) row_ids: bool,
@@ -41,6 +45,7 @@ pub struct Columns {
     pub vectors: VectorColumns,
     /// `None` if rows are to be numbered.
     pub ids: Option<(TypePtr, IdType)>,
+    pub versions: Option<TypePtr>,
     /// The members of the payload.
     pub payload: Vec<TypePtr>,
     /// Whether they begin with a [`payload_column`], to which the others are added.
@@ -50,9 +55,9 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// The ids, and then the members of the payload.
+    /// The ids, the versions, and then the members of the payload.
     pub fn others(&self) -> impl Iterator<Item = &TypePtr> {
-        self.ids.iter().map(|(ids, _)| ids).chain(&self.payload)
+        self.ids.iter().map(|(ids, _)| ids).chain(&self.versions).chain(&self.payload)
     }
 
     pub fn range_of(&self, column: &TypePtr) -> Option<&RangeIndex> {
@@ -132,8 +137,10 @@ impl ColumnChoice {
             "it has other columns than its vectors, but no `id`; give --id-column to name its ids, \
              or --row-ids to number its rows"
         );
+        let versions = self.find_versions(&leaves)?;
         let is_accounted_for = |leaf: &Leaf| {
             leaf.name == name(first)
+                || versions == Some(leaf.index)
                 || ids.is_some_and(|(index, _)| index == leaf.index)
                 || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
         };
@@ -149,7 +156,8 @@ impl ColumnChoice {
         let is_json = leaves.first().is_some_and(is_json);
         let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
         let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
-        Ok(Columns { vectors, ids, payload, is_json, ranges: Vec::new() })
+        let versions = versions.map(|index| schema.get_column_root_ptr(index));
+        Ok(Columns { vectors, ids, versions, payload, is_json, ranges: Vec::new() })
     }
 
     /// Whether a column that holds neither vectors nor ids goes into the payload.
@@ -169,8 +177,9 @@ impl ColumnChoice {
 
     /// Whether no flag has left a column out, or given it another use.
     pub fn may_read(&self, name: &str) -> bool {
-        let is_taken =
-            [&self.id_column, &self.vector_column].iter().any(|it| it.as_deref() == Some(name));
+        let is_taken = [&self.id_column, &self.vector_column, &self.version_column]
+            .iter()
+            .any(|it| it.as_deref() == Some(name));
         !is_taken && !self.ignore_other_columns && !self.is_ignored(name)
     }
 
@@ -203,6 +212,25 @@ impl ColumnChoice {
             "`{name}` is not a plain list of numbers, nor a vector of Spark; convert it, or give --vector-column"
         );
         Ok(VectorColumns::List(leaf.index))
+    }
+
+    fn find_versions(&self, leaves: &[Leaf]) -> Result<Option<usize>> {
+        let found = match self.version_column.as_deref() {
+            Some(wanted) => Some(named(leaves, wanted)?),
+            None => named(leaves, VERSION_NAME).ok(),
+        };
+        let typed = |leaf: &Leaf| {
+            let is_fit = id_type_of(leaf.descriptor).is_some() && is_whole(leaves, leaf);
+            ensure!(is_fit, "`{}` does not hold integers, so it cannot give versions", leaf.name);
+            Ok(leaf.index)
+        };
+        found.map(typed).transpose()
+    }
+
+    /// Fails if a flag names a column that a file of this kind cannot have.
+    pub fn allow_no_columns(&self) -> Result<()> {
+        ensure!(self.version_column.is_none(), "only a Parquet file can have a --version-column");
+        Ok(())
     }
 
     fn find_ids(&self, leaves: &[Leaf]) -> Result<Option<(usize, IdType)>> {

@@ -24,6 +24,8 @@ const STRING_IDS: &str = "required binary id (STRING);";
 const VECTORS: &str =
     "required group vector (LIST) { repeated group list { required float element; } }";
 const PAYLOADS: &str = "optional binary payload (STRING);";
+/// A version in digits, or else which version wrote which part. An import finds it by this name.
+pub const VERSION_NAME: &str = "trellis_version";
 const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
 const CHECKSUM_KEY: &str = "trellis.checksum";
@@ -45,6 +47,7 @@ pub struct Export {
     settings: String,
     id_type: IdType,
     has_payloads: bool,
+    has_versions: bool,
     group: Vec<StoredPoint>,
     group_bytes: usize,
 }
@@ -52,21 +55,47 @@ pub struct Export {
 impl Export {
     /// The file has a column of payloads if `has_payloads` is set, or its ids are strings.
     pub fn new(file: File, settings: &CollectionSettings, has_payloads: bool) -> Result<Self> {
+        Self::with_columns(file, settings, has_payloads, false)
+    }
+
+    /// The same for a file that also has room for versions.
+    pub fn with_versions(file: File, settings: &CollectionSettings) -> Result<Self> {
+        Self::with_columns(file, settings, true, true)
+    }
+
+    fn with_columns(
+        file: File,
+        settings: &CollectionSettings,
+        has_payloads: bool,
+        has_versions: bool,
+    ) -> Result<Self> {
         let id_type = settings.id_type;
         let has_payloads = has_payloads || id_type == IdType::String;
+        let versions = format!("optional binary {VERSION_NAME} (STRING);");
+        let versions = if has_versions { &versions } else { "" };
         let ids = if id_type == IdType::String { STRING_IDS } else { INTEGER_IDS };
         let payloads = if has_payloads { PAYLOADS } else { "" };
-        let schema = format!("message {SCHEMA_NAME} {{ {ids} {VECTORS} {payloads} }}");
+        let schema = format!("message {SCHEMA_NAME} {{ {ids} {VECTORS} {payloads} {versions} }}");
         let properties = WriterProperties::builder().set_dictionary_enabled(false);
         let (schema, properties) = (parse_message_type(&schema)?.into(), properties.build().into());
         let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
         let (dim, settings) = (settings.dim as usize, settings_text(settings)?);
-        Ok(Self { writer, dim, settings, id_type, has_payloads, group: Vec::new(), group_bytes: 0 })
+        Ok(Self {
+            writer,
+            dim,
+            settings,
+            id_type,
+            has_payloads,
+            has_versions,
+            group: Vec::new(),
+            group_bytes: 0,
+        })
     }
 
     /// Whether the file has the columns that a point needs.
     pub fn can_hold(&self, point: &StoredPoint) -> bool {
-        self.has_payloads || point.payload.is_none()
+        (self.has_payloads || point.payload.is_none())
+            && (self.has_versions || point.version.is_none())
     }
 
     pub fn push(&mut self, point: StoredPoint) -> Result<()> {
@@ -136,12 +165,16 @@ impl Export {
         }
         column.close()?;
 
-        if let Some(mut column) = group.next_column()? {
-            let defined =
-                Vec::from_iter(points.iter().map(|point| i16::from(point.payload.is_some())));
-            let payloads =
-                Vec::from_iter(points.into_iter().filter_map(|point| point.payload).map(bytes));
-            column.typed::<ByteArrayType>().write_batch(&payloads, Some(&defined), None)?;
+        let texts: [fn(&mut StoredPoint) -> Option<String>; 2] = [
+            |point| point.payload.take(),
+            |point| point.stamps.take().or(point.version.map(|version| version.to_string())),
+        ];
+        for text_of in texts {
+            let Some(mut column) = group.next_column()? else { break };
+            let texts = Vec::from_iter(points.iter_mut().map(text_of));
+            let defined = Vec::from_iter(texts.iter().map(|text| i16::from(text.is_some())));
+            let texts = Vec::from_iter(texts.into_iter().flatten().map(bytes));
+            column.typed::<ByteArrayType>().write_batch(&texts, Some(&defined), None)?;
             column.close()?;
         }
         group.close()?;

@@ -157,12 +157,13 @@ impl RowSource for GoodRows {
 
     fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
         let (mut rows, mut texts) = (Rows::default(), Vec::new());
-        for Point { id, string_id, vector, payload } in
+        for Point { id, string_id, vector, payload, version, stamps } in
             self.points(range).map_err(|error| format!("{error:#}"))?
         {
             rows.ids.push(id);
             rows.vectors.extend(vector);
-            texts.push(RowTexts { string_id, payload });
+            let version = stamps.or(version.map(|version| version.to_string()));
+            texts.push(RowTexts { string_id, payload, version });
         }
         if texts.iter().all(|texts| *texts == RowTexts::default()) {
             texts.clear();

@@ -177,6 +177,9 @@ impl Inputs {
             });
         }
         allow_left_out(&files, options)?;
+        if files.iter().any(|file| matches!(file.format, Format::Matrix(_))) {
+            options.columns.allow_no_columns()?;
+        }
         files.iter_mut().try_for_each(|file| file.choose_payload(options))?;
         let with_dim = files.iter().find_map(|file| Some((file.format.describe().0?, file)));
         let (dim, first) = with_dim.context("there are no rows with vectors to import")?;

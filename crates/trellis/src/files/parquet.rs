@@ -12,8 +12,9 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::ConvertedType;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::schema::types::TypePtr;
+use serde_json::Value;
 use trellis_api::proto::ExportRun;
-use trellis_client::{CollectionSettings, IdType, Part, Point};
+use trellis_client::{CollectionSettings, IdType, Part, Point, StoredPoint};
 
 use super::columns::Columns;
 use super::folders::FolderType;
@@ -182,6 +183,18 @@ impl Parquet {
     }
 }
 
+/// A row's `version` and `stamps`. Only an export may have rows without one.
+fn to_version(value: Json, column: &str) -> Result<(Option<u64>, Option<String>), String> {
+    let text = match value {
+        Json::Null if column == export::VERSION_NAME => return Ok((None, None)),
+        Json::Scalar(Value::String(text)) => text,
+        other => other.text(),
+    };
+    let StoredPoint { version, stamps, .. } = StoredPoint::default().with_stamps(&text);
+    let unfit = || format!("`{column}` has {text:.40}; give a whole number that is not negative");
+    Ok((Some(version.ok_or_else(unfit)?), stamps))
+}
+
 /// Runs `read`, and turns a panic into an error, because the Parquet library panics on some damaged
 /// pages. The error ends the import, so no state that the panic left inconsistent is used again.
 fn contained<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -231,6 +244,10 @@ impl RowCursor {
             Some((column, _)) => to_id(next(column)?)?,
             None => (first_id + row).into(),
         };
+        let (version, stamps) = match &columns.versions {
+            Some(column) => to_version(next(column)?, column.name())?,
+            None => (None, None),
+        };
         let (mut whole, mut values) = (None, Vec::new());
         for (at, column) in columns.payload.iter().enumerate() {
             match next(column)? {
@@ -239,7 +256,12 @@ impl RowCursor {
                 value => values.push((column.name(), value)),
             }
         }
-        Ok(Point { payload: shared.payload(whole, values)?, ..Point::new(id, vector?) })
+        Ok(Point {
+            payload: shared.payload(whole, values)?,
+            version,
+            stamps,
+            ..Point::new(id, vector?)
+        })
     }
 }
 

@@ -62,7 +62,7 @@ impl Rules {
 
     /// A good row's id and the bits of its key, or else the end of a line that begins with its place.
     fn check(&self, row: Row, is_exported: bool) -> Result<(Id, u128), String> {
-        let Point { id, string_id, vector, payload } =
+        let Point { id, string_id, vector, payload, .. } =
             self.conform(row.map_err(|bad| format!(": {bad}"))?, is_exported);
         let (id, payload) = (Id::of(id, string_id), payload.as_deref());
         let bad = |reason: String| format!(", id {id:.80}: {reason}");

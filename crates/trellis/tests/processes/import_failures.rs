@@ -238,7 +238,10 @@ impl RowSource for Mistyped {
     }
 
     fn read_with_texts(&self, _: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
-        Ok((rows(1), vec![RowTexts { string_id: None, payload: Some(r#"{"price": "9"}"#.into()) }]))
+        Ok((
+            rows(1),
+            vec![RowTexts { payload: Some(r#"{"price": "9"}"#.into()), ..RowTexts::default() }],
+        ))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
-use crate::{Edit, Precondition, Refusal};
+use crate::{Edit, Precondition, Refusal, Versioned};
 
 /// Further changes join a write until they have this many bytes, which bounds the time of one merge.
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
@@ -28,12 +28,15 @@ impl DirectoryOwner {
         old: DirectoryEntry,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let (Action::SetPayload(change)
-        | Action::Merge(Upsert { payload: change, .. })
-        | Action::Edit(Edit::Merge(change) | Edit::Replace(change) | Edit::Patch(change), _)) =
-            &queue.waiting[0].request.action
-        else {
-            return false;
+        let change = match &queue.waiting[0].request.action {
+            Action::Guarded(Upsert { payload, .. }, guard) if guard.needs_record() => payload,
+            Action::SetPayload(change)
+            | Action::Merge(Upsert { payload: change, .. })
+            | Action::Versioned(Versioned::Change(change))
+            | Action::Edit(Edit::Merge(change) | Edit::Replace(change) | Edit::Patch(change), _) => {
+                change
+            }
+            _ => return false,
         };
         let needed = [turn.state.owner(old.address.cell), turn.state.partition];
         if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
@@ -81,10 +84,15 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let action = &queue.waiting[0].request.action;
-        let is_delete = matches!(action, Action::Edit(Edit::Delete, _));
+        let is_delete = matches!(
+            action,
+            Action::Edit(Edit::Delete, _) | Action::Versioned(Versioned::Delete(_))
+        );
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
             Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
+            Action::Versioned(ref write) => !matches!(write, Versioned::Deleted(_)),
+            Action::Guarded(_, ref guard) => guard.needs_record(),
             Action::Reassign { from, has_payload, .. } => {
                 from.address == old.address && (has_payload || from != old)
             }
@@ -170,6 +178,12 @@ impl DirectoryOwner {
         let Some(changed) = contain_request(|| change(queue, &record.payload)) else {
             return turn.cx.respond(ticket, ItemResponse::Stalled);
         };
+        let changed = changed.and_then(|(new, merged)| {
+            Ok((
+                payload::keep_stamps(&record.payload, new).ok_or(Refusal::PayloadTooLarge)?,
+                merged,
+            ))
+        });
         let (payload, merged) = match changed {
             Ok(changed) => changed,
             Err(why) => return self.unconfirmed.push((ticket, ItemResponse::Refused(why))),
@@ -198,17 +212,24 @@ impl IdQueue {
         only_if: &Precondition,
         old: Option<DirectoryEntry>,
     ) -> Result<(), Refusal> {
-        let old = old.ok_or(Refusal::NoSuchPoint)?;
-        let stored = || {
-            let record = self.record.as_ref().filter(|record| record.revision == old.version);
-            record.expect("the request has waited for its record")
+        let Some(old) = old else {
+            let holds = matches!(only_if, Precondition::Absent | Precondition::AbsentOr(_));
+            return holds.then_some(()).ok_or(Refusal::NoSuchPoint);
         };
         let holds = match only_if {
             Precondition::Exists => true,
-            Precondition::Matches(filter) => filter.matches(stored().id, &stored().payload),
-            Precondition::HasPayload(payload) => stored().payload == *payload,
+            Precondition::Absent => false,
+            Precondition::Matches(filter) | Precondition::AbsentOr(filter) => {
+                filter.matches(self.record_of(old).id, &self.record_of(old).payload)
+            }
+            Precondition::HasPayload(payload) => self.record_of(old).payload == *payload,
         };
         holds.then_some(()).ok_or(Refusal::PreconditionFailed)
+    }
+
+    pub(super) fn record_of(&self, old: DirectoryEntry) -> &WholeRecord {
+        let record = self.record.as_ref().filter(|record| record.revision == old.version);
+        record.expect("the request has waited for its record")
     }
 
     fn take_record(&mut self, old: DirectoryEntry) -> WholeRecord {

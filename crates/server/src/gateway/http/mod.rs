@@ -19,9 +19,9 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, CheckReport, ClusterSettings, ClusterStatus, Collection,
-    CollectionList, CollectionSettings, CollectionUpdate, Error, ErrorBody, ErrorCode, GetReply,
-    Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SetPayloadRequest,
-    SlowLog, UpsertRequest, WriteReply,
+    CollectionList, CollectionSettings, CollectionUpdate, DeleteRequest, Error, ErrorBody,
+    ErrorCode, GetReply, Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply,
+    SearchRequest, SetPayloadRequest, SlowLog, UpsertRequest, WriteReply,
 };
 use trellis_qdrant::Route;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -187,15 +187,15 @@ async fn set_payload(
 ///
 /// Deleting an id that is absent is saved, like any other delete.
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete", tag = "points", params(Name),
-    request_body = IdsRequest,
+    request_body = DeleteRequest,
     responses((status = OK, description = "Each id's outcome", body = WriteReply), Failures))]
 async fn delete(
     State(service): ServiceState,
     Extension(call): Extension<Call>,
     name: Name,
-    JsonBody(request): JsonBody<IdsRequest>,
+    JsonBody(request): JsonBody<DeleteRequest>,
 ) -> HttpResult<WriteReply> {
-    Ok(Json(service.delete(&call, &name.collection, request.ids).await?))
+    Ok(Json(service.delete(&call, &name.collection, request).await?))
 }
 
 /// Get points by id

@@ -169,9 +169,9 @@ async fn the_largest_get_holds_its_vectors_only_once() {
     target.large_get();
     let get = async |ids: &[u64]| {
         let request = proto::IdsRequest {
-            string_ids: Vec::new(),
             collection: "wide".into(),
             ids: ids.to_vec(),
+            ..Default::default()
         };
         grpc_client(&target).await.get(request).await.map(tonic::Response::into_inner)
     };
@@ -189,7 +189,7 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
     let (target, budget_mib) = target.crowded();
     let smaller_get = post("wide/get", &json!({"ids": vec![1; 400]}).to_string());
     let ids =
-        proto::IdsRequest { string_ids: Vec::new(), collection: "wide".into(), ids: vec![1; 2048] };
+        proto::IdsRequest { collection: "wide".into(), ids: vec![1; 2048], ..Default::default() };
     let zeros = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
     for request in
         [post("wide/get", &json!({"ids": ids.ids}).to_string()), post("c/upsert", &zeros)]

@@ -1,0 +1,118 @@
+"""Versioned writes through the Python client, the command line, exports and backups."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import trellis
+from harness import TRELLIS, Cluster
+
+EXAMPLE = Path(__file__).parent.parent / "clients/python/examples/follow_feed.py"
+LONG_ID = "an id that is too long to be packed into its key"
+
+
+def run(*arguments: Any, status: int = 0) -> str:
+    done = subprocess.run([TRELLIS, *arguments], check=False, capture_output=True, text=True)
+    assert done.returncode == status, done.stderr
+    return done.stderr
+
+
+def state(shop: trellis.Collection, ids: list[Any]) -> dict[Any, tuple[float, Any, int | None]]:
+    found = shop.get(ids)
+    rows = zip(found.vectors[:, 0].tolist(), found.payloads, found.versions, strict=True)
+    return dict(zip(found.ids.tolist(), rows, strict=True))
+
+
+def test_the_example_keeps_a_catalogue_in_step(cluster: Cluster) -> None:
+    done = subprocess.run(
+        [sys.executable, EXAMPLE, cluster.urls[0]], check=True, capture_output=True
+    )
+    assert b"are as the catalogue has them" in done.stdout
+
+
+def test_a_stale_write_is_reported_and_changes_nothing(client: trellis.Client, target: Any) -> None:
+    shop = client.create(target.name, 2)
+    rows = [[1, 0], [5, 0], [3, 0]]
+    assert (
+        shop.upsert([1, 1, 1], rows, [{"a": 1}, {"a": 5}, {"a": 3}], versions=[1, 5, 3]).size == 2
+    )
+    # A repeat is saved, but another write with the same version is not.
+    assert shop.upsert([1], [[5, 0]], [{"a": 5}], versions=[5]).tolist() == []
+    assert shop.upsert([1], [[6, 0]], [{"a": 5}], versions=[5]).tolist() == [1]
+    assert shop.upsert([1], [[5, 0]], [{"a": 6}], versions=[5]).tolist() == [1]
+    assert shop.set_payload([1], [{"a": 4}], versions=[4]).tolist() == [1]
+    assert shop.delete([1], versions=[4]).tolist() == [1]
+    assert state(shop, [1]) == {1: (5, {"a": 5}, 5)}
+
+    # A change without a version keeps the point's, and an upsert without one clears it.
+    shop.set_payload([1], [{"b": 0}])
+    assert state(shop, [1]) == {1: (5, {"a": 5, "b": 0}, 5)}
+    shop.upsert([1], [[7, 0]])
+    assert state(shop, [1]) == {1: (7, None, None)}
+
+    assert shop.delete([1, 2], versions=[8, 2**64 - 1]).tolist() == []
+    assert shop.upsert([1, 2], rows[:2], versions=[8, 9]).tolist() == [1, 2]
+    assert shop.set_payload([1], [{"a": 7}], versions=[7]).tolist() == [1]
+    with pytest.raises(trellis.WriteRefused, match="no point with this id"):
+        shop.set_payload([1], [{"a": 10}], versions=[10])
+    assert shop.count() == 0 and shop.scroll().ids.tolist() == []
+    with pytest.raises(ValueError, match="2 ids and 1 versions"):
+        shop.delete([1, 2], versions=[1])
+
+
+def test_an_append_skips_stale_rows(
+    client: trellis.Client, target: Any, load: Any, tmp_path: Path
+) -> None:
+    def append(versions: list[int | None], *flags: str, status: int = 0) -> str:
+        prices = [{"price": version} for version in versions]
+        table = {"id": [1, 2], "vector": [[float(it or 0), 0.0] for it in versions], "v": versions}
+        pq.write_table(pa.table(table | {"offer": prices}), tmp_path / "rows.parquet")
+        flags = ("--payload", "--version-column=v", *flags)
+        return str(load(tmp_path / "rows.parquet", *flags, status=status))
+
+    append([5, 5])
+    assert "Stale rows that changed nothing: 1" in append([4, 6], "--append")
+    assert "give a whole number" in append([None, 9], "--append", status=1)
+    target.set_payload([1], [{"stock": 1}], versions=[6])
+    append([7, 3], "--append", "--keep-payloads")
+    assert state(target, [1, 2]) == {
+        1: (7, {"offer": {"price": 7}, "stock": 1}, 7),
+        2: (6, {"offer": {"price": 6}}, 6),
+    }
+
+
+def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path) -> None:
+    ids, backups = ["plain", "whole", LONG_ID, "deleted"], tmp_path / "backups"
+    backups.mkdir()
+    env = os.environ | {"TRELLIS_BACKUPS": str(backups)}
+    with Cluster(tmp_path / "c", 1, env=env) as cluster, cluster.client() as client:
+        shop, url = client.create("shop", 2, id_type="string"), f"--url={cluster.urls[0]}"
+        shop.upsert(ids[:1], [[0, 0]])
+        shop.upsert(ids[1:], [[1, 0]] * 3, [{"a": 1, "b": 1}] * 3, versions=[1] * 3)
+        shop.set_payload([LONG_ID], [{"a": 5}], versions=[5])
+        shop.delete(["deleted", LONG_ID + " either"], versions=[5, 5])
+        expected = state(shop, ids)
+        run("export", url, "--collection=shop", tmp_path / "shop.parquet")
+        run("import", url, "--collection=imported", tmp_path / "shop.parquet")
+        run("backup", "create", url, "--collection=shop")
+        run("backup", "restore", url, f"--backups={backups}", "--collection=shop", "--as=restored")
+        for copy in map(client.collection, ["imported", "restored"]):
+            assert state(copy, ids) == expected
+            assert copy.set_payload([LONG_ID], [{"a": 3, "b": 3}], versions=[3]).tolist() == []
+            assert state(copy, [LONG_ID]) == {LONG_ID: (1, {"a": 5, "b": 3}, 5)}
+        late = ["deleted", LONG_ID + " either"]
+        assert (
+            client.collection("restored").upsert(late, [[4, 0]] * 2, versions=[4, 4]).tolist()
+            == late
+        )
+        cluster.command("down")
+    [data] = cluster.directory.glob("server-*/")
+    run("salvage", data, "--collection=shop", "--out", tmp_path / "saved")
+    rows = pq.read_table(tmp_path / "saved/shop.parquet").to_pylist()
+    assert {row["id"]: row["trellis_version"] for row in rows}["whole"] == "1"

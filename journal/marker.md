@@ -50,3 +50,5 @@ A copy draws a new branch when it is revived, or when it is admitted while anoth
 **Problem.** A keeper that was killed, as by the kernel for want of memory, stayed dead, and nothing said so. The marker then fell behind for good. On real volumes, a rollback after that gave 104's and 118's lost writes again.
 
 **Chosen.** The thread that talks to the keeper checks it every 100 ms, logs its end, and starts another, at most once a second. Each new keeper is sent the present positions at once, and not only the next change.
+
+A file that was deleted under its keeper, as by a cleaner of caches, did the same harm. The keeper now checks its paths at each write and once a second, and fails if one has gone. Its successor makes the file again.

@@ -17,6 +17,8 @@ use crate::disk::volume::mount_point;
 /// Each position is written at once, which outlasts the process. Syncs are at least this far apart.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How often an idle keeper checks that its files are still there.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TMPFS: u32 = 0x0102_1994;
 
 /// The packaged service's folder, which a server that is started by hand must see too.
@@ -25,6 +27,8 @@ const PREFIX: &str = "marker-";
 
 /// Sends every marker of the host to `output`, and then saves each one from `input` as a data directory's own, until
 /// that ends. The files are in `folder`, or else in all the usual places that are on another device.
+///
+/// It fails once a file has been deleted or moved, so that the server starts a keeper that makes it again.
 pub fn keep_marker(
     data: &Path,
     folder: Option<&Path>,
@@ -40,7 +44,9 @@ pub fn keep_marker(
     for (owner, bytes) in found {
         output.write_all(&[owner as u8]).and_then(|()| output.write_all(&bytes))?;
     }
-    let files = Arc::new(Vec::from_iter(folders.iter().filter_map(|at| open(at, &name).ok())));
+    let opened = folders.iter().filter_map(|at| Some((at.join(&name), open(at, &name).ok()?)));
+    let (paths, files): (Vec<_>, Vec<_>) = opened.unzip();
+    let files = Arc::new(files);
     if files.is_empty() {
         eprintln!("there is no marker, for want of a place on another device; see --marker-dir");
     }
@@ -58,7 +64,7 @@ pub fn keep_marker(
         // The server has ended, though a sync may keep this process for longer.
         locked.iter().for_each(|file| _ = file.unlock());
     });
-    keep_saving(&files, &latest, &woken)
+    keep_saving(&paths, &files, &latest, &woken)
 }
 
 fn options() -> fs::OpenOptions {
@@ -116,16 +122,30 @@ fn usual_folders(data: &Path) -> Vec<PathBuf> {
     folders
 }
 
+fn check_in_place(path: &Path, file: &fs::File) -> io::Result<()> {
+    let identity = |found: fs::Metadata| (found.dev(), found.ino());
+    if path.metadata().ok().map(identity) == Some(identity(file.metadata()?)) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("the marker {} has been deleted or moved", path.display())))
+}
+
 fn keep_saving(
+    paths: &[PathBuf],
     files: &[fs::File],
     latest: &Mutex<Encoded>,
     woken: &Receiver<()>,
 ) -> io::Result<()> {
     let (mut sync_at, mut is_saved) = (Instant::now(), true);
     loop {
-        let wait = if is_saved { Duration::MAX } else { sync_at - Instant::now() };
-        if woken.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected) {
+        let wait = if is_saved { LOOK_EVERY } else { sync_at - Instant::now() };
+        let wake = woken.recv_timeout(wait);
+        if wake == Err(RecvTimeoutError::Disconnected) {
             return files.iter().try_for_each(fs::File::sync_data);
+        }
+        paths.iter().zip(files).try_for_each(|(path, file)| check_in_place(path, file))?;
+        if is_saved && wake.is_err() {
+            continue;
         }
         let (bytes, is_due) = (*latest.lock().unwrap(), Instant::now() >= sync_at);
         let save = |file: &fs::File| {
@@ -160,6 +180,22 @@ mod tests {
         assert_eq!(exchange(data.path(), &[first, last]), [0; 4]);
         assert_eq!(exchange(other.path(), &[]), one(Owner::Stopped));
         assert_eq!(exchange(data.path(), &[]), one(Owner::This));
+    }
+
+    #[test]
+    fn a_keeper_whose_file_is_deleted_fails_instead_of_writing_to_nowhere() {
+        let [data, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [(input, _to_keeper), (mut from_keeper, output)] =
+            [(); 2].map(|()| io::pipe().unwrap());
+        let (paths, (end, ended)) =
+            ([&data, &folder].map(|it| it.path().to_owned()), mpsc::channel());
+        thread::spawn(move || end.send(keep_marker(&paths[0], Some(&paths[1]), input, output)));
+        from_keeper.read_exact(&mut [0; 4]).unwrap();
+        let file =
+            std::iter::repeat_with(|| fs::read_dir(&folder).unwrap().next()).flatten().next();
+        fs::remove_file(file.unwrap().unwrap().path()).unwrap();
+        let error = ended.recv_timeout(Duration::from_secs(60)).unwrap().unwrap_err();
+        assert!(error.to_string().ends_with("has been deleted or moved"), "{error}");
     }
 
     #[test]

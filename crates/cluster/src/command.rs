@@ -11,6 +11,7 @@ use trellis_types::{CollectionId, FieldChanges, LayoutVersion, MAX_FIELDS, Parti
 use crate::aliases::MAX_ALIASES;
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
+use crate::standing::Choice;
 use crate::{
     AliasChanges, AliasSwitch, ClusterSettings, CollectionMetadata, Generation, HistoryMark,
     METADATA_GROUP, Metadata, PartitionMetadata, PartitionOrigin, REPLICAS, Resumption,
@@ -107,6 +108,8 @@ pub enum MetadataCommand {
     Introduced(ServerId),
     /// As `Drop`, but fails if an alias stands for the collection, or is about to. Since format 9.
     DropUnaliased(CollectionId),
+    /// Chooses a collection's standing read replicas. Since format 9.
+    Stand(CollectionId, Choice),
 }
 
 impl MetadataCommand {
@@ -215,6 +218,7 @@ impl Metadata {
             RetireReadReplica(partition, server) => {
                 self.partition_mut(partition)?.read_replicas.retain(|&other| other != server)
             }
+            Stand(id, choice) => self.stand(id, &choice)?,
             Aim(target) => {
                 let mut placements = target.iter().flat_map(|target| target.placements.values());
                 placements.try_for_each(|placement| self.check_placement(placement))?;
@@ -434,6 +438,7 @@ impl Metadata {
         } else {
             let partition = self.partition_mut(group)?;
             partition.read_replicas.retain(|server| !to.contains(server));
+            partition.standing.retain(|server| !to.contains(server));
             partition.placement = to;
             spread_leaders(&mut self.partitions);
         }
@@ -493,10 +498,17 @@ impl Metadata {
         origin: Option<Arc<PartitionOrigin>>,
     ) -> PartitionId {
         let id = PartitionId(self.take_id());
-        let read_replicas = Vec::new();
+        let (read_replicas, standing) = Default::default();
         self.partitions.insert(
             id,
-            PartitionMetadata { collection, placement, read_replicas, origin, expected_bytes: 0 },
+            PartitionMetadata {
+                collection,
+                placement,
+                read_replicas,
+                origin,
+                expected_bytes: 0,
+                standing,
+            },
         );
         id
     }

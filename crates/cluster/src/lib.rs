@@ -16,6 +16,7 @@ pub mod read_replicas;
 mod registry;
 mod revival;
 pub mod stale;
+pub mod standing;
 mod upgrade;
 mod voters;
 mod zones;

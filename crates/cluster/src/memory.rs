@@ -176,6 +176,11 @@ impl Room {
         self.capacity(server) - self.placed.get(&server).unwrap_or(&0)
     }
 
+    /// What it has for more data, once its read replicas have made way.
+    pub fn free_for_data_bytes(&self, server: ServerId) -> i64 {
+        self.capacity(server) - self.voters_bytes(server)
+    }
+
     /// What the partition's servers are charged for it, if that is known.
     pub fn size_bytes(&self, partition: PartitionId) -> Option<i64> {
         self.sizes.get(&partition).copied()
@@ -191,7 +196,7 @@ impl Room {
         self.size_bytes(id).is_some() && !self.fits(metadata, id, server)
     }
 
-    fn voters_bytes(&self, server: ServerId) -> i64 {
+    pub(crate) fn voters_bytes(&self, server: ServerId) -> i64 {
         self.placed.get(&server).unwrap_or(&0) - self.lent.get(&server).unwrap_or(&0)
     }
 

@@ -201,6 +201,9 @@ pub struct PartitionMetadata {
     /// until a server reports that.
     #[serde(with = "Since::<4>")]
     pub expected_bytes: u64,
+    /// The servers that are to have [standing](crate::standing) read replicas. Each joins `read_replicas` in its turn.
+    #[serde(with = "Since::<9>")]
+    pub standing: Vec<ServerId>,
 }
 
 impl PartitionMetadata {

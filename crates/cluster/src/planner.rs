@@ -65,7 +65,7 @@ pub fn place_new(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Server
         let best = others.min_by_key(|&server| {
             let reluctance = (
                 !can_receive(health, server),
-                room.free_bytes(server) < REPLICA_BYTES as i64,
+                room.free_for_data_bytes(server) < REPLICA_BYTES as i64,
                 !large.contains(&server),
             );
             (reluctance, preference(metadata, &counts, &placement, server))

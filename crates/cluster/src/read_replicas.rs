@@ -5,15 +5,19 @@
 //! Searches already spread over a partition's replicas by themselves, within milliseconds. So a
 //! read replica is added only when those replicas' servers are much busier than the cluster's mean,
 //! and this partition causes much of their load.
+//!
+//! [Standing](crate::standing) read replicas are chosen for another reason, and come and go by the same steps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::Since;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::memory::Room;
 use crate::planner::{ClusterHealth, can_receive};
+use crate::standing::Standing;
 use crate::{Metadata, MetadataCommand, PartitionMetadata};
 
 /// Limits the read replicas that are being copied to one for every `SERVERS_PER_ARRIVAL` servers,
@@ -40,11 +44,24 @@ const COLD_SECONDS: f32 = 300.0;
 const MEMORY_SHARE: f64 = 0.87;
 const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
 
+/// What the operator has chosen, on the server that plans.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// See [`crate::standing`].
+    pub reach: f32,
+    /// A standing replica waits for its server for as long as a voter does, so that a restart copies nothing.
+    pub rebuild_after: Duration,
+    /// Whether no voter is moving, or about to. Standing replicas are added only then.
+    pub is_at_rest: bool,
+}
+
 /// A server's report of its search load in the last round of planning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub load_percent: u8,
     pub replicas: BTreeMap<PartitionId, ReplicaUsage>,
+    #[serde(with = "Since::<9>")]
+    pub free_disk_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +69,15 @@ pub struct ReplicaUsage {
     /// How many batons came to the server for this replica.
     pub visits: u32,
     pub memory_bytes: u64,
+    /// The size of its segments, which are in memory only if the cache has room.
+    #[serde(with = "Since::<9>")]
+    pub record_bytes: u64,
+}
+
+impl ReplicaUsage {
+    pub(crate) fn footprint_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_add(self.record_bytes)
+    }
 }
 
 impl Usage {
@@ -78,6 +104,7 @@ impl Usage {
 pub struct Heat {
     usage: BTreeMap<ServerId, Usage>,
     periods: BTreeMap<PartitionId, Period>,
+    pub standing: Standing,
 }
 
 /// How long a partition has been hot, less the time that it has not been, and how long it has been
@@ -103,6 +130,7 @@ impl Heat {
         metadata: &Metadata,
         health: &impl ClusterHealth,
         round: Duration,
+        policy: Policy,
     ) -> Vec<MetadataCommand> {
         let is_up =
             |server| metadata.servers.contains_key(&server) && health.down_for(server).is_none();
@@ -110,8 +138,15 @@ impl Heat {
         self.periods = (metadata.partitions.iter())
             .map(|(&id, partition)| (id, self.next_period(id, partition, round.as_secs_f32())))
             .collect();
-        let retirements = self.retirements(metadata, health);
-        if retirements.is_empty() { self.additions(metadata, health) } else { retirements }
+        let mut commands = self.standing.revise(metadata, &self.usage, policy.reach);
+        commands.extend(self.retirements(metadata, health, policy));
+        if commands.is_empty() {
+            commands = self.additions(metadata, health);
+        }
+        if commands.is_empty() && policy.is_at_rest {
+            commands = self.standing_additions(metadata, health);
+        }
+        commands
     }
 
     fn mean_load(&self) -> f32 {
@@ -153,31 +188,57 @@ impl Heat {
         &self,
         metadata: &Metadata,
         health: &impl ClusterHealth,
+        policy: Policy,
     ) -> Vec<MetadataCommand> {
         let room = Room::of(metadata, health);
-        let is_unfit = |&server: &ServerId| match health.down_for(server) {
+        let is_unfit = |server, is_standing| match health.down_for(server) {
+            Some(span) if is_standing => span >= policy.rebuild_after,
             Some(span) => span >= DROP_DEAD_AFTER,
             None => !(health.has_room(server) && health.has_memory(server)),
         } || metadata.draining.contains(&server) || room.free_bytes(server) < 0;
-        let retire =
-            |(&id, PartitionMetadata { read_replicas, .. }): (&PartitionId, &PartitionMetadata)| {
-                let is_cold = self.periods[&id].cold_s >= COLD_SECONDS;
-                let unfit = read_replicas.iter().copied().find(is_unfit);
-                Some(MetadataCommand::RetireReadReplica(
-                    id,
-                    unfit.or(read_replicas.last().copied().filter(|_| is_cold))?,
-                ))
-            };
+        let retire = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
+            let servers = || partition.read_replicas.iter().copied();
+            let unfit = servers().find(|&at| is_unfit(at, partition.standing.contains(&at)));
+            let is_cold = self.periods[&id].cold_s >= COLD_SECONDS;
+            let idle = servers().rfind(|&at| is_cold && !partition.standing.contains(&at));
+            Some(MetadataCommand::RetireReadReplica(id, unfit.or(idle)?))
+        };
         metadata.partitions.iter().filter_map(retire).collect()
+    }
+
+    /// The standing replicas to add. Each server receives one at a time, and each partition sends one. None is copied while
+    /// a voter is down, since its repair comes first.
+    fn standing_additions(
+        &self,
+        metadata: &Metadata,
+        health: &impl ClusterHealth,
+    ) -> Vec<MetadataCommand> {
+        let mut voters = metadata.partitions.values().flat_map(|partition| &partition.placement);
+        if voters.any(|&server| health.down_for(server).is_some()) {
+            return Vec::new();
+        }
+        let (room, mut arrivals) = (Room::of(metadata, health), arrivals(metadata, health));
+        let mut commands = Vec::new();
+        let due = metadata.partitions.iter().filter(|it| self.standing.is_current(it.1.collection));
+        for (id, server) in due.flat_map(|(&id, it)| it.standing.iter().map(move |&at| (id, at))) {
+            if metadata.partitions[&id].holders().all(|holder| holder != server)
+                && health.has_leader(id)
+                && can_receive(health, server)
+                && health.has_memory(server)
+                && room.size_bytes(id).is_some_and(|size| size <= room.free_bytes(server))
+                && arrivals.iter().all(|(&other, &receiver)| other != id && receiver != server)
+            {
+                arrivals.insert(id, server);
+                commands.push(MetadataCommand::AddReadReplica(id, server));
+            }
+        }
+        commands
     }
 
     /// The read replicas to add. Each partition and each server gets one at a time, since every
     /// addition changes the loads from which the next is decided.
     fn additions(&self, metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
-        let unserved = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
-            Some((id, partition.holders().find(|&server| !health.serves(server, id))?))
-        };
-        let arrivals: BTreeMap<_, _> = metadata.partitions.iter().filter_map(unserved).collect();
+        let arrivals = arrivals(metadata, health);
         let is_free = |&(&server, usage): &(&ServerId, &Usage)| {
             usage.load() < self.busy_load()
                 && can_receive(health, server)
@@ -208,4 +269,12 @@ impl Heat {
         let room = most.saturating_sub(arrivals.len());
         due.into_iter().filter_map(add).take(room).collect()
     }
+}
+
+/// For each partition, a server whose replica has yet to catch up, if it has one.
+fn arrivals(metadata: &Metadata, health: &impl ClusterHealth) -> BTreeMap<PartitionId, ServerId> {
+    let unserved = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
+        Some((id, partition.holders().find(|&server| !health.serves(server, id))?))
+    };
+    metadata.partitions.iter().filter_map(unserved).collect()
 }

@@ -34,5 +34,5 @@ pub use builder::{Builder, BuilderPeers, Delivery, Payload, Wanted};
 pub use error::{Error, Result};
 pub use link::MAX_ROWS;
 pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
-pub use plan::{AdvancePlan, Plan, Shape, Tolerance, graph_bytes};
+pub use plan::{AdvancePlan, Plan, PlanOptions, Reader, Shape, Tolerance, graph_bytes};
 pub use seal::{Sealed, SpooledDirectory};

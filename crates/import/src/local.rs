@@ -115,7 +115,8 @@ fn plan(options: &BuildOptions, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
     let sample: Vec<f32> = rows().flat_map(|row| &vectors[row * dim..][..dim]).copied().collect();
     let servers: Vec<_> = options.servers.keys().map(|&id| (id, None)).collect();
     let may_frame = options.format >= FormatVersion::SAFEGUARDS;
-    Plan::with_frames(may_frame, options.schema, shape, &sample_ids, &sample, &servers)
+    let frames = crate::PlanOptions { is_frameless: !may_frame, standing: 0 };
+    Ok(Plan::with_options(frames, options.schema, shape, &sample_ids, &sample, &servers)?.0)
 }
 
 struct Builders(BTreeMap<ServerId, Builder>);

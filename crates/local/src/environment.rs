@@ -4,7 +4,7 @@ use std::process::Command;
 
 /// These only tune a server. Any other setting may be meant for a real cluster's server on this host,
 /// and could make a local one join that cluster, or take that server's address, certificate or zone.
-const INHERITED: [&str; 13] = [
+const INHERITED: [&str; 14] = [
     "TRELLIS_ALLOW_HOST",
     "TRELLIS_BACKUPS",
     "TRELLIS_ERASE_WITHIN_S",
@@ -12,6 +12,7 @@ const INHERITED: [&str; 13] = [
     "TRELLIS_LOG",
     "TRELLIS_LOG_JSON",
     "TRELLIS_MAX_CONNECTIONS",
+    "TRELLIS_REACH",
     "TRELLIS_READ_DEPTH",
     "TRELLIS_REASSIGN_RATE",
     "TRELLIS_REBUILD_AFTER_S",

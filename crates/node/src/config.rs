@@ -35,6 +35,8 @@ pub struct Config {
     pub shared_dir: Option<PathBuf>,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// The share of each collection that standing read replicas bring a server up to, while this one leads the metadata.
+    pub reach: f32,
     /// How long every member must have been able to read a newer format before this server, if it
     /// leads the metadata, finalizes it. Until then servers can be rolled back.
     pub finalize_after: Duration,
@@ -100,6 +102,7 @@ impl Config {
             cluster: None,
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
+            reach: trellis_cluster::standing::REACH,
             finalize_after: Duration::from_secs(600),
             moved: false,
             trust_old_log: false,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trellis_cluster::Metadata;
 use trellis_cluster::balance::TargetPlacement;
+use trellis_cluster::standing::{Basis, Choice};
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, Moment, PartitionId};
 
@@ -51,6 +52,7 @@ pub(crate) enum JobResult {
     /// How far the scrub has got, and the blobs that it has found to be bad.
     Scrubbed(scrub::ScrubPosition, Vec<BlobId>),
     TargetPlacement(TargetPlacement),
+    StandingReplicas(Basis, Choice),
     Growth(growth::Done),
 }
 

@@ -90,6 +90,10 @@ pub struct Config {
     /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
     #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
     pub rebuild_after_s: Option<u64>,
+    /// The share of each collection, from 0 to 1, up to which standing read replicas fill a server's spare
+    /// memory; 0 turns them off [default: 0.3]
+    #[arg(long, env = "TRELLIS_REACH", value_name = "SHARE")]
+    pub reach: Option<f32>,
     /// How long every server must be able to read a newer format before the cluster uses it, after
     /// which no server can be rolled back [default: 600]
     #[arg(long, env = "TRELLIS_FINALIZE_AFTER_S", value_name = "SECONDS")]
@@ -208,6 +212,8 @@ impl Config {
         let reserve = self
             .reserve_disk
             .map_or_else(|| default_reserve_bytes(data_dir, log_bytes), |size| Ok(size.0));
+        let reach = self.reach.unwrap_or(trellis_cluster::standing::REACH);
+        ensure!((0.0..=1.0).contains(&reach), "--reach must be from 0 to 1");
         ensure!(self.rebuild_rate != Some(ByteSize(0)), "with --rebuild-rate 0, no copy would end");
         ensure!(
             self.erase_within_s.is_none_or(|seconds| seconds >= MIN_ERASE_WITHIN_S),
@@ -232,6 +238,7 @@ impl Config {
             cluster: cluster.context("--cluster must be an id of 16 hexadecimal digits")?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after_s.map_or(defaults.rebuild_after, Duration::from_secs),
+            reach,
             finalize_after: self
                 .finalize_after_s
                 .map_or(defaults.finalize_after, Duration::from_secs),

@@ -38,6 +38,8 @@ const LONGEST_POLL: Duration = Duration::from_millis(200);
 /// What all of a server's threads share.
 pub struct Handle {
     pub server: ServerMetadata,
+    /// See [`trellis_node::Config::reach`].
+    pub reach: f32,
     pub disk: Arc<dyn Disk>,
     pub transport: Transport,
     pub memory: Arc<Memory>,
@@ -66,6 +68,7 @@ macro_rules! ask {
 impl Handle {
     pub fn new(
         server: ServerMetadata,
+        reach: f32,
         disk: Arc<dyn Disk>,
         transport: Transport,
         inbox: ControlInbox,
@@ -79,6 +82,7 @@ impl Handle {
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),
             server,
+            reach,
             disk,
             transport,
             inbox,

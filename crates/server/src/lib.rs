@@ -136,7 +136,7 @@ fn start(
         share_a_key: revocation::share_a_key,
         ..config.resolve(listener.local_addr()?, build)?
     };
-    let server = node_config.server.clone();
+    let (server, reach) = (node_config.server.clone(), node_config.reach);
     memory::tune_for(server.memory_bytes, server.threads);
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
     // are applied, and mimalloc returns freed memory to the thread that allocated it. If that
@@ -149,7 +149,7 @@ fn start(
 
     let poll = mio::Poll::new()?;
     let handle =
-        Arc::new(Handle::new(server, disk, transport, ControlInbox::new(poll.registry())?));
+        Arc::new(Handle::new(server, reach, disk, transport, ControlInbox::new(poll.registry())?));
     let machine = rustix::system::uname();
     let own_names =
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];

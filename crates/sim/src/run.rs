@@ -30,6 +30,7 @@ pub struct RunSummary {
     pub losses: DiskLosses,
     /// How often a replica without a vote was seen to hold a lease.
     pub read_replicas_seen: u64,
+    pub standing_replicas_seen: u64,
     pub reshaping: Reshaping,
     pub life_cycles: LifeCycles,
     /// How often a partition had four voters in three zones, in the middle of a move.
@@ -130,6 +131,7 @@ fn run_beside(mut world: World, twin: Option<World>) -> Result<RunSummary, Breac
         faults: nemesis.faults,
         losses: nemesis.losses,
         read_replicas_seen: world.read_replicas_seen,
+        standing_replicas_seen: world.standing_replicas_seen,
         reshaping: world.reshaping,
         life_cycles: world.owner.counts,
         moves_within_zones: world.spread.moves_within_zones,

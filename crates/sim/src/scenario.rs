@@ -40,6 +40,8 @@ pub struct Scenario {
     /// Whether read replicas are added and retired all through the run, as if the hot region kept
     /// moving.
     pub read_replicas: bool,
+    /// Whether, beside those, the cluster gives every server a standing read replica of all that it does not vote in.
+    pub has_standing_replicas: bool,
     /// Machines are dealt into this many zones in turn. With `None` they have no zone.
     pub zones: Option<usize>,
     /// Whether the cluster setting `require_witness` is turned on before the faults begin.
@@ -96,6 +98,7 @@ impl Scenario {
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             read_replicas: seed % 3 == 2,
+            has_standing_replicas: seed % 29 >= 10,
             has_alias: false,
             revival: seed % 11 < 3,
             upgrades: seed % 8 == 5,

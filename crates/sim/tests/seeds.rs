@@ -17,6 +17,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(runs.iter().any(|run| run.handoffs > 0));
     assert!(runs.iter().any(|run| run.generations > 2));
     assert!(runs.iter().any(|run| run.read_replicas_seen > 100));
+    assert!(runs.iter().any(|run| run.standing_replicas_seen > 100));
     assert!(runs.iter().any(|run| run.revived == Some(Revived::Writable)));
     let losses = || runs.iter().map(|run| run.losses);
     assert!(losses().any(|run| run.unwitnessed_rollbacks > 0));

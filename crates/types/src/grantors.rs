@@ -63,6 +63,40 @@ impl Quorum {
     }
 }
 
+/// Few servers whose answers, with those of the `given` ones, satisfy all quorums. Each of those is how many answers are
+/// needed, and who can give them. Of servers that help equally, the one with the highest `rank` is chosen.
+pub fn fewest_to_ask<'a, T: Copy + Eq + 'a>(
+    quorums: impl Iterator<Item = (usize, &'a [T])> + Clone,
+    given: &[T],
+    rank: impl Fn(T) -> u32,
+) -> Vec<T> {
+    let falls_short = |chosen: &[T], (needed, servers): (usize, &[T])| {
+        let answers = servers.iter().filter(|&it| given.contains(it) || chosen.contains(it));
+        answers.count() < needed.min(servers.len())
+    };
+    let (mut chosen, mut helps) = (Vec::new(), Vec::<(T, usize)>::new());
+    loop {
+        let helpers = quorums.clone().filter(|&it| falls_short(&chosen, it)).flat_map(|it| it.1);
+        for &server in helpers.filter(|&it| !given.contains(it) && !chosen.contains(it)) {
+            match helps.iter_mut().find(|known| known.0 == server) {
+                Some(known) => known.1 += 1,
+                None => helps.push((server, 1)),
+            }
+        }
+        let best = helps.drain(..).max_by_key(|&(server, helped)| (helped, rank(server)));
+        let Some((server, _)) = best else { break };
+        chosen.push(server);
+    }
+    // Later choices may have made an early one needless.
+    for at in (0..chosen.len().saturating_sub(1)).rev() {
+        let server = chosen.remove(at);
+        if quorums.clone().any(|quorum| falls_short(&chosen, quorum)) {
+            chosen.insert(at, server);
+        }
+    }
+    chosen
+}
+
 /// The fence with which a replica has held its partition's lease. It can prove that a copy of an alias is right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
@@ -74,6 +108,20 @@ pub struct Fence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_later_choices_make_needless_is_not_asked() {
+        let ask = |quorums: &[(usize, &[u32])], given: &[u32]| {
+            let mut asked = fewest_to_ask(quorums.iter().copied(), given, |server| server);
+            asked.sort_unstable();
+            asked
+        };
+        let star: [&[u32]; 6] = [&[9, 1], &[9, 2], &[9, 3], &[1, 0], &[2, 0], &[3, 0]];
+        assert_eq!(ask(&star.map(|servers| (1, servers)), &[]), [0, 9]);
+        let legs: [&[u32]; 6] = [&[9, 4], &[9, 5], &[9, 6], &[4, 1], &[5, 2], &[6, 3]];
+        assert_eq!(ask(&legs.map(|servers| (1, servers)), &[]), [4, 5, 6]);
+        assert_eq!(ask(&[(2, &[1, 2, 3]), (2, &[2, 3, 4])], &[1]), [3, 4]);
+    }
 
     fn reading(server: u32, boot: u64, nanos: u64) -> ClockReading {
         ClockReading { server: ServerId(server), boot, at: Moment::from_nanos(nanos) }

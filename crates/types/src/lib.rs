@@ -15,7 +15,7 @@ pub mod stamps;
 mod time;
 pub mod timing;
 
-pub use grantors::{ClockReading, Fence, Grantors, Quorum};
+pub use grantors::{ClockReading, Fence, Grantors, Quorum, fewest_to_ask};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use layout_version::{LayoutVersion, Phase};
 pub use point_key::PointKey;

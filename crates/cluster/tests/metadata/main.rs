@@ -4,6 +4,7 @@ mod golden;
 mod memory;
 mod moves;
 mod read_replicas;
+mod standing;
 mod voters;
 mod zones;
 

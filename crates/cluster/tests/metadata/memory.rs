@@ -94,7 +94,12 @@ fn read_replicas_make_way_for_a_rebuild() {
     cluster.follow_plans();
     assert_eq!(cluster.metadata().replicas_on(dead), 0);
     for _ in 0..4 {
-        for command in Heat::default().plan(cluster.metadata(), &cluster, Duration::from_secs(1)) {
+        for command in Heat::default().plan(
+            cluster.metadata(),
+            &cluster,
+            Duration::from_secs(1),
+            super::read_replicas::POLICY,
+        ) {
             cluster.apply(command).unwrap();
         }
     }

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
+use trellis_cluster::read_replicas::{Heat, Policy, ReplicaUsage, Usage};
+use trellis_cluster::standing::REACH;
 use trellis_cluster::{MetadataCommand, Rejection};
 use trellis_types::{PartitionId, ServerId};
 
 use super::Cluster;
+
+pub const POLICY: Policy =
+    Policy { reach: REACH, rebuild_after: Duration::from_secs(300), is_at_rest: true };
 
 /// Twelve servers with a dozen small replicas each.
 struct Scene {
@@ -30,9 +34,10 @@ impl Scene {
             if partition.holders().any(|holder| holder == server) {
                 let percent = 6.0 + if id == self.hot { 100.0 * extra } else { 0.0 };
                 let visits = (percent / partition.holders().count() as f32).round() as u32;
-                usage
-                    .replicas
-                    .insert(id, ReplicaUsage { visits, memory_bytes: self.replica_bytes });
+                usage.replicas.insert(
+                    id,
+                    ReplicaUsage { visits, memory_bytes: self.replica_bytes, record_bytes: 0 },
+                );
                 usage.load_percent = (usage.load_percent + visits as u8).min(100);
             }
         }
@@ -45,9 +50,12 @@ impl Scene {
             for &server in self.cluster.metadata().servers.keys() {
                 self.heat.record(server, self.usage(server, extra));
             }
-            for command in
-                self.heat.plan(self.cluster.metadata(), &self.cluster, Duration::from_secs(1))
-            {
+            for command in self.heat.plan(
+                self.cluster.metadata(),
+                &self.cluster,
+                Duration::from_secs(1),
+                POLICY,
+            ) {
                 assert!(
                     !matches!(command, MetadataCommand::AddReadReplica(id, _) if id != self.hot)
                 );

@@ -10,7 +10,7 @@ use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Schema, ServerId};
 
 use super::place::REPLICAS;
-use super::{Plan, Shape, zones};
+use super::{PARTITIONS_PER_SERVER, Plan, Shape, zones};
 use crate::error::{Error, Result, expect};
 
 /// Its servers are numbered from 0, and take their zones in turn.
@@ -76,7 +76,8 @@ impl AdvancePlan {
         } else if usize::from(self.servers) != count {
             return wrong(format!("it is for {} servers, and {count} can take part", self.servers));
         }
-        let most = Shape::new(self.rows, count).partitions;
+        let most =
+            Shape::new(self.rows, count).partitions.max(count * PARTITIONS_PER_SERVER as usize);
         expect(self.placement.len() == self.shares.len().min(most), "the plan's partitions")?;
         expect(self.shares.iter().all(|share| (0.0..1.01).contains(share)), "the plan's shares")?;
 

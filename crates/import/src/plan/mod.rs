@@ -5,7 +5,9 @@ mod coverage;
 mod cut;
 mod neighbourhood;
 mod pairs;
+mod peers;
 mod place;
+mod readers;
 mod regroup;
 mod relocate;
 mod revise;
@@ -22,6 +24,7 @@ use trellis_vector::{Frame, Space};
 
 pub use self::advance::AdvancePlan;
 use self::neighbourhood::Neighbourhoods;
+pub use self::readers::Reader;
 use self::regroup::Regrouping;
 pub use self::revise::Tolerance;
 use crate::error::{Error, Result, expect};
@@ -31,11 +34,12 @@ pub(crate) const ROWS_PER_CELL: u64 = 1750;
 /// partitions.
 const MIN_ROWS_PER_CELL: u64 = 64;
 const MIN_CELLS_PER_PARTITION: u64 = 4;
-const PARTITIONS_PER_SERVER: u64 = 4;
+pub(crate) const PARTITIONS_PER_SERVER: u64 = 4;
 /// Even one server gets this many partitions, so that some can move to servers that join later.
 const MIN_PARTITIONS: u64 = 8;
-/// Beyond so many partitions, servers get fewer than usual unless each would have so many rows. Every
-/// replica brings its server two more peers, for heartbeats, log entries and probes.
+/// Beyond so many partitions, each server gets half as many, and beyond the second number fewer still, unless each would have
+/// so many rows. Every replica brings its server two more peers, for heartbeats, log entries and probes.
+const ENOUGH_PARTITIONS: u64 = 40;
 const MANY_PARTITIONS: u64 = 160;
 const ROWS_WORTH_A_PARTITION: u64 = 100_000;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
@@ -62,7 +66,9 @@ impl Shape {
     pub fn new(rows: u64, servers: usize) -> Self {
         let servers = servers as u64;
         let worthwhile = MANY_PARTITIONS.max(rows / ROWS_WORTH_A_PARTITION) / servers;
-        let usual = worthwhile.clamp(1, PARTITIONS_PER_SERVER);
+        let enough = ENOUGH_PARTITIONS.div_ceil(servers);
+        let most = enough.clamp(PARTITIONS_PER_SERVER / 2, PARTITIONS_PER_SERVER);
+        let usual = worthwhile.clamp(1, most);
         let per_server = rows.div_ceil(MAX_ROWS_PER_PARTITION * servers).max(usual);
         let partitions = (per_server * servers).max(MIN_PARTITIONS);
         let small_cells = (rows / MIN_ROWS_PER_CELL).min(partitions * MIN_CELLS_PER_PARTITION);
@@ -71,10 +77,16 @@ impl Shape {
         Self { cells: cells as usize, partitions: partitions as usize }
     }
 
-    /// Whether this shape has at least half as many partitions again as `partitions`. A collection
-    /// with only that many should then be given more, even if nothing is being written to it.
+    /// Whether a collection with only so many `partitions` should be given more, even if nothing is being written to it.
+    ///
+    /// That reassigns a fifth of its vectors. So once there are enough, more servers only get copies of them, until those are
+    /// too few to share out evenly, or are half as large again as they should be.
     pub fn outgrows(&self, partitions: usize) -> bool {
-        2 * self.partitions >= 3 * partitions
+        let rows = self.cells as u64 * ROWS_PER_CELL;
+        let may_stay = partitions as u64 >= ENOUGH_PARTITIONS
+            && self.partitions <= 2 * partitions
+            && 2 * rows < 3 * MAX_ROWS_PER_PARTITION * partitions as u64;
+        2 * self.partitions >= 3 * partitions && !may_stay
     }
 
     /// How many rows to sample for [`Plan::new`], if it may use `memory_bytes`.
@@ -94,6 +106,14 @@ pub struct Plan {
     pub owners: Vec<u32>,
     /// The servers of each partition. The first builds it.
     pub placement: Vec<Vec<ServerId>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PlanOptions {
+    /// Whether even unusual data goes without a [`Frame`].
+    pub is_frameless: bool,
+    /// How many standing read replicas each server will have.
+    pub standing: usize,
 }
 
 /// A router outlives its points, so no centroid may be one of them. A cell with under two points of the
@@ -123,26 +143,26 @@ impl Plan {
         vectors: &[f32],
         servers: &[(ServerId, Option<&str>)],
     ) -> Result<Self> {
-        Self::with_frames(true, schema, shape, ids, vectors, servers)
+        Ok(Self::with_options(PlanOptions::default(), schema, shape, ids, vectors, servers)?.0)
     }
 
-    /// As [`Self::new`], but unusual data gets a [`Frame`] only if the plan `may_frame`.
-    pub(crate) fn with_frames(
-        may_frame: bool,
+    /// As [`Self::new`], and also returns the servers' standing read replicas.
+    pub fn with_options(
+        PlanOptions { is_frameless, standing }: PlanOptions,
         schema: Schema,
         shape: Shape,
         ids: &[u64],
         vectors: &[f32],
         servers: &[(ServerId, Option<&str>)],
-    ) -> Result<Self> {
+    ) -> Result<(Self, Vec<Reader>)> {
         assert!(!servers.is_empty());
         expect(vectors.len() == ids.len() * schema.dim, "the sample's length")?;
         if ids.is_empty() {
             return Err(Error::NoRows);
         }
-        let frame = match may_frame {
-            true => Space::new(schema).choose_frame(vectors),
-            false => Frame::default(),
+        let frame = match is_frameless {
+            true => Frame::default(),
+            false => Space::new(schema).choose_frame(vectors),
         };
         let space = Space::in_frame(schema, &frame);
         let mut points = vec![0.0; vectors.len()];
@@ -163,13 +183,21 @@ impl Plan {
         let mut owners = cut::cut(&neighbourhoods, shape.partitions, &mut rng);
         let mut placement = place::deal(shape.partitions, &zones);
         place::anneal(&mut placement, &neighbourhoods, &owners, &zones, |_, _| 0.0, &mut rng);
-        let coverage =
+        let mut coverage =
             Regrouping::OF_IMPORT.run(&mut owners, &neighbourhoods, &placement, &mut rng);
+        let reader = |&(server, _): &_| Reader { server, quota: standing, partitions: Vec::new() };
+        let mut readers = Vec::from_iter(servers.iter().map(reader));
+        if standing > 0 {
+            // Regrouping the cells for these copies spares another third of the hand-offs.
+            let all = readers::anneal(&mut readers, &placement, &neighbourhoods, &owners, &mut rng);
+            coverage = Regrouping::OF_IMPORT.run(&mut owners, &neighbourhoods, &all, &mut rng);
+        }
         place::choose_builders(&mut placement, servers.len());
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
 
         let placement = place::named(placement, |at| servers[at as usize].0);
-        Ok(Self { router: Arc::new(router.with_owners(owners.clone())), owners, placement })
+        let router = Arc::new(router.with_owners(owners.clone()));
+        Ok((Self { router, owners, placement }, readers))
     }
 
     /// About what share of the rows each partition will have, going by the sample's `vectors`.
@@ -216,7 +244,17 @@ mod tests {
     #[test]
     fn in_a_large_cluster_a_small_collection_gets_fewer_partitions_for_each_server() {
         let each = |rows, servers| Shape::new(rows, servers).partitions / servers;
-        assert_eq!([10, 40, 60, 200].map(|servers| each(2_000_000, servers)), [4, 4, 2, 1]);
-        assert_eq!([100_000_000, 10_000_000_000].map(|rows| each(rows, 200)), [4, 13]);
+        assert_eq!([10, 40, 60, 200].map(|servers| each(2_000_000, servers)), [4, 2, 2, 1]);
+        assert_eq!([100_000_000, 10_000_000_000].map(|rows| each(rows, 200)), [2, 13]);
+    }
+
+    #[test]
+    fn doubling_ten_servers_or_more_outgrows_no_plan() {
+        let outgrows = |(from, to)| {
+            Shape::new(10_000_000, to).outgrows(Shape::new(10_000_000, from).partitions)
+        };
+        assert_eq!([(10, 15), (10, 20), (20, 40), (40, 80)].map(outgrows), [false; 4]);
+        assert_eq!([(3, 6), (10, 41)].map(outgrows), [true; 2]);
+        assert!(Shape::new(250_000_000, 10).outgrows(40));
     }
 }

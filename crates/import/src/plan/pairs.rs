@@ -7,7 +7,7 @@ use super::place::Placement;
 /// In the units of the annealing's temperature, for each partition that there is to a server.
 const PAIR_COST: f32 = 0.004;
 /// Among no more servers than this, nearly every pair shares a partition whatever the penalty.
-const MAX_EXEMPT_SERVERS: usize = 10;
+pub const MAX_EXEMPT_SERVERS: usize = 10;
 
 pub struct Pairs {
     servers: usize,

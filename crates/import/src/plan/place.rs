@@ -9,17 +9,18 @@ use rand::rngs::SmallRng;
 use trellis_types::ServerId;
 
 use super::coverage::Coverage;
-use super::neighbourhood::{Neighbourhoods, WHOLE};
+use super::neighbourhood::{Neighbourhoods, Share, WHOLE};
 use super::pairs::Pairs;
+use super::peers;
 
 /// How many servers keep each partition, if there are that many.
 pub const REPLICAS: usize = 3;
-const QUERIES_PER_PARTITION: usize = 150;
+pub const QUERIES_PER_PARTITION: usize = 150;
 const SWAPS_PER_REPLICA: usize = 400;
 /// A limit on the number of swaps times the shares of a partition, which bounds the running time. A
 /// cluster of forty servers stays under it.
 const MAX_EFFORT: usize = 250_000_000;
-const BONUS_ADJUSTMENTS: usize = 50;
+pub const BONUS_ADJUSTMENTS: usize = 50;
 /// Temperatures are in units of a partition's share of all neighbourhoods.
 const FIRST_TEMPERATURE: f32 = 0.02;
 const LAST_TEMPERATURE: f32 = 0.002;
@@ -70,6 +71,43 @@ pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], r
     }
 }
 
+/// How long an annealing of replicas runs, and how it cools.
+pub struct Schedule {
+    pub queries: usize,
+    /// A partition's share of all neighbourhoods, in the units of coverage.
+    pub unit: f32,
+    pub steps: usize,
+}
+
+impl Schedule {
+    /// For so many `replicas` that may move. Also returns each partition's shares of the queries.
+    pub fn new(
+        neighbourhoods: &Neighbourhoods,
+        owners: &[u32],
+        partitions: usize,
+        replicas: usize,
+    ) -> (Self, Vec<Vec<Share>>) {
+        let limit = QUERIES_PER_PARTITION * partitions;
+        let (shares, queries) =
+            neighbourhoods.by_group(limit, partitions, |cell| owners[cell as usize]);
+        let mean_shares = shares.iter().map(Vec::len).sum::<usize>().div_ceil(partitions).max(1);
+        let steps = (SWAPS_PER_REPLICA * replicas).min(MAX_EFFORT / mean_shares);
+        (Self { queries, unit: WHOLE * queries as f32 / partitions as f32, steps }, shares)
+    }
+
+    pub fn adjusts_at(&self, step: usize) -> bool {
+        step.is_multiple_of(self.steps / BONUS_ADJUSTMENTS)
+    }
+
+    /// Draws what a change must gain to be made. It is a loss, and a smaller one as the steps go by.
+    pub fn least_gain(&self, step: usize, rng: &mut SmallRng) -> f32 {
+        let cooled = step as f32 / self.steps as f32;
+        let temperature =
+            self.unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
+        temperature * rng.random::<f32>().ln()
+    }
+}
+
 /// Anneals by swapping pairs of replicas, which keeps each server's count. `cost` is the penalty
 /// for putting a partition on a server, in the units of temperature.
 pub fn anneal(
@@ -82,20 +120,18 @@ pub fn anneal(
 ) {
     let partitions = placement.len();
     let replicas = placement[0].len();
-    let limit = QUERIES_PER_PARTITION * partitions;
-    let (shares, queries) =
-        neighbourhoods.by_group(limit, partitions, |cell| owners[cell as usize]);
-    let mut coverage = Coverage::new(queries, zones.len());
+    let (schedule, shares) =
+        Schedule::new(neighbourhoods, owners, partitions, replicas * partitions);
+    let mut coverage = Coverage::new(schedule.queries, zones.len());
     for (shares, servers) in shares.iter().zip(&*placement) {
         coverage.shift(shares, &[], servers);
     }
 
-    let unit = WHOLE * queries as f32 / partitions as f32;
-    let mean_shares = shares.iter().map(Vec::len).sum::<usize>().div_ceil(partitions).max(1);
-    let swaps = (SWAPS_PER_REPLICA * replicas * partitions).min(MAX_EFFORT / mean_shares);
+    let is_exempt = zones.len() <= super::pairs::MAX_EXEMPT_SERVERS;
+    let peer_cost = if is_exempt { 0.0 } else { peers::cost_of_one(&schedule, zones.len()) };
     let mut pairs = Pairs::of(placement, zones.len());
-    for swap in 0..swaps {
-        if swap % (swaps / BONUS_ADJUSTMENTS) == 0 {
+    for swap in 0..schedule.steps {
+        if schedule.adjusts_at(swap) {
             coverage.favour_the_idle(BONUS_ADJUSTMENTS);
         }
         let [a, b] = [(); 2].map(|()| rng.random_range(0..partitions));
@@ -104,18 +140,24 @@ pub fn anneal(
         if !may_move(&placement[a], from, to, zones) || !may_move(&placement[b], to, from, zones) {
             continue;
         }
-        let cooled = swap as f32 / swaps as f32;
-        let temperature =
-            unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
         let gain =
             coverage.shift(&shares[a], &[from], &[to]) + coverage.gain(&shares[b], &[to], &[from]);
         let for_pairs = pairs.shift(&placement[a], from, to) + pairs.shift(&placement[b], to, from);
         let added_cost = cost(a, to) - cost(a, from) + cost(b, from) - cost(b, to) + for_pairs;
-        if rng.random::<f32>() < ((gain as f32 - unit * added_cost) / temperature).exp() {
+        let mut margin = gain as f32 - schedule.unit * added_cost - schedule.least_gain(swap, rng);
+        // Counting peers is slow, and a swap seldom spares more than two.
+        if margin > -2.0 * peer_cost {
+            let mut affected = [&placement[a][..], &placement[b]].concat();
+            affected.sort_unstable();
+            affected.dedup();
+            margin += peer_cost * peers::asked_by_all(&affected, placement) as f32;
+            (placement[a][i], placement[b][j]) = (to, from);
+            margin -= peer_cost * peers::asked_by_all(&affected, placement) as f32;
+        }
+        if margin > 0.0 {
             coverage.shift(&shares[b], &[to], &[from]);
-            placement[a][i] = to;
-            placement[b][j] = from;
         } else {
+            (placement[a][i], placement[b][j]) = (from, to);
             coverage.shift(&shares[a], &[to], &[from]);
             pairs.shift(&placement[b], from, to);
             pairs.shift(&placement[a], to, from);

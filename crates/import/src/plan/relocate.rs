@@ -15,7 +15,7 @@ use super::{Plan, place, zones};
 
 /// The cost of copying a replica. A copy is made only if it gains this much of the replica's share
 /// of all neighbourhoods.
-const COPY_COST: f32 = 0.1;
+pub(super) const COPY_COST: f32 = 0.1;
 /// A real query is hardly nearer to its own centroid than to the next few. So a synthetic query
 /// lies `SHIFT_SHARE` of the way from its centroid to one of the `SHIFT_TOWARDS` nearest.
 const SHIFT_SHARE: f32 = 0.4;
@@ -39,7 +39,7 @@ impl Plan {
         let mut placement: place::Placement = dealt.iter().map(numbers).collect::<Option<_>>()?;
 
         let mut rng = SmallRng::seed_from_u64(0);
-        let points = synthetic_queries(&self.router, &mut rng);
+        let points = synthetic_queries(&self.router, dealt.len(), &mut rng);
         let neighbourhoods = Neighbourhoods::of_points(&self.router, &points);
         let name = |server: u32| servers[server as usize].0;
         let cost = |partition: usize, server| {
@@ -51,14 +51,21 @@ impl Plan {
     }
 }
 
-/// One synthetic query for each cell that is not retired.
-fn synthetic_queries(router: &Router, rng: &mut SmallRng) -> Vec<f32> {
+/// As many synthetic queries as the annealing of so many `partitions` uses, spread evenly over the cells in use.
+pub(super) fn synthetic_queries(
+    router: &Router,
+    partitions: usize,
+    rng: &mut SmallRng,
+) -> Vec<f32> {
     let cells = (0..router.cell_count() as u32).map(CellId);
-    let query = |cell| {
+    let cells = Vec::from_iter(cells.filter(|&cell| !router.is_retired(cell)));
+    let count = place::QUERIES_PER_PARTITION * partitions;
+    let query = |nth: usize| {
+        let cell = cells[nth * cells.len() / count];
         let centroid = router.centroid(cell);
         let near = router.nearest(Scoring::L2, centroid, SHIFT_TOWARDS);
         let other = router.centroid(near.choose(rng).map_or(cell, |&(other, _)| other));
         centroid.iter().zip(other).map(|(own, other)| own + SHIFT_SHARE * (other - own))
     };
-    cells.filter(|&cell| !router.is_retired(cell)).flat_map(query).collect()
+    (0..count).flat_map(query).collect()
 }

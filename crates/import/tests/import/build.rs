@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_graph::{Radius, SlabId};
-use trellis_import::{BuildOptions, BuiltCollection, Error, Plan, Shape, build_in_process};
+use trellis_import::{BuildOptions, BuiltCollection, Error, Plan, Reader, Shape, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_store::{Located, VectorIndex, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
@@ -342,4 +342,46 @@ fn known_issue_711_no_centroid_is_a_point_that_was_imported_twice() {
     let point = Space::new(l2(DIM)).point(&vectors[..DIM]);
     let router = plan.unwrap().router;
     assert!(router.centroid(router.home(&point)) != point, "known issue 711");
+}
+
+/// A server that reads bordering partitions holds more of each query's neighbourhood than one that reads any others.
+#[test]
+fn standing_read_replicas_border_on_their_servers_partitions_and_stay_where_they_are() {
+    let servers = Vec::from_iter((0..20).map(|id| (ServerId(id), None)));
+    let plan = plan(&servers);
+    let reader = |&(server, _): &_| Reader { server, quota: 6, partitions: Vec::new() };
+    let mut readers = Vec::from_iter(servers.iter().map(reader));
+    plan.choose_readers(&mut readers);
+    let votes = |reader: &Reader, at: usize| plan.placement[at].contains(&reader.server);
+    for reader in &readers {
+        let distinct = BTreeSet::from_iter(&reader.partitions);
+        assert!(distinct.len() == 6 && distinct.iter().all(|&&at| !votes(reader, at)));
+    }
+
+    let lacking = |readers: &[Reader]| -> usize {
+        let of_cell = |cell| {
+            let centroid = plan.router.centroid(trellis_types::CellId(cell));
+            let near = plan.router.nearest(trellis_vector::Scoring::L2, centroid, 5);
+            let owners = || near.iter().map(|near| plan.owners[near.0.0 as usize] as usize);
+            let lacks = |it: &Reader| {
+                owners().filter(|at| !votes(it, *at) && !it.partitions.contains(at)).count()
+            };
+            readers.iter().map(lacks).min().unwrap()
+        };
+        (0..plan.owners.len() as u32).map(of_cell).sum()
+    };
+    let mut others = readers.clone();
+    (0..20).for_each(|at| others[at].partitions.clone_from(&readers[(at + 7) % 20].partitions));
+    assert!(
+        3 * lacking(&readers) < 2 * lacking(&others),
+        "{:?}",
+        [&readers, &others].map(|it| lacking(it))
+    );
+
+    others.clone_from(&readers);
+    plan.choose_readers(&mut others);
+    let copied = |(now, before): (&Reader, &Reader)| {
+        now.partitions.iter().filter(|at| !before.partitions.contains(at)).count()
+    };
+    assert!(others.iter().zip(&readers).map(copied).sum::<usize>() <= 6);
 }

@@ -376,6 +376,9 @@ impl Member {
             JobResult::TargetPlacement(target) => {
                 self.balancer.handle_target_placement(cx, &mut self.changes, target)
             }
+            JobResult::StandingReplicas(basis, choice) => {
+                self.usage.handle_choice(cx, &mut self.changes, basis, choice)
+            }
             JobResult::Growth(done) => self.grower.handle_done(cx, done),
         }
     }

@@ -4,13 +4,15 @@
 use std::collections::BTreeSet;
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
+use trellis_cluster::read_replicas::{Heat, Policy, ReplicaUsage, Usage};
+use trellis_cluster::standing::{Basis, Choice};
 use trellis_consensus::MAX_PROMPT_SERVERS;
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 
 use super::changes::MetadataChanges;
 use super::replicas::Replicas;
-use super::{MemberContext, ROUNDS_EVERY};
+use super::{MemberContext, ROUNDS_EVERY, balance, standing};
 use crate::Channel;
 use crate::wire::Message;
 
@@ -24,6 +26,8 @@ pub struct UsageReports {
     search_load: f32,
     /// As the metadata's leader: what the servers have reported.
     heat: Heat,
+    /// Whether a job is choosing standing read replicas.
+    is_choosing: bool,
     rounds: usize,
     /// The latest report, and the peers to which it goes with their next heartbeats.
     latest: Option<Usage>,
@@ -41,13 +45,19 @@ impl UsageReports {
 
     /// Returns this server's usage since the last call.
     pub fn take_own(&self, cx: &MemberContext, replicas: &Replicas) -> Usage {
+        let sized = |bytes| if cx.format >= FormatVersion::EVIDENCE { bytes } else { 0 };
         let replica = |&id| {
             let visits = cx.partitions.index(id)?.take_visits();
             let memory_bytes = cx.partitions.figures(id)?.memory_bytes;
-            Some((id, ReplicaUsage { visits, memory_bytes }))
+            let record_bytes = sized(cx.partitions.index(id)?.read().records.segment_bytes());
+            Some((id, ReplicaUsage { visits, memory_bytes, record_bytes }))
         };
         let replicas = replicas.all().keys().filter_map(replica).collect();
-        Usage { load_percent: (100.0 * self.search_load) as u8, replicas }
+        Usage {
+            load_percent: (100.0 * self.search_load) as u8,
+            replicas,
+            free_disk_bytes: sized(cx.free_disk_bytes),
+        }
     }
 
     pub fn report(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges, usage: Usage) {
@@ -68,9 +78,31 @@ impl UsageReports {
         }
         if cx.leads(METADATA_GROUP) {
             self.heat.record(cx.me, usage);
-            return changes.propose_plan(cx, self.heat.plan(&cx.metadata, cx, ROUNDS_EVERY));
+            let policy = Policy {
+                reach: if cx.format >= FormatVersion::EVIDENCE { cx.config.reach } else { 0.0 },
+                rebuild_after: cx.config.rebuild_after,
+                is_at_rest: !balance::is_sharing_out(cx),
+            };
+            changes.propose_plan(cx, self.heat.plan(&cx.metadata, cx, ROUNDS_EVERY, policy));
+            if changes.is_idle(cx) && policy.is_at_rest && !self.is_choosing {
+                self.is_choosing = standing::begin_choice(cx, &self.heat.standing);
+            }
+            return;
         }
         self.heat = Heat::default();
+    }
+
+    pub fn handle_choice(
+        &mut self,
+        cx: &mut MemberContext,
+        changes: &mut MetadataChanges,
+        basis: Basis,
+        choice: Choice,
+    ) {
+        self.is_choosing = false;
+        if let Some(command) = self.heat.standing.choose(basis, choice) {
+            changes.propose(cx, None, command);
+        }
     }
 
     /// Adds the latest report to this turn's heartbeats, for the peers that are owed one.

@@ -14,7 +14,7 @@
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `eraser`, `unreadable` |
 //! | the pace of background work | `upkeep` |
-//! | what the metadata's leader decides | `balance`, `heat`, `growth` |
+//! | what the metadata's leader decides | `balance`, `heat`, `standing`, `growth` |
 //! | what others see | `publish`, `readiness`, `summaries`, `status_poll`, `status` |
 
 mod addresses;
@@ -54,6 +54,7 @@ mod resource_monitor;
 mod roll_call;
 pub mod scrub;
 mod sizes;
+mod standing;
 mod status;
 mod status_poll;
 pub(crate) mod summaries;

@@ -99,7 +99,7 @@ pub fn admit_collection<'a>(
         let bytes = |(settings, placement): &(&Settings, &[ServerId])| {
             empty_bytes(settings) + u64::from(placement.contains(&server)) * REPLICA_BYTES
         };
-        if all.iter().map(bytes).sum::<u64>() as i64 > room.free_bytes(server) {
+        if all.iter().map(bytes).sum::<u64>() as i64 > room.free_for_data_bytes(server) {
             return Err(Error::Unavailable(format!(
                 "server {server} has no memory for another collection; raise its --memory, or \
                  delete vectors or collections"

@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use trellis_routing::{LatencyEstimate, OWN_PAUSE};
 use trellis_store::{InlineGrantors, InlineQuorum};
-use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
+use trellis_types::{ClockReading, CollectionId, Moment, ServerId, fewest_to_ask};
 
 use crate::baton::message::{SearchTicket, ThreadId};
 use crate::view::View;
@@ -286,30 +287,23 @@ impl Rounds {
                 && !view.distant.contains(&server)
                 && self.peers.get(&server).is_none_or(|peer| !peer.late.contains(&now))
         };
-        let (mut chosen, mut helpers) = (Vec::new(), Vec::new());
-        loop {
-            helpers.clear();
-            for claim in &self.wanted {
-                for quorum in &claim.grantors.0 {
-                    let useful = quorum
-                        .ends
-                        .iter()
-                        .filter(|end| self.standing_of(end, claim, view) >= Standing::Unasked);
-                    let useful = useful.map(|end| end.server);
-                    let will_answer =
-                        useful.clone().filter(|&s| chosen.contains(&s) && is_prompt(s));
-                    if claim.is_overdue || will_answer.count() < quorum.needed {
-                        helpers.extend(useful.filter(|server| !chosen.contains(server)));
-                    }
+        let (mut chosen, mut quorums) = (Vec::new(), Vec::with_capacity(self.wanted.len()));
+        for claim in &self.wanted {
+            for quorum in &claim.grantors.0 {
+                let is_useful = |end: &_| self.standing_of(end, claim, view) >= Standing::Unasked;
+                let useful = quorum.ends.iter().filter(|end| is_useful(end)).map(|end| end.server);
+                let prompt: SmallVec<[_; 4]> = useful.clone().filter(|&it| is_prompt(it)).collect();
+                match claim.is_overdue || prompt.len() < quorum.needed {
+                    true => chosen.extend(useful),
+                    false => quorums.push((quorum.needed, prompt)),
                 }
             }
-            let best = helpers.iter().copied().max_by_key(|&server| {
-                let helped = helpers.iter().filter(|&&other| other == server).count();
-                // Each server breaks ties in its own way, which spreads the probes.
-                (is_prompt(server), helped, server.0.wrapping_sub(me.0))
-            });
-            let Some(server) = best else { return chosen };
-            chosen.push(server);
         }
+        chosen.sort_unstable();
+        chosen.dedup();
+        // Each server breaks ties in its own way, which spreads the probes.
+        let quorums = quorums.iter().map(|(needed, prompt)| (*needed, &prompt[..]));
+        chosen.extend(fewest_to_ask(quorums, &chosen, |server| server.0.wrapping_sub(me.0)));
+        chosen
     }
 }

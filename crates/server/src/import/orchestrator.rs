@@ -11,9 +11,11 @@ use tokio::time::{sleep, timeout};
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::{ImportIntake, ImportStage, Imported};
 use trellis_api::{Error, Result};
-use trellis_cluster::Settings;
-use trellis_import::{AdvancePlan, MAX_ROWS, Plan, Sealed, Shape, graph_bytes};
+use trellis_cluster::standing::expected_quota;
+use trellis_cluster::{MetadataCommand, Settings};
+use trellis_import::{AdvancePlan, MAX_ROWS, Plan, PlanOptions, Sealed, Shape, graph_bytes};
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
 use super::importer::RowSample;
@@ -134,23 +136,39 @@ impl Orchestrator {
             Some(_) => RowSample::default(),
             None => senders.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?,
         };
+        let footprint = (shape.partitions, bytes + rows * schema.vector_bytes() as u64);
+        let standing = match metadata.format() >= FormatVersion::EVIDENCE {
+            true => {
+                expected_quota(&metadata, &handle.room().await?, &servers, footprint, handle.reach)
+            }
+            false => 0,
+        };
         let plan = move || {
             let servers = metadata.with_zones(&servers);
             if let Some(bytes) = advance {
-                return AdvancePlan::from_bytes(&bytes)?.fit(schema, rows, &servers);
+                return Ok((
+                    AdvancePlan::from_bytes(&bytes)?.fit(schema, rows, &servers)?,
+                    Vec::new(),
+                ));
             }
-            let plan = Plan::new(schema, shape, &ids, &vectors, &servers)?;
+            let options = PlanOptions { standing, ..PlanOptions::default() };
+            let (plan, readers) =
+                Plan::with_options(options, schema, shape, &ids, &vectors, &servers)?;
             let shares = plan.shares(schema, &vectors);
-            Ok((plan, shares))
+            Ok(((plan, shares), readers))
         };
         // Only this server is at work, so it takes all of its host's cores.
-        let (Plan { router, mut placement, .. }, shares) =
+        let ((Plan { router, mut placement, .. }, shares), readers) =
             worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
         drop(loan);
         placement.iter_mut().for_each(|replicas| replicas.extend(absent));
         reservation.lay_out(&router, placement.clone()).await?;
         (self.spec.is_filled, self.spec.placement) = (vec![false; placement.len()], placement);
         let layout = handle.layout(collection).await?;
+        if standing > 0 {
+            let choice = readers.iter().map(|reader| reader.named(&layout.partitions)).collect();
+            handle.commit(MetadataCommand::Stand(collection, choice)).await?;
+        }
         let sizes = shares.into_iter().map(|share| (share * bytes as f64) as u64);
         room::claim(handle, layout.partitions.iter().copied().zip(sizes).collect()).await
     }

@@ -19,18 +19,18 @@ pub async fn servers_with_room(
 ) -> Result<Vec<ServerId>> {
     let (room, spread) = (handle.room().await?, metadata.spread(&servers));
     let copies = servers.len().min(REPLICAS);
-    servers.sort_by_key(|&server| Reverse(room.free_bytes(server)));
+    servers.sort_by_key(|&server| Reverse(room.free_for_data_bytes(server)));
     let mut refusal = None;
     while servers.len() >= copies
         && metadata.spread(&servers) == spread
         && let Some(&poorest) = servers.last()
     {
         let share = (bytes * copies as u64 / servers.len() as u64) as i64;
-        if share <= room.free_bytes(poorest) {
+        if share <= room.free_for_data_bytes(poorest) {
             servers.sort();
             return Ok(servers);
         }
-        refusal.get_or_insert(no_room(poorest, share - room.free_bytes(poorest)));
+        refusal.get_or_insert(no_room(poorest, share - room.free_for_data_bytes(poorest)));
         servers.pop();
     }
     Err(refusal.unwrap_or_else(|| Error::unavailable("no server is up")))
@@ -48,7 +48,7 @@ async fn verify(handle: &Handle, sizes: &[(PartitionId, u64)]) -> Result<()> {
     let (room, metadata) = (handle.room().await?, handle.metadata()?);
     let room = room.expecting(&metadata, sizes);
     let servers = sizes.iter().flat_map(|&(id, _)| metadata.placement(id));
-    let free = servers.map(|&server| (server, room.free_bytes(server)));
+    let free = servers.map(|&server| (server, room.free_for_data_bytes(server)));
     match free.min_by_key(|&(server, free)| (free, server)) {
         Some((server, free)) if free < 0 => Err(no_room(server, -free)),
         _ => Ok(()),

@@ -58,6 +58,9 @@ impl World {
         config.clock = self.machines[server].clock.identity();
         config.rebuild_after = self.scenario.rebuild_after;
         config.growth = self.scenario.growth;
+        if self.scenario.read_replicas && self.scenario.has_standing_replicas {
+            config.reach = 1.0;
+        }
         config.log_file_bytes = 16 * PAGE_BYTES;
         // The runs that drop collections also erase, often enough to meet their faults.
         if self.scenario.life_cycle_gap.is_some() {

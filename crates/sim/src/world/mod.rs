@@ -62,6 +62,7 @@ pub struct World {
     pub fingerprint: u64,
     pub events: u64,
     pub read_replicas_seen: u64,
+    pub standing_replicas_seen: u64,
     pub reshaping: Reshaping,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
@@ -105,6 +106,7 @@ impl World {
             fingerprint: 0,
             events: 0,
             read_replicas_seen: 0,
+            standing_replicas_seen: 0,
             applied_by_the_dead: BTreeMap::new(),
             reshaping: Reshaping::default(),
             inspected: Ok(()),
@@ -245,6 +247,11 @@ impl World {
                     let reads =
                         |s: &Arc<ApiView>| s.metadata.read_replicas(partition).contains(&s.server);
                     self.read_replicas_seen += u64::from(api_view.is_some_and(reads));
+                    let stands = |s: &Arc<ApiView>| {
+                        let placed = s.metadata.partitions.get(&partition);
+                        placed.is_some_and(|it| it.standing.contains(&s.server))
+                    };
+                    self.standing_replicas_seen += u64::from(api_view.is_some_and(stands));
                     replicas.entry(partition).or_default().push(index.read().graph.clone());
                 }
             }

@@ -191,6 +191,11 @@ impl Records {
         self.tail_bytes() + self.segments.iter().map(|s| s.memory_bytes()).sum::<usize>()
     }
 
+    /// What the cache would take to hold every record.
+    pub fn segment_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.entry.blob.len).sum()
+    }
+
     pub(crate) fn segments(&self) -> &[Arc<Segment>] {
         &self.segments
     }

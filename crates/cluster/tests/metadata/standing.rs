@@ -1,0 +1,108 @@
+//! Standing read replicas.
+
+use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
+use trellis_cluster::standing::Choice;
+
+use super::read_replicas::POLICY;
+use super::*;
+
+/// Servers of 1 GiB, and a collection of 40 partitions.
+struct Scene {
+    cluster: Cluster,
+    heat: Heat,
+    replica_mib: u64,
+    free_disk_mib: u64,
+    copies: usize,
+}
+
+impl Scene {
+    fn new(servers: usize) -> Self {
+        let mut cluster = Cluster::in_zones(&"a".repeat(servers));
+        cluster.import("c", 40);
+        Self { cluster, heat: Heat::default(), replica_mib: 10, free_disk_mib: 1 << 20, copies: 0 }
+    }
+
+    /// Returns how many read replicas each server has afterwards.
+    fn run(&mut self, seconds: u32) -> BTreeSet<usize> {
+        for _ in 0..seconds {
+            let metadata = self.cluster.metadata().clone();
+            let held = |server| {
+                let partitions = metadata.partitions.iter();
+                partitions.filter(move |it| it.1.holders().any(|at| at == server)).map(|it| *it.0)
+            };
+            for &server in metadata.servers.keys() {
+                let record_bytes = self.replica_mib << 20;
+                let replica = ReplicaUsage { record_bytes, ..ReplicaUsage::default() };
+                let replicas = held(server).map(|id| (id, replica)).collect();
+                let free_disk_bytes = self.free_disk_mib << 20;
+                self.heat.record(server, Usage { replicas, free_disk_bytes, load_percent: 0 });
+            }
+            let mut commands =
+                self.heat.plan(&metadata, &self.cluster, Duration::from_secs(1), POLICY);
+            if let Some(basis) = self.heat.standing.outdated().cloned() {
+                let former = metadata.standing(basis.collection);
+                let choose = |(&server, &quota): (&ServerId, &usize)| {
+                    let new =
+                        metadata.partitions.keys().filter(|&&id| held(server).all(|it| it != id));
+                    let all = former.get(&server).into_iter().flatten().chain(new);
+                    (server, all.copied().take(quota).collect())
+                };
+                let choice = Choice::from_iter(basis.quotas.iter().map(choose));
+                commands.extend(self.heat.standing.choose(basis, choice));
+            }
+            for command in commands {
+                self.copies += usize::from(matches!(command, MetadataCommand::AddReadReplica(..)));
+                self.cluster.apply(command).unwrap();
+            }
+        }
+        let metadata = self.cluster.metadata();
+        let reads = |server| {
+            metadata.partitions.values().filter(|it| it.read_replicas.contains(server)).count()
+        };
+        metadata.servers.keys().map(reads).collect()
+    }
+}
+
+#[test]
+fn twenty_servers_each_keep_as_much_as_ten_did_however_cold_it_is_and_whoever_leads() {
+    assert_eq!(Scene::new(10).run(100), [0].into());
+    let mut scene = Scene::new(20);
+    assert_eq!(scene.run(400), [6].into());
+    scene.heat = Heat::default();
+    assert_eq!((scene.run(400), scene.copies), ([6].into(), 120));
+}
+
+#[test]
+fn standing_replicas_give_way_to_data_and_do_not_come_and_go_at_the_margin() {
+    let mut scene = Scene::new(20);
+    let mut with_size = |replica_mib| {
+        scene.replica_mib = replica_mib;
+        Vec::from_iter(scene.run(100))
+    };
+    assert_eq!([50, 59, 70, 62, 120, 50].map(&mut with_size), [[6], [6], [4], [4], [0], [6]]);
+    scene.free_disk_mib = 0;
+    assert_eq!(scene.run(2), [0].into());
+}
+
+#[test]
+fn a_restart_costs_no_standing_replica_and_none_is_added_meanwhile() {
+    let mut scene = Scene::new(20);
+    scene.cluster.down.insert(ServerId(3), Duration::from_secs(30));
+    assert_eq!(scene.run(100), [0].into());
+    scene.cluster.down.clear();
+    assert_eq!(scene.run(100), [6].into());
+    scene.cluster.down.insert(ServerId(3), Duration::from_secs(30));
+    assert_eq!(scene.run(100), [6].into());
+    scene.cluster.down.insert(ServerId(3), POLICY.rebuild_after);
+    assert_eq!(scene.run(10), [0, 6].into());
+}
+
+#[test]
+fn a_drained_server_gives_up_its_standing_replicas() {
+    let mut scene = Scene::new(20);
+    scene.run(100);
+    scene.cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
+    assert_eq!(scene.run(10), [0, 5].into());
+    scene.cluster.settle();
+    assert!(scene.cluster.metadata().has_removed(ServerId(3)));
+}

@@ -63,12 +63,11 @@ pub struct Lowest {
 impl Lowest {
     /// As [`lowest`], among the scores that are under `limit`.
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
-        let is_few = 2 * count <= FEW_GROUPS;
-        let cut = if is_few { cut_for_few(scores, count).next_up().min(limit) } else { limit };
-        let mut listed = positions_below(scores, cut, &mut self.positions);
-        if !is_few && listed > MOST_COUNTED.max(2 * count) {
-            let cut = likely_cut(scores, count).next_up().min(limit);
-            listed = positions_below(scores, cut, &mut self.positions);
+        let mut listed = positions_below(scores, limit, &mut self.positions);
+        if listed > MOST_COUNTED.max(2 * count) {
+            let is_few = 2 * count <= FEW_GROUPS;
+            let cut = if is_few { cut_for_few(scores, count) } else { likely_cut(scores, count) };
+            listed = positions_below(scores, cut.next_up().min(limit), &mut self.positions);
         }
         self.rank(scores, listed, count)
     }

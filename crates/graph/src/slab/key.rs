@@ -27,7 +27,12 @@ impl VertexKey {
     }
 
     #[inline]
-    pub(crate) fn index(self) -> usize {
+    pub fn is_on(self, slab: SlabId) -> bool {
+        (self.0 ^ Self::new(slab, 0).0) << INDEX_BITS == 0
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
         (self.0 >> INDEX_AT) as usize
     }
 

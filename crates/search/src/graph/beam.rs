@@ -25,6 +25,13 @@ pub(crate) struct Found {
     pub sightings: u8,
 }
 
+impl Found {
+    #[inline]
+    pub fn new(address: Address, score: f32) -> Self {
+        Self { address, score, radius: UNMEASURED, length: UNMEASURED, sightings: 0 }
+    }
+}
+
 pub(crate) const UNMEASURED: f32 = -1.0;
 const FRONTIER_GRAIN: usize = 32;
 
@@ -39,6 +46,7 @@ pub(crate) struct Beam {
     admitted: Vec<VertexKey>,
     /// The score of each vertex that may yet be expanded, and infinity for any other.
     frontier: Vec<f32>,
+    chosen: Vec<Ranked>,
     pub contenders: Vec<Hit>,
     /// The least true score that a contender may have had which there was no room for.
     pub least_dropped: f32,
@@ -58,12 +66,12 @@ impl Beam {
     pub fn reset(
         &mut self,
         (k, depth, sigmas): (usize, usize, f32),
-        carried: &[Found],
+        carried: impl Iterator<Item = Found>,
         hits: impl Iterator<Item = f32>,
     ) {
         (self.depth, self.sigmas, self.least_dropped) = (depth, sigmas, f32::INFINITY);
-        carried.clone_into(&mut self.best);
-        self.best.truncate(depth);
+        self.best.clear();
+        self.best.extend(carried.take(depth));
         self.order.clear();
         self.order.extend(self.best.iter().map(|found| Ranked::new(found.score, 0)));
         self.admitted.clear();
@@ -138,13 +146,7 @@ impl Beam {
         let new = &self.contenders[self.contenders.len() - std::mem::take(&mut self.unmerged)..];
         let scores = new.iter().map(|hit| hit.score);
         if self.lowest.merge(&mut self.order, scores, (self.depth, worst)) {
-            self.best.extend(new.iter().map(|&Hit { address, score, .. }| Found {
-                address,
-                score,
-                radius: UNMEASURED,
-                length: UNMEASURED,
-                sightings: 0,
-            }));
+            self.best.extend(new.iter().map(|hit| Found::new(hit.address, hit.score)));
             let both = &self.best[..];
             self.spare.clear();
             self.spare.extend(self.order.iter().map(|key| both[key.number() as usize]));
@@ -162,16 +164,15 @@ impl Beam {
         }
     }
 
-    /// The best `count` vertices of the frontier that score at most `reach`, in order.
-    pub fn next(&mut self, count: usize, reach: f32) -> &[Ranked] {
-        self.lowest.below(&self.frontier, count, reach.next_up())
+    /// The best `count` vertices of the frontier that score at most `reach`, in order, with their scores.
+    pub fn choose(&mut self, count: usize, reach: f32) -> impl Iterator<Item = (Address, f32)> {
+        self.lowest.below(&self.frontier, count, reach.next_up()).clone_into(&mut self.chosen);
+        self.chosen.iter().map(|at| (self.admitted[at.number() as usize].address(), at.score()))
     }
 
-    /// Takes one of those out of the frontier.
-    #[inline]
-    pub fn take(&mut self, next: Ranked) -> Address {
-        self.frontier[next.number() as usize] = f32::INFINITY;
-        self.admitted[next.number() as usize].address()
+    /// Takes those out of the frontier.
+    pub fn close_chosen(&mut self) {
+        self.chosen.iter().for_each(|at| self.frontier[at.number() as usize] = f32::INFINITY);
     }
 }
 
@@ -184,7 +185,7 @@ mod tests {
     #[test]
     fn tombstones_are_expanded_but_not_ranked_and_a_lucky_coarse_code_lowers_no_ceiling() {
         let mut beam = Beam::default();
-        beam.reset((2, 3, 2.0), &[], [3.5].into_iter());
+        beam.reset((2, 3, 2.0), [].into_iter(), [3.5].into_iter());
         let batches =
             [[(3.0, 0.0, true), (-2.5, 9.0, true)], [(9.0, 0.0, true), (0.0, 0.0, false)]];
         for batch in batches.into_iter().chain([[(7.0, 0.0, true), (8.0, 0.0, true)]]) {
@@ -196,8 +197,8 @@ mod tests {
         }
         assert_eq!([1, 2, 3, 4].map(|rank| beam.score_at(rank)), [-2.5, 3.0, 7.0, f32::INFINITY]);
         assert_eq!(beam.ceiling(), 3.5);
-        let first = beam.next(1, 5.0)[0];
-        beam.take(first);
-        assert!(beam.next(9, 5.0).iter().map(|next| next.score()).eq([0.0, 3.0]));
+        assert_eq!(beam.choose(1, 5.0).count(), 1);
+        beam.close_chosen();
+        assert!(beam.choose(9, 5.0).map(|(_, score)| score).eq([0.0, 3.0]));
     }
 }

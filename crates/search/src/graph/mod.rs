@@ -2,4 +2,5 @@
 
 pub(crate) mod beam;
 pub(crate) mod local_graph;
+pub(crate) mod round;
 pub(crate) mod visited;

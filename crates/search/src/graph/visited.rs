@@ -4,10 +4,12 @@
 //! new vertices in ten thousand for old ones, and to the walk those edges are as good as missing. No
 //! promise rests on an edge. Seeds and scans, on which promises do rest, get an exact answer.
 
+use std::mem::{replace, take};
+
 use rustc_hash::FxHashSet;
 use trellis_graph::{SLAB_SLOTS, SlabId, VertexKey};
 use trellis_types::Address;
-use trellis_vector::{prefetch_beyond, widest};
+use trellis_vector::{prefetch_beyond, set_bits, widest};
 
 /// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
 const FIRST_WORDS: usize = 1 << 12;
@@ -17,16 +19,18 @@ const WORDS_PER_RESULT: usize = 28;
 /// A larger filter than this does not stay in the L1 cache.
 const CACHED_WORDS: usize = 1 << 13;
 const RUN: usize = 192;
-const FEW_SLABS: usize = 12;
+/// Indexing the met vertices costs about as much as so many passes over them.
+const FEW_SLABS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Visited {
     words: Vec<u32>,
     /// By word, how many edges have led to a vertex again. That only tunes the walk, so it may wrap.
     repeats: Vec<u8>,
-    len: usize,
-    kept: Kept,
+    met: Met,
     run: Box<Run>,
+    // These are only buffers.
+    added: (Vec<VertexKey>, Vec<u8>),
 }
 
 /// Up to [`RUN`] edges. Indexes of a byte need no bounds checks.
@@ -46,25 +50,20 @@ impl Default for Run {
 }
 
 impl Visited {
-    /// Call this before each walk.
-    pub fn clear(&mut self) {
-        self.clear_for(0);
-    }
-
-    /// As [`Self::clear`], with room for a walk that judges so many results.
+    /// Call this before each walk. It makes room for one that judges so many results.
     pub fn clear_for(&mut self, results: usize) {
-        self.kept.clear();
+        self.met.clear();
         let further = WORDS_PER_RESULT * results.saturating_sub(FIRST_RESULTS);
         self.rebuild((FIRST_WORDS + further).next_power_of_two());
     }
 
-    /// Marks the targets of `edges` as met, and removes those that were. `ends` says where each source's
+    /// Marks the targets of `edges` as met, and returns those that were not. `ends` says where each source's
     /// edges end, both before and after.
-    pub fn sift(&mut self, edges: &mut Vec<VertexKey>, ends: &mut [u32]) {
+    pub fn sift(&mut self, edges: &[VertexKey], ends: &mut [u32]) -> &[VertexKey] {
         self.make_room(edges.len());
-        let (run, mut count, mut ends) = (&mut *self.run, 0, ends.iter_mut().peekable());
-        for first in (0..edges.len()).step_by(RUN) {
-            let own = &edges[first..edges.len().min(first + RUN)];
+        let (run, met, mut ends) = (&mut *self.run, &mut self.met.all, ends.iter_mut().peekable());
+        let known = met.len();
+        for (first, own) in (0..).step_by(RUN).zip(edges.chunks(RUN)) {
             probe_all(own, run);
             if self.words.len() > CACHED_WORDS {
                 for at in
@@ -76,39 +75,47 @@ impl Visited {
             }
             let new = sift(own, run, &mut self.words, &mut self.repeats);
             while let Some(end) = ends.next_if(|end| **end as usize <= first + own.len()) {
-                *end = (count + usize::from(run.before[*end as usize - first])) as u32;
+                *end = (met.len() - known + usize::from(run.before[*end as usize - first])) as u32;
             }
-            edges[count..count + new].copy_from_slice(&run.new[..new]);
-            count += new;
+            met.extend_from_slice(&run.new[..new]);
         }
-        edges.truncate(count);
-        self.len += count;
+        &met[known..]
     }
 
-    /// Notes which of the new targets the walk has taken up. Any other may be forgotten.
-    #[inline]
-    pub fn keep(&mut self, vertices: impl Iterator<Item: Into<VertexKey>>) {
-        self.kept.recent.extend(vertices.map(Into::into));
+    /// The last `count` vertices that have been met.
+    pub fn latest(&self, count: usize) -> &[VertexKey] {
+        &self.met.all[self.met.all.len() - count..]
     }
 
-    pub fn forget_all_but_kept(&mut self) {
+    /// Forgets vertices that the last [`Self::sift`] has returned.
+    pub fn forget(&mut self, vertices: &[Address]) {
+        self.met.all.retain(|key| !vertices.contains(&key.address()));
+        self.met.forget_index();
         self.rebuild(self.words.len());
     }
 
-    /// Keeps a vertex, to which so many edges have led elsewhere.
-    #[inline]
-    pub fn add(&mut self, vertex: Address, sightings: u8) {
-        self.make_room(1);
-        self.mark(vertex, sightings.saturating_sub(1));
-        self.kept.recent.push(vertex.into());
+    /// Marks vertices as met, each with how many edges have led to it elsewhere.
+    pub fn add(&mut self, vertices: impl ExactSizeIterator<Item = (Address, u8)> + Clone) {
+        self.make_room(vertices.len());
+        let (mut keys, mut repeats) = take(&mut self.added);
+        keys.clear();
+        keys.extend(vertices.clone().map(|(vertex, _)| VertexKey::from(vertex)));
+        repeats.clear();
+        repeats.extend(vertices.map(|(_, sightings)| sightings.saturating_sub(1)));
+        self.mark_all(&keys, &repeats);
+        self.met.all.extend_from_slice(&keys);
+        self.added = (keys, repeats);
     }
 
-    /// As [`Self::add`], and returns whether the vertex was not yet kept.
+    /// Marks a vertex as met, and returns exactly whether it was not.
     #[inline]
-    pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
+    pub fn insert(&mut self, vertex: Address) -> bool {
         self.make_room(1);
-        let is_new = self.mark(vertex, sightings.saturating_sub(1)) || !self.kept.has(vertex);
-        self.kept.recent.extend(is_new.then_some(VertexKey::from(vertex)));
+        let [at, bits] = probe(vertex.into());
+        let at = at as usize & (self.words.len() - 1);
+        let is_new = self.words[at] & bits != bits || !self.met.has(vertex);
+        self.words[at] |= bits;
+        self.met.all.extend(is_new.then_some(VertexKey::from(vertex)));
         is_new
     }
 
@@ -118,53 +125,62 @@ impl Visited {
         self.repeats[probe(vertex.into())[0] as usize & (self.words.len() - 1)].saturating_add(1)
     }
 
-    /// Returns whether the vertex is new to the filter.
-    #[inline]
-    fn mark(&mut self, vertex: Address, repeats: u8) -> bool {
-        let [at, bits] = probe(vertex.into());
-        let at = at as usize & (self.words.len() - 1);
-        let is_new = self.words[at] & bits != bits;
-        (self.words[at], self.repeats[at]) = (self.words[at] | bits, self.repeats[at].max(repeats));
-        self.len += usize::from(is_new);
-        is_new
+    fn mark_all(&mut self, keys: &[VertexKey], repeats: &[u8]) {
+        let mask = self.words.len() - 1;
+        for (keys, repeats) in keys.chunks(RUN).zip(repeats.chunks(RUN)) {
+            probe_all(keys, &mut self.run);
+            for ((&word, &bits), &own) in self.run.words.iter().zip(&self.run.bits).zip(repeats) {
+                let at = word as usize & mask;
+                self.words[at] |= bits;
+                self.repeats[at] = self.repeats[at].max(own);
+            }
+        }
     }
 
     #[inline]
     fn make_room(&mut self, count: usize) {
-        if self.len + count > self.words.len() {
-            self.rebuild(4 * self.words.len());
+        if self.met.all.len() + count > self.words.len() {
+            self.rebuild((2 * (self.met.all.len() + count)).next_power_of_two());
         }
     }
 
     #[cold]
     fn rebuild(&mut self, words: usize) {
-        let kept = self.kept.recent.iter().map(|key| key.address());
-        let kept = kept.chain(self.kept.indexed.iter().copied());
-        let kept = Vec::from_iter(kept.map(|vertex| (vertex, self.sightings(vertex) - 1)));
+        let (keys, mut repeats) = (take(&mut self.met.all), take(&mut self.added.1));
+        repeats.clear();
+        for keys in keys.chunks(RUN) {
+            probe_all(keys, &mut self.run);
+            let (own, mask) = (&self.run.words[..keys.len()], self.repeats.len() - 1);
+            repeats.extend(own.iter().map(|&word| self.repeats[word as usize & mask]));
+        }
         self.words.clear();
         self.words.resize(words, 0);
         self.repeats.clear();
         self.repeats.resize(words, 0);
-        self.len = 0;
-        kept.into_iter().for_each(|(vertex, repeats)| _ = self.mark(vertex, repeats));
+        self.mark_all(&keys, &repeats);
+        (self.met.all, self.added.1) = (keys, repeats);
     }
 }
 
 /// An exact set that is written far more often than it is asked. Hashing every vertex would take as long
 /// as the filter does, so it is a plain list until it has been asked about many slabs.
 #[derive(Default)]
-struct Kept {
-    recent: Vec<VertexKey>,
-    indexed: FxHashSet<Address>,
-    /// The slab last asked about, how many of the recent vertices have been read for it, and its slots
-    /// among those.
+struct Met {
+    all: Vec<VertexKey>,
+    /// The first so many of them, in a hash set.
+    indexed: (usize, FxHashSet<u64>),
+    /// The slab last asked about, how many of the vertices have been read for it, and its slots among those.
     focus: Option<(SlabId, usize, [u64; SLAB_SLOTS / 64])>,
     slabs_asked: usize,
 }
 
-impl Kept {
+impl Met {
     fn clear(&mut self) {
-        self.recent.clear();
+        self.all.clear();
+        self.forget_index();
+    }
+
+    fn forget_index(&mut self) {
         (self.indexed, self.focus, self.slabs_asked) = Default::default();
     }
 
@@ -172,19 +188,28 @@ impl Kept {
         let (slab, index) = SlabId::of(vertex);
         self.slabs_asked += usize::from(self.focus.take_if(|focus| focus.0 != slab).is_some());
         if self.slabs_asked > FEW_SLABS {
-            self.indexed.extend(self.recent.drain(..).map(VertexKey::address));
-            return self.indexed.contains(&vertex);
+            let (read, set) = &mut self.indexed;
+            set.extend(self.all[replace(read, self.all.len())..].iter().map(|key| key.0));
+            return set.contains(&VertexKey::from(vertex).0);
         }
         let (_, read, slots) = self.focus.get_or_insert((slab, 0, [0; _]));
-        for run in self.recent[std::mem::replace(read, self.recent.len())..].chunks(32) {
-            if run.iter().fold(false, |any, other| any | (other.slab().cell == slab.cell)) {
-                for (other, index) in run.iter().map(|&other| SlabId::of(other.address())) {
-                    let is_own = (other.cell == slab.cell) & (other.number == slab.number);
-                    slots[index / 64] |= u64::from(is_own) << (index % 64);
-                }
+        note_slots(&self.all[replace(read, self.all.len())..], slab, slots);
+        slots[index / 64] >> (index % 64) & 1 == 1
+    }
+}
+
+widest! {
+    /// Sets the bits of those of `keys` that are on a slab.
+    fn note_slots(keys: &[VertexKey], slab: SlabId, slots: &mut [u64; SLAB_SLOTS / 64]) {
+        for run in keys.chunks(64) {
+            let mut own = 0;
+            for (at, key) in run.iter().enumerate() {
+                own |= u64::from(key.is_on(slab)) << at;
+            }
+            for index in set_bits(own).map(|at| run[at].index()) {
+                slots[index / 64] |= 1 << (index % 64);
             }
         }
-        slots[index / 64] >> (index % 64) & 1 == 1
     }
 }
 
@@ -244,32 +269,28 @@ mod tests {
     }
 
     fn follow(visited: &mut Visited, targets: impl Iterator<Item = u32>) -> Vec<Address> {
-        let mut edges = Vec::from_iter(targets.map(|n| vertex(n).into()));
-        let ends = &mut [edges.len() as u32];
-        visited.sift(&mut edges, ends);
-        edges.into_iter().map(VertexKey::address).collect()
+        let edges = Vec::from_iter(targets.map(|n| vertex(n).into()));
+        visited.sift(&edges, &mut []).iter().map(|key| key.address()).collect()
     }
 
     #[test]
     fn edges_miss_few_vertices_and_a_scan_finds_exactly_those() {
         let (mut visited, mut found) = (Visited::default(), FxHashSet::default());
-        visited.clear();
+        visited.clear_for(0);
         for first in (0..100_000).step_by(200) {
             let new = follow(&mut visited, (first..first + 200).chain([first / 2]));
-            visited.keep(new.iter().copied());
             assert!(new.into_iter().all(|vertex| found.insert(vertex)));
         }
         assert!((99_800..100_000).contains(&found.len()), "{}", found.len());
-        assert!((0..100_000).map(vertex).all(|at| visited.insert(at, 0) != found.contains(&at)));
+        assert!((0..100_000).map(vertex).all(|at| visited.insert(at) != found.contains(&at)));
     }
 
     #[test]
-    fn only_kept_vertices_and_their_sightings_outlast_forgetting() {
+    fn other_vertices_and_their_sightings_outlast_forgetting() {
         let mut visited = Visited::default();
-        visited.clear();
+        visited.clear_for(0);
         assert_eq!(follow(&mut visited, [1, 2, 1, 1].into_iter()), [1, 2].map(vertex));
-        visited.keep([vertex(1)].into_iter());
-        visited.forget_all_but_kept();
+        visited.forget(&[vertex(2)]);
         assert_eq!(follow(&mut visited, 1..3), [vertex(2)]);
         assert_eq!(visited.sightings(vertex(1)), 4);
     }

@@ -193,7 +193,7 @@ impl Walk<'_, '_> {
             };
             let (last, worst) = (beam.score_at(self.baton.judged()), beam.worst());
             let mut best_new = f32::INFINITY;
-            for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
+            for &hit in hits.iter().filter(|hit| visited.insert(hit.address)) {
                 best_new = best_new.min(hit.score);
                 beam.admit(
                     hit,
@@ -244,7 +244,7 @@ impl Walk<'_, '_> {
             && (last_listed..f32::INFINITY).contains(&self.notes.beam.floor(&equal));
         if is_needless {
             self.slice_edges = self.slice_edges.saturating_sub(slab.slots() / 64);
-            others.into_iter().for_each(|index| self.seed(slab.id().address(index), 0));
+            others.into_iter().for_each(|index| self.seed(slab.id().address(index)));
         }
         is_needless
     }

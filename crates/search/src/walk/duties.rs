@@ -75,7 +75,7 @@ impl Walk<'_, '_> {
 
     /// Seeds the fresh vertices in the results' cells, and returns whether any is new.
     fn seed_fresh_beside_results(&mut self) -> bool {
-        let mut seeds = take(&mut self.notes.edges);
+        let mut seeds = take(&mut self.notes.addresses);
         seeds.clear();
         for found in self.notes.beam.best.iter().take(self.baton.judged()) {
             let near = &self.baton.progress.walk.cells.near;
@@ -83,8 +83,8 @@ impl Walk<'_, '_> {
                 self.graph.access.fresh(found.address.cell, &mut seeds);
             }
         }
-        seeds.iter().for_each(|&vertex| self.seed(vertex, 0));
-        self.notes.edges = seeds;
+        seeds.iter().for_each(|&vertex| self.seed(vertex));
+        self.notes.addresses = seeds;
         !self.notes.seeds.is_empty()
     }
 

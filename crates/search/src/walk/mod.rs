@@ -47,6 +47,7 @@ use crate::baton::Baton;
 use crate::baton::walk_state::Candidate;
 use crate::graph::beam::Beam;
 use crate::graph::local_graph::{LocalGraph, LockedReplicas};
+use crate::graph::round::Round;
 use crate::graph::visited::Visited;
 use crate::handoff::gain::Ballot;
 use crate::ladder::climb::{Action, is_within_spare_time};
@@ -74,7 +75,7 @@ struct Notes {
     /// The far ends of this holder's edges to other servers, each with the score of its near end.
     remote: Vec<Candidate>,
     /// The vertices that are queued for scoring although no edge here has led to them.
-    seeds: Vec<Address>,
+    seeds: Vec<VertexKey>,
     /// The slabs that are queued for scanning. The last is next.
     to_scan: Vec<SlabId>,
     /// The vertices that are on the shortlist whatever their scores.
@@ -87,10 +88,8 @@ struct Notes {
     matches: MatchScan,
     counts: Counts,
     // The rest carries nothing from one call to the next.
-    edges: Vec<Address>,
-    ends: Vec<u32>,
-    sources: Vec<u8>,
-    batch: Vec<VertexKey>,
+    round: Round,
+    addresses: Vec<Address>,
     scored: Scored,
     hits: Vec<Hit>,
     ballot: Ballot,

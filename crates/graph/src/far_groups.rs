@@ -17,7 +17,7 @@ mod survey;
 use serde::{Deserialize, Serialize};
 use trellis_types::CellId;
 use trellis_types::format::Since;
-use trellis_vector::Scoring;
+use trellis_vector::{Scoring, prefetch};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
@@ -85,6 +85,23 @@ impl FarGroups {
 
     pub fn is_empty(&self) -> bool {
         self.any_cell().is_none()
+    }
+
+    #[inline]
+    pub fn has_only_strays(&self) -> bool {
+        self.groups.cells.is_empty() && !self.has_tight_cells()
+    }
+
+    #[inline]
+    pub fn has_tight_cells(&self) -> bool {
+        !self.tight.is_empty()
+    }
+
+    /// Prefetches what those two read.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.groups.cells);
+        prefetch(&self.tight);
     }
 
     pub(crate) fn any_cell(&self) -> Option<CellId> {

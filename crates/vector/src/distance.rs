@@ -54,10 +54,10 @@ widest! {
 }
 
 #[inline(always)]
-pub(crate) fn sum<T: Copy + Default + AddAssign>(
+pub(crate) fn sum<T: Copy + Default + AddAssign, B: Copy>(
     a: &[f32],
-    b: &[f32],
-    term: impl Fn(f32, f32) -> T,
+    b: &[B],
+    term: impl Fn(f32, B) -> T,
 ) -> T {
     assert_eq!(a.len(), b.len());
     let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use half::f16;
 use half::slice::HalfFloatSliceExt;
-use smallvec::{SmallVec, smallvec};
 use trellis_types::{Datatype, Metric, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::distance::{Scoring, precise_dot, precise_squared_distance, sum};
 use crate::frame::Frame;
 use crate::rotation::Rotation;
+use crate::simd::widest;
 
 /// The longest vector that is accepted. It keeps the squared distance between any two vectors, or
 /// their codes, below `f32::MAX`.
@@ -28,10 +28,6 @@ const UNDERFLOW: f64 = 1e-22;
 const CANCELLED: f64 = 1e-6;
 /// How many rows of a sample are enough to choose a frame.
 const FRAME_ROWS: usize = 2048;
-
-/// A decoded vector. A short one stays on the stack, because a search decodes some twenty to rerank
-/// them.
-type Components<T> = SmallVec<[T; 128]>;
 
 /// Why a vector was turned down, in words meant for whoever sent it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,7 +72,7 @@ impl Space {
         let rows = sample.chunks_exact(self.schema.dim);
         let stride = rows.len().div_ceil(FRAME_ROWS).max(1);
         let stored = rows.step_by(stride).filter_map(|row| self.store(row).ok());
-        let rows = Vec::from_iter(stored.map(|stored| self.widened(&self.components(&stored))));
+        let rows = Vec::from_iter(stored.map(|stored| self.widened(&self.load(&stored))));
         Frame::choose(self.schema.metric, &rows)
     }
 
@@ -140,29 +136,11 @@ impl Space {
 
     /// The components of a stored vector.
     pub fn load(&self, stored: &[u8]) -> Vec<f32> {
-        self.components(stored).into_vec()
-    }
-
-    fn components(&self, stored: &[u8]) -> Components<f32> {
         assert_eq!(stored.len(), self.schema.vector_bytes());
-        let mut vector: Components<f32> = smallvec![0.0; self.schema.dim];
         match self.schema.datatype {
-            Datatype::F32 => {
-                vector
-                    .iter_mut()
-                    .zip(stored.as_chunks().0)
-                    .for_each(|(x, &bytes)| *x = f32::from_le_bytes(bytes));
-            }
-            Datatype::F16 => {
-                let mut halves: Components<f16> = smallvec![f16::ZERO; self.schema.dim];
-                halves
-                    .iter_mut()
-                    .zip(stored.as_chunks().0)
-                    .for_each(|(x, &bytes)| *x = f16::from_le_bytes(bytes));
-                halves.convert_to_f32_slice(&mut vector);
-            }
+            Datatype::F32 => stored.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x)).collect(),
+            Datatype::F16 => stored.as_chunks().0.iter().map(|&x| from_half(x)).collect(),
         }
-        vector
     }
 
     /// The point that a checked vector would have if it were stored. It gives a saved vector's home
@@ -223,10 +201,10 @@ impl Space {
     /// where it is unlike `other`. Under cosine it may have nothing but a large coordinate, while its
     /// neighbours have components like the query's too.
     pub fn fine_score_of(&self, stored: &[u8], other: Option<&[u8]>, query: &[f32]) -> f32 {
-        let vector = self.components(stored);
+        let vector = self.load(stored);
         let mut usual = usual_size(vector.iter().copied());
         if let Some(other) = other.filter(|&other| other != stored) {
-            let pairs = vector.iter().zip(self.components(other)).filter(|&(&a, b)| a != b);
+            let pairs = vector.iter().zip(self.load(other)).filter(|&(&a, b)| a != b);
             usual = usual.min(usual_size(pairs.map(|(a, b)| a.abs().max(b.abs()))));
         }
         // Under cosine, vectors that tie may differ on their large axes too.
@@ -267,21 +245,8 @@ impl Space {
 
     /// As [`Self::distance`], with the digits that order distances which are equal in f32.
     pub fn precise_distance(&self, query: &[f32], stored: &[u8]) -> f64 {
-        let vector = self.components(stored);
-        let dot = || precise_dot(query, &vector);
-        match self.schema.metric {
-            Metric::L2 => precise_squared_distance(query, &vector),
-            Metric::Dot => -dot(),
-            Metric::Cosine => {
-                let lengths = [length(query), length(&vector)];
-                let distance = (1.0 - dot() / (lengths[0] * lengths[1])).min(2.0);
-                if distance >= CANCELLED {
-                    return distance;
-                }
-                let gap = |q: f32, x: f32| f64::from(q) / lengths[0] - f64::from(x) / lengths[1];
-                sum(query, &vector, |q, x| gap(q, x) * gap(q, x)) / 2.0
-            }
-        }
+        assert_eq!(stored.len(), self.schema.vector_bytes());
+        stored_distance(self.schema, query, stored)
     }
 
     /// Puts an exact distance on the scale of a [`Scorer`](crate::Scorer)'s estimates.
@@ -325,6 +290,52 @@ impl Space {
     }
 }
 
+widest! {
+    /// Measures a stored vector where it lies.
+    fn stored_distance(schema: Schema, query: &[f32], stored: &[u8]) -> f64 {
+        match schema.datatype {
+            Datatype::F32 => distance_to(schema.metric, query, stored.as_chunks().0, f32::from_le_bytes),
+            Datatype::F16 => distance_to(schema.metric, query, stored.as_chunks().0, from_half),
+        }
+    }
+}
+
+#[inline(always)]
+fn distance_to<T: Copy>(
+    metric: Metric,
+    query: &[f32],
+    stored: &[T],
+    read: impl Fn(T) -> f32,
+) -> f64 {
+    let wide = |x| f64::from(read(x));
+    match metric {
+        Metric::L2 => sum(query, stored, |q, x| (f64::from(q) - wide(x)).powi(2)),
+        Metric::Dot => -sum(query, stored, |q, x| f64::from(q) * wide(x)),
+        Metric::Cosine => {
+            let lengths = [length(query), sum(query, stored, |_, x| wide(x).powi(2)).sqrt()];
+            let dot = sum(query, stored, |q, x| f64::from(q) * wide(x));
+            let distance = (1.0 - dot / (lengths[0] * lengths[1])).min(2.0);
+            if distance >= CANCELLED {
+                return distance;
+            }
+            let gap = |q: f32, x| f64::from(q) / lengths[0] - wide(x) / lengths[1];
+            sum(query, stored, |q, x| gap(q, x).powi(2)) / 2.0
+        }
+    }
+}
+
+/// A finite f16 as f32. The library's conversion chooses its instructions at each call, so no loop around it
+/// is vectorised.
+#[inline(always)]
+fn from_half(bytes: [u8; 2]) -> f32 {
+    const REBIAS: u32 = (127 - 15) << 23;
+    const LEAST_STEP: f32 = 1.0 / (1 << 24) as f32;
+    let bits = u32::from(u16::from_le_bytes(bytes));
+    let (sign, size) = (bits >> 15 << 31, bits & 0x7fff);
+    let subnormal = (size as i32 as f32 * LEAST_STEP).to_bits();
+    f32::from_bits(sign | if size < 0x400 { subnormal } else { (size << 13) + REBIAS })
+}
+
 /// A precise distance as f32. Only an exact match is at distance zero.
 pub fn narrowed(distance: f64) -> f32 {
     let least = f32::from_bits(1);
@@ -350,4 +361,16 @@ pub fn fingerprint(point: &[f32]) -> u16 {
     // Adding zero turns -0.0 into 0.0.
     let bytes = Vec::from_iter(point.iter().map(|x| (x + 0.0).to_le_bytes()));
     xxh3_64(bytes.as_flattened()) as u16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_finite_half_is_widened_as_the_library_does() {
+        for half in (0..=u16::MAX).map(f16::from_bits).filter(|half| half.is_finite()) {
+            assert_eq!(from_half(half.to_le_bytes()).to_bits(), half.to_f32().to_bits());
+        }
+    }
 }

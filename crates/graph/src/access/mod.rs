@@ -244,6 +244,18 @@ impl<'a> Accessor<'a> {
         stored.or_else(measure).unwrap_or(0.0)
     }
 
+    /// The points that the codes of these vertices stand for, end to end, if they are here and live.
+    pub fn points(&self, addresses: impl Iterator<Item = Address>) -> Vec<f32> {
+        let live = |address| self.locate(address).filter(|&(slab, at)| slab.state(at).is_live());
+        let slots = SmallVec::<[_; 16]>::from_iter(addresses.filter_map(live));
+        slots.iter().for_each(|&(slab, at)| prefetch(slab.anchor(slab.anchor_number(at))));
+        let mut points = vec![0.0; slots.len() * self.point.len()];
+        for (&(slab, at), point) in slots.iter().zip(points.chunks_exact_mut(self.point.len())) {
+            slab.decode(at, point);
+        }
+        points
+    }
+
     /// The length of the point that a vertex's code stands for, or zero if there is no vertex.
     pub fn length(&self, address: Address) -> f32 {
         let Some((slab, index)) = self.locate(address) else { return 0.0 };

@@ -104,7 +104,7 @@ pub(crate) struct Progress {
 /// What the present holder notes during one visit. It does not travel.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Visit {
-    pub points: OnceCell<Arc<QueryPoints>>,
+    pub points: OnceCell<QueryPoints>,
     /// The grantors of the replicas that the present holder has just read.
     pub leases_used: Vec<InlineGrantors>,
     /// When the leases end on the lists of long vectors that it has scored, by the other servers' clocks.

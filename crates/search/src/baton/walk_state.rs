@@ -109,7 +109,7 @@ impl Baton {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
         // The home is that of the query as it would be saved. One lookup serves for both, unless
         // rounding has moved the query far.
-        let own = self.own_point(layout, &point);
+        let own = self.own_point(layout);
         let is_near = squared_distance(&own, &point) <= SLIGHT_ROUNDING * layout.router.spacing();
         let sought = if is_near { &*own } else { &point };
         let near = layout.starting_router().follow(scoring, sought, route);
@@ -168,7 +168,7 @@ impl Baton {
     /// The home under the starting router, with its score.
     fn first_home(&self, layout: &RoutingLayout, point: &[f32]) -> (CellId, f32) {
         let (router, scoring) = (layout.starting_router(), self.scoring(layout));
-        let (home, _) = router.nearest(scoring, &self.own_point(layout, point), 1)[0];
+        let (home, _) = router.nearest(scoring, &self.own_point(layout), 1)[0];
         (home, scoring.score(point, router.centroid(home)))
     }
 
@@ -180,7 +180,7 @@ impl Baton {
         generation: u32,
         point: &[f32],
     ) {
-        let (own, scoring) = (self.own_point(layout, point), self.scoring(layout));
+        let (own, scoring) = (self.own_point(layout), self.scoring(layout));
         let mut next = layout.next_near_cells(generation, scoring, &own, first.1);
         for near_cell in &mut next {
             near_cell.score = scoring.score(point, layout.router.centroid(near_cell.cell));

@@ -130,10 +130,10 @@ pub(crate) struct ProvisionalFilter {
 impl ProvisionalFilter {
     /// Call this after the holder's walk or resolution. Returns `None` if no replica here has a
     /// provisional vertex, so that nothing needs filtering.
-    pub fn after_walk(baton: &Baton, collection: &CollectionView, point: &[f32]) -> Option<Self> {
+    pub fn after_walk(baton: &Baton, collection: &CollectionView) -> Option<Self> {
         let replicas = collection.local.values().filter(|replica| replica.has_provisional());
         let replicas: Vec<_> = replicas.cloned().collect();
-        let own_fingerprint = || fingerprint(&baton.own_point(&collection.layout, point));
+        let own_fingerprint = || fingerprint(&baton.own_point(&collection.layout));
         (!replicas.is_empty()).then(|| Self { replicas, query_fingerprint: own_fingerprint() })
     }
 

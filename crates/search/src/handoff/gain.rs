@@ -4,6 +4,7 @@
 //! the vertex whose edge led to it, and from how much farther its cell is than the results' cells. Such a
 //! candidate has the more votes the better that guess is, and the more edges have led to it.
 
+use std::hint::select_unpredictable;
 use std::mem::take;
 
 use trellis_routing::{RoutingLayout, add};
@@ -78,7 +79,7 @@ pub(crate) fn estimate(
     layout: &RoutingLayout,
     point: &[f32],
     Standing { last, scale, ceiling, thinness, ranked_length, lost, rules }: Standing,
-    (remote, visited): (&[Candidate], &Visited),
+    (remote, visited): (&mut Vec<Candidate>, &Visited),
     Ballot { centroids, votes, voted }: &mut Ballot,
 ) {
     let (scoring, climb, rung) = (baton.scoring(layout), baton.climb, baton.climb.settings());
@@ -93,7 +94,10 @@ pub(crate) fn estimate(
         sightings: visited.sightings(candidate.address).max(1),
         ..candidate
     };
-    keep_from(candidates, 0, |known| (sighted(known), known.score <= cut(&sighted(known))));
+    keep(candidates, |known| {
+        let known = sighted(known);
+        (known, known.score <= cut(&known))
+    });
 
     centroids.clear();
     centroids.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
@@ -116,23 +120,27 @@ pub(crate) fn estimate(
         |centroid_score| rung.centroid_weight * whole_penalty(centroid_score).min(f32::MAX);
 
     // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
-    let (carried, beyond_near) = (candidates.len(), cells.home_score + cells.spread);
-    candidates.extend(remote.iter().copied().map(sighted));
-    keep_from(candidates, carried, |new| {
-        let (cell, score) = centroids[line(new.address.cell)];
-        let least = [beyond_near, score][usize::from(cell == new.address.cell)];
-        (new, (new.score + penalty(least) <= cut(&new)) & is_known(new.address.cell))
+    let beyond_near = cells.home_score + cells.spread;
+    let least_penalty = |centroids: &[(CellId, f32)], own: CellId| {
+        let (cell, score) = centroids[line(own)];
+        penalty(select_unpredictable(cell == own, score, beyond_near))
+    };
+    keep(remote, |new| {
+        let new = sighted(new);
+        let guess = new.score + least_penalty(centroids, new.address.cell);
+        (new, (guess <= cut(&new)) & is_known(new.address.cell))
     });
-    for cell in candidates[carried..].iter().map(|new| new.address.cell) {
+    for cell in remote.iter().map(|new| new.address.cell) {
         if centroids[line(cell)].0 != cell {
             centroids[line(cell)] = (cell, f32::NAN);
             prefetch(layout.router.centroid(cell));
         }
     }
-    keep_from(candidates, carried, |mut new| {
+    keep(remote, |mut new| {
         new.score += penalty(centroid(&mut centroids[line(new.address.cell)], new.address.cell));
         (new, new.score <= cut(&new))
     });
+    candidates.append(remote);
 
     // A thin walk cannot afford a large collection's reluctance, since it misses more by itself.
     let for_thinness = (thinness * thinness.min(rules.reluctance)).powi(2);
@@ -206,16 +214,12 @@ fn fading(power: f32) -> f32 {
     (0..5).fold(1.0 / (1.0 - power / 32.0), |root, _| root * root)
 }
 
-/// Revises the candidates from position `first` on, and keeps those for which `revise` says so. Which are
-/// kept is too random for the branch in `retain`.
+/// Revises the candidates, and keeps those for which `revise` says so. Which are kept is too random for the
+/// branch in `retain`.
 #[inline]
-fn keep_from(
-    candidates: &mut Vec<Candidate>,
-    first: usize,
-    mut revise: impl FnMut(Candidate) -> (Candidate, bool),
-) {
-    let (all, mut kept) = (&mut candidates[..], first);
-    for at in first..all.len() {
+fn keep(candidates: &mut Vec<Candidate>, mut revise: impl FnMut(Candidate) -> (Candidate, bool)) {
+    let (all, mut kept) = (&mut candidates[..], 0);
+    for at in 0..all.len() {
         let (candidate, is_kept) = revise(all[at]);
         all[kept] = candidate;
         kept += usize::from(is_kept);

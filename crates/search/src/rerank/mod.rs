@@ -88,7 +88,7 @@ impl Reranking {
             has_failed_read: false,
             space: collection.layout.space.clone(),
             shortlist,
-            filter: ProvisionalFilter::after_walk(&baton, collection, point),
+            filter: ProvisionalFilter::after_walk(&baton, collection),
             pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
             round: VecDeque::new(),
             reads_asked: if baton.progress.walk.sifting.as_ref().is_some_and(Sifting::has_read) {

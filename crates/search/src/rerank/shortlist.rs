@@ -16,6 +16,8 @@ const CAUTION: f32 = 0.35;
 /// Codes hardly tell the best vertices apart if a shortlist has more than this for each result. Very many
 /// unlikely records then add up to a likely one.
 const CROWDED: usize = 5;
+/// More than this would not stay in the fastest cache.
+const PREFETCHED_COMPONENTS: usize = 2048;
 /// The most vertices on one shortlist, which then takes a megabyte.
 pub(crate) const MAX_LISTED: usize = 1 << 15;
 
@@ -55,6 +57,13 @@ impl Shortlist {
 
     pub fn reserve(&mut self, more: usize) {
         self.contenders.reserve(more);
+    }
+
+    /// Prefetches the first records, which are nearly sure to be read.
+    pub fn prefetch(&self, baton: &Baton, cache: &BlockCache) {
+        let likely = baton.ranks_to_list().min(PREFETCHED_COMPONENTS / baton.query.vector.len());
+        let likely = if baton.progress.results.hits.is_empty() { likely } else { 0 };
+        cache.prefetch(self.contenders.iter().take(likely).map(|one| &one.record));
     }
 
     /// Adds a vertex to the shortlist, or ranks its record at once if that is in memory. A `score`

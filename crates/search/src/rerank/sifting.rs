@@ -125,7 +125,7 @@ impl CellToSift {
 impl Sifting {
     /// Lists the cells, under each router of the generation that `baton` allows for.
     pub fn new(baton: &Baton, layout: &RoutingLayout, point: &[f32]) -> Self {
-        let (scoring, own) = (baton.scoring(layout), baton.own_point(layout, point));
+        let (scoring, own) = (baton.scoring(layout), baton.own_point(layout));
         let is_changing =
             layout.former.is_some() && baton.progress.walk.generation >= layout.version.generation;
         let latest = is_changing.then_some(&layout.router);
@@ -361,7 +361,7 @@ pub(crate) fn sift(
         blur,
         sigmas: if baton.query.is_exact { EXACT_SIGMAS } else { SIGMAS },
         fine_if_dwarfed: lost.map(|_| fine),
-        own: fingerprint(&baton.own_point(layout, point)),
+        own: fingerprint(&baton.own_point(layout)),
         skips_own,
         to_beat: to_beat + rounding.unwrap_or(-tie),
         last_hit: kth.map_or(f64::INFINITY, |kth| kth.precise),

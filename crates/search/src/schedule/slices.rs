@@ -6,7 +6,7 @@
 //! searches.
 
 use std::borrow::Cow;
-use std::mem::take;
+use std::mem::replace;
 use std::sync::Arc;
 
 use trellis_store::BlockCache;
@@ -30,6 +30,8 @@ const SHADOW_SLICES: usize = 4;
 pub struct Walker {
     me: ServerId,
     scratch: Scratch,
+    /// Takes its place when a suspended walk takes it away.
+    spare_scratch: Option<Scratch>,
     pub(crate) slice_edges: usize,
     pub(crate) cache: Option<Arc<BlockCache>>,
     /// Where a cached record is copied to be measured.
@@ -94,7 +96,7 @@ impl Walker {
     /// Records that are in `cache` are measured at once, and never asked of the host.
     pub fn new(me: ServerId, cache: Option<Arc<BlockCache>>) -> Self {
         let (scratch, record, work) = Default::default();
-        Self { me, scratch, slice_edges: SLICE_EDGES, cache, record, work }
+        Self { me, scratch, spare_scratch: None, slice_edges: SLICE_EDGES, cache, record, work }
     }
 
     /// Runs a visit's first slice. That is usually a whole walk. If the search's walks are over,
@@ -143,7 +145,7 @@ impl Walker {
         let is_first = sliced.saved.is_none();
         let (mut baton, collection) = match sliced.saved.take() {
             Some(saved) => {
-                self.scratch = saved.scratch;
+                self.spare_scratch = Some(replace(&mut self.scratch, saved.scratch));
                 (saved.baton, Cow::Owned(saved.collection))
             }
             None => (sliced.original.clone(), collection.in_frame()),
@@ -153,8 +155,16 @@ impl Walker {
         let slice_edges =
             self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let time_left = sliced.deadline() - now;
-        let tools =
-            Tools { scratch, slice_edges, time_left, is_first, allowance, me: self.me, view };
+        let tools = Tools {
+            scratch,
+            slice_edges,
+            time_left,
+            is_first,
+            allowance,
+            me: self.me,
+            view,
+            cache: self.cache.as_deref(),
+        };
         let walked = walk(&mut baton, &point, &collection, tools, now);
         let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
         let total = if baton.is_for_client() { for_clients } else { background_steps };
@@ -173,7 +183,9 @@ impl Walker {
                 self.done(baton, &point, shortlist, &collection, now)
             }
             Walked::Suspended => {
-                let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
+                let spare = self.spare_scratch.take().unwrap_or_default();
+                let (collection, scratch) =
+                    (collection.into_owned(), replace(&mut self.scratch, spare));
                 sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch }));
                 Sliced::Suspended(sliced)
             }

@@ -65,6 +65,10 @@ impl Walk<'_, '_> {
                 (stretch, 2.0 * (median.length.powi(2) + stretch * median.score))
             }
         };
+        // The router has measured these distances already, and they settle most searches.
+        if self.scoring == Scoring::L2 && walk.cells.near.get(ENTRY_CELLS / 2)?.score >= limit {
+            return None;
+        }
         let query = Vec::from_iter(self.point.iter().map(|x| x * stretch));
         let near = walk.cells.near.iter().take(NEAR_CELLS).filter_map(|at| self.centroid(at.cell));
         let mut near = Vec::from_iter(near.map(|at| (squared_distance(&query, at), at)));

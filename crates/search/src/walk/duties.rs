@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use trellis_graph::{LongVectors, SLAB_SLOTS};
+use trellis_graph::{FarGroups, LongVectors, SLAB_SLOTS};
 use trellis_vector::Scoring;
 
 use super::Walk;
@@ -109,14 +109,18 @@ impl Walk<'_, '_> {
             chosen.extend(found.filter(|at| chosen.len() < MOST_LISTS && !chosen.contains(at)));
         }
         let bound = (self.notes.beam.ceiling(), GROUP_SIGMAS);
-        for groups in chosen.into_iter().map(|at| &lists[at].far_groups).filter(|it| !it.is_empty())
-        {
+        let chosen = chosen.iter().map(|&at| &lists[at].far_groups);
+        chosen.clone().for_each(FarGroups::prefetch);
+        for groups in chosen.filter(|groups| is_off_the_data || !groups.has_only_strays()) {
             cells.has_unlisted_groups |= groups.cell_if_full().is_some();
             cells.hints.extend(groups.better_than(self.scoring, self.point, bound));
             if is_off_the_data {
                 cells.hints.extend(groups.strays_better_than(self.scoring, self.point, bound));
             }
-            let near = cells.near.iter().filter(|_| self.scoring == Scoring::L2);
+            let near = cells
+                .near
+                .iter()
+                .take_while(|_| self.scoring == Scoring::L2 && groups.has_tight_cells());
             cells.hints.extend(near.filter_map(|near| {
                 let radius =
                     groups.tight_radius(near.cell).filter(|at| near.score > OUTSIDE * at)?;

@@ -81,13 +81,14 @@ impl Walk<'_, '_> {
     /// It is unknown unless most of the best vertices are here. An earlier holder has then checked its own.
     fn far_side(&self) -> Option<FarSide> {
         let best = self.notes.beam.best.iter().take(FEWEST_JUDGED);
-        let points = Vec::from_iter(best.filter_map(|found| self.graph.point_of(found.address)));
+        let points = self.graph.access.points(best.map(|found| found.address));
+        let points = points.chunks_exact(self.point.len());
         if 2 * points.len() <= FEWEST_JUDGED {
             return None;
         }
         let (count, mut centre) = (points.len() as f32, vec![0.0; self.point.len()]);
-        for point in &points {
-            centre.iter_mut().zip(point).for_each(|(sum, x)| *sum += x / count);
+        for point in points.clone() {
+            centre.iter_mut().zip(point).for_each(|(sum, x)| *sum += x * count.recip());
         }
         // Under the dot product a query's length means nothing, so it is brought level with its results.
         let stretch = match self.scoring {
@@ -95,7 +96,7 @@ impl Walk<'_, '_> {
             Scoring::Dot => dot(&centre, self.point) / self.length / self.length,
         };
         let query = Vec::from_iter(self.point.iter().map(|x| x * stretch));
-        let whole = points.iter().map(|point| squared_distance(point, &query) / count).sum::<f32>();
+        let whole = points.map(|point| squared_distance(point, &query) / count).sum::<f32>();
         whole.is_finite().then(|| FarSide {
             reflection: query.iter().zip(&centre).map(|(x, centre)| 2.0 * x - centre).collect(),
             is_one_sided: squared_distance(&centre, &query) > ONE_SIDED * whole,

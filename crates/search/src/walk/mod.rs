@@ -36,6 +36,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_graph::{AccessScratch, Accessor, Graphs, Hit, Scored, SlabId, VertexKey};
+use trellis_store::BlockCache;
 use trellis_types::{Address, CellId, Moment, PartitionId, ServerId};
 use trellis_vector::{Scoring, dot};
 
@@ -142,6 +143,7 @@ pub(crate) struct Tools<'a> {
     pub allowance: Allowance,
     pub me: ServerId,
     pub view: &'a View,
+    pub cache: Option<&'a BlockCache>,
 }
 
 /// The walk has done a slice's worth of work.
@@ -171,7 +173,7 @@ fn walk_over(
     baton: &mut Baton,
     point: &[f32],
     collection: &CollectionView,
-    Tools { scratch, slice_edges, time_left, is_first, allowance, me, view }: Tools,
+    Tools { scratch, slice_edges, time_left, is_first, allowance, me, view, cache }: Tools,
 ) -> Walked {
     let Allowance { is_last, shortlist_room, is_idle } = allowance;
     let (Scratch { access, notes }, layout) = (scratch, &collection.layout);
@@ -214,7 +216,7 @@ fn walk_over(
             return Walked::Suspended;
         }
     }
-    walk.finish(time_left, shortlist_room);
+    walk.finish(time_left, shortlist_room, cache);
     walk.judge_lost_partitions(me, view);
     Walked::Done(take(&mut walk.notes.counts.shortlist))
 }

@@ -1,7 +1,8 @@
 //! How long a server's log usually waits for its disk.
 //!
 //! Where every disk is slow, each is at times several times slower than the others. Deposing its
-//! leaders then only adds elections, which such disks make long.
+//! leaders then only adds elections, which such disks make long. But one disk that is steadily slower than
+//! the rest sets the pace of nearly all writes, though none of its waits is long. It *drags*.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,12 +12,16 @@ use crate::peer_latency::undue;
 const SAMPLES: usize = 32;
 /// A wait is ordinary up to this many times the median.
 const SPREAD: u32 = 10;
+/// A disk drags if its median wait is this many times the upper quartile of others', and this much more, which is a beat of writes.
+const DRAG_FACTOR: u32 = 4;
+const DRAG_SLACK: Duration = Duration::from_millis(15);
 
 #[derive(Debug, Default)]
 pub(crate) struct DiskWaits {
     /// About one for each tick. The newest is first.
     waits: VecDeque<Duration>,
-    ordinary: Duration,
+    median: Duration,
+    upper_quartile: Duration,
 }
 
 impl DiskWaits {
@@ -26,7 +31,8 @@ impl DiskWaits {
         self.waits.truncate(SAMPLES);
         let mut all = [Duration::ZERO; SAMPLES];
         all.iter_mut().zip(&self.waits).for_each(|(slot, &wait)| *slot = wait);
-        self.ordinary = all.select_nth_unstable(SAMPLES / 2).1.saturating_mul(SPREAD);
+        all.sort_unstable();
+        (self.median, self.upper_quartile) = (all[SAMPLES / 2], all[SAMPLES * 3 / 4]);
     }
 
     /// Whether any recent wait was longer than a healthy disk's.
@@ -36,6 +42,20 @@ impl DiskWaits {
 
     /// The longest wait that is ordinary for this disk. One short stall does not raise it.
     pub fn ordinary(&self) -> Duration {
-        self.ordinary
+        self.median.saturating_mul(SPREAD)
+    }
+
+    pub fn median(&self) -> Duration {
+        self.median
+    }
+
+    /// When all disks turn slow together, this rises before any median does.
+    pub fn upper_quartile(&self) -> Duration {
+        self.upper_quartile
+    }
+
+    /// Whether it drags beside disks with this upper quartile.
+    pub fn drags_beside(&self, quartile: Duration) -> bool {
+        self.median > quartile.saturating_mul(DRAG_FACTOR).saturating_add(DRAG_SLACK)
     }
 }

@@ -385,6 +385,17 @@ impl Peers {
             .map(|it| it.0)
     }
 
+    /// The live servers whose disks drag beside most others, each with its median wait.
+    pub fn dragging_disks(&self) -> Vec<(ServerId, Duration)> {
+        let live = self.peers.iter().filter(|(_, peer)| peer.is_up());
+        let live = live.map(|(&id, peer)| (id, &peer.disk_waits));
+        let mut all = Vec::from_iter(live.chain([(self.me, &self.own_disk_waits)]));
+        all.sort_by_key(|(_, waits)| waits.upper_quartile());
+        let usual = all[all.len() / 2].1.upper_quartile();
+        all.retain(|(_, waits)| waits.drags_beside(usual));
+        all.into_iter().map(|(id, waits)| (id, waits.median())).collect()
+    }
+
     pub fn suspect(&mut self, server: ServerId, has_hung_up: bool) {
         self.peers.entry(server).and_modify(|peer| peer.has_hung_up |= has_hung_up);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
@@ -610,19 +621,22 @@ impl Peers {
                 .unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
-        let ordinary = |voter: MemberId| match voter.server == self.me {
-            true => self.own_disk_waits.ordinary(),
-            false => {
-                live_peer(voter.server).map_or(Duration::MAX, |peer| peer.disk_waits.ordinary())
-            }
+        let of_most_disks = |figure: fn(&DiskWaits) -> Duration| {
+            let of = |voter: MemberId| match voter.server == self.me {
+                true => figure(&self.own_disk_waits),
+                false => live_peer(voter.server).map_or(Duration::MAX, |it| figure(&it.disk_waits)),
+            };
+            members.majority_value(|voter| Reverse(of(voter))).0
         };
-        let Reverse(ordinary_wait) = members.majority_value(|voter| Reverse(ordinary(voter)));
+        let [ordinary_wait, quartile] =
+            [DiskWaits::ordinary, DiskWaits::upper_quartile].map(of_most_disks);
         let lags = |peer: &Peer| {
             let has_hung =
                 peer.heard.as_ref().is_some_and(|(_, last)| last.disk_wait >= LONGEST_ELECTION);
             let excused =
                 if has_hung { Duration::ZERO } else { peer_latency::undue(ordinary_wait) };
             peer.latency.is_slow_beside(of_majority.max(excused), self.is_unsteady, now)
+                || peer.disk_waits.drags_beside(quartile)
         };
         // A server that spikes is only done without if the others are a majority that keeps up.
         let is_steady = |voter: MemberId| {

@@ -595,6 +595,11 @@ impl Groups {
         self.peers.slow_disks()
     }
 
+    /// The servers whose disks are steadily slower than most, each with how long its log usually waits.
+    pub fn dragging_disks(&self) -> Vec<(ServerId, Duration)> {
+        self.peers.dragging_disks()
+    }
+
     /// Whether several servers keep stalling for a moment, as they do on a starved host.
     pub fn is_unsteady(&self) -> bool {
         self.peers.is_unsteady

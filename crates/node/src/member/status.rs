@@ -222,6 +222,7 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
     if !cx.has_leader(METADATA_GROUP) {
         warnings.push(NO_METADATA_LEADER.into());
     }
+    let dragging = cx.groups.dragging_disks();
     for (&id, ServerMetadata { endpoint, .. }) in &cx.metadata.servers {
         let is_given_up = cx.down_for(id) >= Some(cx.config.rebuild_after);
         let trouble = match cx.liveness.condition(id) {
@@ -232,6 +233,12 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
             Some(condition) if condition.disk_full => "has a full disk",
             Some(condition) if condition.memory_full => {
                 "has no memory for more vectors; raise its --memory"
+            }
+            Some(_) if let Some((_, wait)) = dragging.iter().find(|(slow, _)| *slow == id) => {
+                &format!(
+                    "has a slow disk, for which its log waits about {} ms; writes and searches go round it",
+                    wait.as_millis()
+                )
             }
             Some(_) => continue,
         };

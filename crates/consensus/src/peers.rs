@@ -636,7 +636,7 @@ impl Peers {
             let excused =
                 if has_hung { Duration::ZERO } else { peer_latency::undue(ordinary_wait) };
             peer.latency.is_slow_beside(of_majority.max(excused), self.is_unsteady, now)
-                || peer.disk_waits.drags_beside(quartile)
+                || !self.is_unsteady && peer.disk_waits.drags_beside(quartile)
         };
         // A server that spikes is only done without if the others are a majority that keeps up.
         let is_steady = |voter: MemberId| {

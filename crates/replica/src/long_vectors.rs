@@ -26,7 +26,7 @@ const SLICE_COMPONENTS: usize = 2 << 20;
 const SURVEY_SLICE_COMPONENTS: usize = 1 << 18;
 const SURVEY_SLICE_COST: Duration = Duration::from_micros(200);
 /// The time between two passes over the groups. Most passes take less than a slice.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(400);
 
 /// What every server is told of a partition, so that a search can tell whether to go there.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::rewrites::Rewrites;
 use self::versions::Resolved;
+use super::table_cache::TableCache;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
 use crate::edit::replaced;
@@ -139,6 +140,7 @@ pub(super) struct DirectoryOwner {
     /// Whether [`Self::propose_frame`] has made its choice.
     has_seen_upserts: bool,
     rewrites: Rewrites,
+    pub table: TableCache,
     /// When the graves are next to be aged, if there are any.
     grave_tick: Option<Moment>,
 }
@@ -235,6 +237,7 @@ impl DirectoryOwner {
         if self.waiting_requests > 0 && turn.cx.due(self.next_expiry) {
             self.expire(turn.cx, turn.state);
         }
+        self.table.poll(turn);
         self.resume_changes(turn);
         self.age_graves(turn);
         self.propose_frame(turn);
@@ -324,7 +327,7 @@ impl DirectoryOwner {
                 return None;
             }
             queue.coalesce();
-            match state.directory.lookup(id) {
+            match self.table.lookup(turn, id) {
                 DirectoryLookup::Known(dir_entry) => {
                     if self.must_wait(turn, id, dir_entry) {
                         return None;

@@ -33,12 +33,13 @@ mod reassign_throttle;
 mod reassigner;
 mod reclaim_scheduler;
 mod relisting;
+mod table_cache;
 
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_graph::LinkCandidate;
-use trellis_store::{Error, Result, WholeRecord};
+use trellis_store::{BlobId, Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
 use self::anchor_eraser::AnchorEraser;
@@ -97,6 +98,8 @@ pub(crate) enum LeaderEvent {
     BackEdge(BackEdge),
     /// An id, and what the directory's table on disk has for it.
     LookedUp(PointKey, Result<Option<DirectoryEntry>>),
+    /// The whole of that table, unless it is damaged.
+    TableRead(BlobId, Option<Vec<u8>>),
     Fetched(WholeRecord),
     Listed(ItemTicket, IdPage),
     /// A gateway wants the record that this entry of an id names, if it is still in place.
@@ -266,6 +269,7 @@ impl Leader {
             }
             LeaderEvent::BackEdge(back_edge) => back_edges::receive(turn, back_edge),
             LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
+            LeaderEvent::TableRead(table, contents) => owner.table.handle_read(table, contents),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
             LeaderEvent::Listed(ticket, page) => {
                 owner.respond_if_leading(ticket, ItemResponse::Listed(page))

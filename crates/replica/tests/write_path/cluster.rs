@@ -34,6 +34,7 @@ enum Arrival {
 }
 
 pub struct Cluster {
+    pub has_bad_disks: bool,
     pub rng: SmallRng,
     pub now: Moment,
     pub layout: Arc<WriteLayout>,
@@ -107,6 +108,7 @@ impl Cluster {
         };
         let servers = (0..SERVERS).map(ServerId).map(|id| (id, start(id))).collect();
         let mut cluster = Self {
+            has_bad_disks: false,
             rng,
             now: Moment::ZERO,
             layout,
@@ -343,7 +345,7 @@ impl Cluster {
             Item::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");
             }
-            Item::Other(_) => panic!("nothing is damaged"),
+            Item::Other(_) => assert!(self.has_bad_disks, "nothing is damaged"),
         }
     }
 

@@ -9,6 +9,7 @@ mod golden;
 mod hot_ids;
 mod keys;
 mod linking;
+mod lookups;
 mod lost_partitions;
 mod pacing;
 mod peeks;

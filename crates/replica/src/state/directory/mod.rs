@@ -124,12 +124,35 @@ impl DirectoryTable {
 
     /// Looks an id up, blocking on at most one read.
     pub fn find(&self, id: PointKey) -> Result<Option<DirectoryEntry>> {
-        let sound = self.block_of(id).filter(|block| !self.restored_blocks.contains(block));
-        let Some(block) = sound else { return Ok(None) };
+        let Some(block) = self.sound_block_of(id) else { return Ok(None) };
         let bytes =
             self.blob.read_range((block * BLOCK_PAYLOAD_BYTES) as u64, BLOCK_PAYLOAD_BYTES)?;
-        let mut rows = bytes.chunks_exact(row::bytes(self.fences.is_wide)).map(row::decode);
-        Ok(rows.find(|&(listed, _)| listed == id).map(|(_, dir_entry)| dir_entry))
+        Ok(self.find_in_block(&bytes, id))
+    }
+
+    pub fn blob(&self) -> &Blob {
+        &self.blob
+    }
+
+    /// Looks an id up in a copy of the blob's contents.
+    pub fn find_in(&self, contents: &[u8], id: PointKey) -> Option<DirectoryEntry> {
+        self.find_in_block(contents.chunks(BLOCK_PAYLOAD_BYTES).nth(self.sound_block_of(id)?)?, id)
+    }
+
+    fn sound_block_of(&self, id: PointKey) -> Option<usize> {
+        self.block_of(id).filter(|block| !self.restored_blocks.contains(block))
+    }
+
+    fn find_in_block(&self, block: &[u8], id: PointKey) -> Option<DirectoryEntry> {
+        fn search<const BYTES: usize>(block: &[u8], id: PointKey) -> Option<DirectoryEntry> {
+            let (rows, _) = block.as_chunks::<BYTES>();
+            let at = rows.binary_search_by_key(&id, |bytes| row::decode(bytes).0).ok()?;
+            Some(row::decode(&rows[at]).1)
+        }
+        match self.fences.is_wide {
+            true => search::<{ row::bytes(true) }>(block, id),
+            false => search::<{ row::bytes(false) }>(block, id),
+        }
     }
 }
 
@@ -216,6 +239,10 @@ impl Directory {
         let fences = table.fences.clone();
         let patch = self.patch.clone();
         (*table.blob.id(), DirectoryDelta { fences, patch, summary: self.summary })
+    }
+
+    pub fn has_table(&self, id: &BlobId) -> bool {
+        self.table.as_ref().is_some_and(|table| table.blob.id() == id)
     }
 
     pub fn summary(&self) -> DirectorySummary {

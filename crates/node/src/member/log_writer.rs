@@ -157,7 +157,7 @@ impl LogWriter {
     /// That takes as much memory as two logs, so it is not done for one that only waits for its turn.
     pub fn read_back_if_wanted(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
         let mut groups = cx.groups.wanted_from_disk();
-        groups.retain(|&id| !replicas.takes_checkpoints(id));
+        groups.retain(|&id| !replicas.takes_checkpoints(cx, id));
         if groups.is_empty() || cx.now < self.read_back_at {
             return;
         }

@@ -406,3 +406,40 @@ fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_f
     cluster.until_ready("a");
     assert_eq!(write(&mut cluster, collection, [Write::Delete { id: 0.into() }].into_iter()), 1);
 }
+
+/// Each collection has 2 MiB unsaved, and the smaller server's log should have one in all.
+#[test]
+fn a_start_with_less_memory_saves_each_backlog_in_turn_and_does_not_read_the_log_again() {
+    let mut cluster = Cluster { dim: Some(4096), ..Cluster::default() };
+    let with_log = |log_bytes| Config { log_bytes, tail_bytes: 1 << 10, ..sized("a", 1024 * MIB) };
+    start(&mut cluster, "a", with_log(MIB / 4));
+    for name in ["one", "two", "three"] {
+        let mut settings = Settings { name: name.into(), ..settings() };
+        settings.schema.dim = 4096;
+        cluster.ask("a", Request::Create(settings));
+    }
+    cluster.run_for(2);
+    let collections = Vec::from_iter(cluster.metadata("a").collections.keys().copied());
+    // These are saved, so that each replica has a checkpoint to load.
+    collections.iter().for_each(|&id| assert_eq!(insert(&mut cluster, id, 0..8), 8));
+    cluster.run_for(2);
+    let disk = cluster.kill("a");
+    cluster.start("a", Config { alone: true, ..with_log(256 * MIB) }, disk);
+    cluster.until_ready("a");
+    collections.iter().for_each(|&id| assert_eq!(insert(&mut cluster, id, 8..136), 128));
+    cluster.run_for(2);
+
+    let disk = cluster.kill("a");
+    cluster.hung_background = Some("a");
+    cluster.start("a", Config { alone: true, ..with_log(MIB) }, disk);
+    for task in ["load", "checkpoint", "load"] {
+        cluster.run_for(5);
+        assert_eq!(cluster.hung_jobs.len(), 1, "only one {task} waits");
+        cluster.resume_disks();
+        cluster.hung_background = Some("a");
+    }
+    cluster.resume_disks();
+    cluster.until_ready("a");
+    let live = partitions(&mut cluster).into_iter().map(|(_, figures)| figures.live);
+    assert_eq!(Vec::from_iter(live), [136; 3]);
+}

@@ -151,6 +151,7 @@ impl Replicas {
         let ready = free.filter(|r| r.is_current() && cx.now >= r.checkpoints.retry_at);
         let is_due = |r: &&LocalReplica| {
             r.checkpoints.is_wanted
+                || self.saves_first == Some(r.id)
                 || r.checkpoints.merge_at.is_some_and(|at| cx.now >= at)
                 || cx.partitions.checkpoint_due(r.id)
         };
@@ -165,9 +166,9 @@ impl Replicas {
     }
 
     /// Whether nothing is known that would keep a replica from taking its next checkpoint.
-    pub fn takes_checkpoints(&self, id: PartitionId) -> bool {
+    pub fn takes_checkpoints(&self, cx: &MemberContext, id: PartitionId) -> bool {
         self.all.get(&id).is_some_and(|replica| {
-            replica.is_current()
+            (replica.is_current() || self.will_be_current(cx, replica))
                 && !replica.damage.is_known()
                 && replica.checkpoints.retry_at == Moment::ZERO
         })
@@ -222,6 +223,7 @@ impl Replicas {
     pub(super) fn handle_written(&mut self, cx: &mut MemberContext, written: WrittenCheckpoint) {
         let WrittenCheckpoint { mark, started, checkpoint } = written;
         let id = mark.group;
+        self.saves_first.take_if(|first| *first == id);
         let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&id) else { return };
         checkpoints.is_wanted = checkpoint.is_err();
         checkpoints.is_awaited = false;

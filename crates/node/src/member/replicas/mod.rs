@@ -6,6 +6,7 @@
 
 mod arrival;
 mod checkpoints;
+mod loading;
 mod repair;
 mod replica;
 mod rescue;
@@ -54,6 +55,8 @@ pub struct Replicas {
     /// The partitions whose files have been removed, to make room for an arrival that has yet to end.
     emptied: BTreeSet<PartitionId>,
     rescued: BTreeMap<PartitionId, rescue::Rescued>,
+    /// The replica that is to save its backlog before another is loaded.
+    saves_first: Option<PartitionId>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
     /// Whether the disk was full when the next checkpoint was last chosen.
@@ -225,10 +228,10 @@ impl Replicas {
     /// Loads the replicas that are on disk, and creates those of which this server is an initial
     /// member.
     pub fn start_missing(&mut self, cx: &mut MemberContext) {
+        self.load_next(cx);
         for (&id, partition) in &cx.metadata.clone().partitions {
             match (self.all.get(&id), &partition.origin) {
                 _ if self.retry_at.get(&id).is_some_and(|&at| cx.now < at) => {}
-                (Some(replica), _) if replica.presence() == Presence::OnDisk => self.load(cx, id),
                 (None, Some(origin)) if self.is_to_found(cx, id, origin) => {
                     let has_begun = self.begin_without_files(cx, id, origin);
                     if !has_begun {
@@ -263,21 +266,9 @@ impl Replicas {
     /// replayed every replica. It answers slowly until then, and writes wait for every holder of a
     /// lease, so they would be slowed throughout the cluster.
     pub fn ask_for_leases(&self, cx: &mut MemberContext, was_ever_ready: bool) {
-        let is_starting =
-            !was_ever_ready && (self.is_replaying() || self.doing(FileTask::Load) > 0);
+        let is_starting = !was_ever_ready && self.is_loading(cx);
         for (&id, replica) in &self.all {
             cx.groups.set_wants_lease(id, replica.is_current() && !is_starting);
-        }
-    }
-
-    fn load(&mut self, cx: &mut MemberContext, id: PartitionId) {
-        let replica = &self.all[&id];
-        if let Some((index, manifest)) = replica.checkpoints.newest().cloned()
-            && !replica.damage.prevents_loading()
-            && layout_of(cx, id).is_some()
-            && self.begin(id, FileTask::Load)
-        {
-            read_checkpoint(cx, id, manifest, Source::Own { index });
         }
     }
 

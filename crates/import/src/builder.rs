@@ -16,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U128, Unal
 
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
-use crate::link::{EDGES_OFFERED, PackedNumber, VertexNumbering};
+use crate::link::{EDGES_OFFERED, PackedNumber, VertexNumbering, useful_bytes_per_row};
 use crate::payloads;
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
@@ -25,6 +25,7 @@ use crate::spool::Spool;
 /// cell is. The allocator maps each buffer of 1 MiB afresh, and its page faults would cost more than
 /// sending it.
 pub(crate) const MESSAGE_BYTES: usize = 256 << 10;
+const ROUTED_AT_ONCE: usize = 256;
 pub(crate) const KEY_BYTES: usize = size_of::<u128>();
 
 /// How a builder sends requests to the other builders, and to itself. Calls block, and come from
@@ -153,6 +154,7 @@ pub struct Builder {
     is_filled: Vec<bool>,
     work_done: AtomicU64,
     cancelled: AtomicBool,
+    pause: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl Builder {
@@ -201,8 +203,14 @@ impl Builder {
             is_filled: vec![false; plan.placement.len()],
             work_done: AtomicU64::new(0),
             cancelled: AtomicBool::new(false),
+            pause: Arc::new(|| ()),
             plan,
         })
+    }
+
+    /// Has each thread of a stage call `pause` after each slice of its work, which is a cell at most.
+    pub fn pausing(self, pause: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { pause: Arc::new(pause), ..self }
     }
 
     /// Cancels this builder, and returns one that goes through the stages again, under a plan in which
@@ -224,14 +232,21 @@ impl Builder {
                     [&old.rows, &old.payloads, &old.edges].map(Spool::fork);
             }
         }
-        Ok(Self { edges_digest: Mutex::new(*digest), is_filled, ..next })
+        Ok(Self { edges_digest: Mutex::new(*digest), is_filled, pause: self.pause.clone(), ..next })
     }
 
     /// How many threads can work within `memory_bytes`. Each thread holds one cell in memory, in
     /// several forms.
     pub fn most_threads(dim: usize, memory_bytes: usize) -> usize {
-        let cell_bytes = 2 * ROWS_PER_CELL as usize * (12 * dim + 500);
-        (memory_bytes / 3 / cell_bytes).max(1)
+        (memory_bytes / bytes_per_thread(dim)).max(1)
+    }
+
+    /// About the most memory that makes a builder with so many threads any faster.
+    pub fn useful_bytes(me: ServerId, plan: &Plan, threads: usize) -> usize {
+        let (dim, cells) = (plan.router.dim(), plan.owners.len());
+        let own = plan.owners.iter().filter(|&&owner| plan.builder(owner) == me).count();
+        let for_linking = ROWS_PER_CELL as usize * useful_bytes_per_row(dim, cells) * own;
+        for_linking.max(threads.min(own) * bytes_per_thread(dim))
     }
 
     /// The partitions that this builder has yet to assemble, as positions in the plan.
@@ -274,8 +289,10 @@ impl Builder {
             let key = points.get(row).map_or(id.into(), |&(key, _)| key);
             Ok((cell.0, [&key.bits().to_le_bytes(), &stored[..]].concat(), row))
         };
+        let paced = |row: &(usize, _)| row.0.is_multiple_of(ROUTED_AT_ONCE).then(&*self.pause);
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).enumerate();
-        let mut rows: Vec<_> = rows.with_min_len(256).map(home).collect::<Result<_>>()?;
+        let rows = rows.with_min_len(ROUTED_AT_ONCE).inspect(|row| _ = paced(row));
+        let mut rows: Vec<_> = rows.map(home).collect::<Result<_>>()?;
         rows.retain(|&(cell, ..)| !self.is_filled[self.plan.owners[cell as usize] as usize]);
         rows.sort_by_key(|&(cell, ..)| cell);
         self.send(Payload::Rows, rows.iter().map(|(cell, row, _)| (*cell, &row[..])), peers)?;
@@ -422,10 +439,16 @@ impl Builder {
         self.carry_on()
     }
 
-    /// Fails if the build has been cancelled.
+    /// Ends a slice of work, and fails if the build has been cancelled.
     pub(crate) fn carry_on(&self) -> Result<()> {
+        (self.pause)();
         if self.cancelled.load(Ordering::Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
     }
+}
+
+/// Threads get a third of the memory.
+fn bytes_per_thread(dim: usize) -> usize {
+    3 * 2 * ROWS_PER_CELL as usize * (12 * dim + 500)
 }
 
 /// Splits a spooled row into its key and its stored vector.

@@ -22,6 +22,7 @@ use trellis_types::{CollectionId, FieldType, Fields, ServerId};
 use crate::control::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::gateway::Call;
 use crate::host::memory::Memory;
+use crate::import::ImportPace;
 use crate::net::transport::Transport;
 use crate::permits::Permits;
 use crate::recall::RecallMonitor;
@@ -46,6 +47,7 @@ pub struct Handle {
     pub inbox: ControlInbox,
     pub view: ArcSwap<View>,
     pub recall: RecallMonitor,
+    pub import_pace: ImportPace,
     pub slow_log: Arc<SlowLogger>,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
@@ -78,6 +80,7 @@ impl Handle {
             permits: Permits::default(),
             view: ArcSwap::default(),
             recall: RecallMonitor::default(),
+            import_pace: ImportPace::default(),
             slow_log: Arc::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),

@@ -77,8 +77,7 @@ impl Builder {
         // stage rather than after.
         builds.iter().try_for_each(|build| SpooledDirectory(build.clone()).read().map(drop))?;
 
-        let vertex_bytes =
-            Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());
+        let vertex_bytes = vertex_bytes(self.plan.router.dim(), sizes.len());
         self.discard_stale_edges(&builds, sealed);
         for build in &builds {
             let is_linked = |cell: &&CellId| build.edges.len(self.position(**cell)) > 0;
@@ -107,6 +106,17 @@ impl Builder {
             }
         }
     }
+}
+
+/// What each vertex of a batch takes, in a collection of so many cells.
+fn vertex_bytes(dim: usize, cells: usize) -> usize {
+    Candidates::BYTES_PER_VERTEX + code_bytes(dim) + 4 * cells_visited(cells)
+}
+
+/// With this much for each of its rows, a builder keeps all of its codes in memory, and links even a sole
+/// partition in one batch.
+pub(crate) fn useful_bytes_per_row(dim: usize, cells: usize) -> usize {
+    (vertex_bytes(dim, cells) * 5 / 2).max(5 * code_bytes(dim))
 }
 
 struct Linker<'a> {
@@ -146,20 +156,25 @@ impl Linker<'_> {
         let vertices: usize = cells.iter().map(|&cell| self.numbering.size(cell)).sum();
         let (mut arrived, mut passed, mut reported) = (Vec::new(), 0, 0);
         for wave in split_by_size(&targets, wave_bytes, bytes) {
-            arrived = rayon::join(|| self.visit(&mut sources, &arrived), || fetch(wave)).1?;
+            let (visited, next) =
+                rayon::join(|| self.visit(&mut sources, &arrived), || fetch(wave));
+            arrived = visited.and(next)?;
             passed += wave.len();
             let done = vertices * passed / targets.len();
             self.builder.advance(done - std::mem::replace(&mut reported, done))?;
         }
-        self.visit(&mut sources, &arrived);
+        self.visit(&mut sources, &arrived)?;
         self.builder.advance(vertices - reported)?;
         Ok(sources)
     }
 
-    fn visit(&self, sources: &mut [Sources], wave: &[(CellId, Visited)]) {
-        sources.par_iter_mut().with_max_len(1).for_each(|sources| {
-            wave.iter().for_each(|(cell, visited)| sources.visit(*cell, visited));
-        });
+    fn visit(&self, sources: &mut [Sources], wave: &[(CellId, Visited)]) -> Result<()> {
+        sources.par_iter_mut().with_max_len(1).try_for_each(|sources| {
+            wave.iter().try_for_each(|(cell, visited)| {
+                sources.visit(*cell, visited);
+                self.builder.carry_on()
+            })
+        })
     }
 
     /// Prunes the cells' candidates into edges, in groups of vertices whose candidates' codes fit in

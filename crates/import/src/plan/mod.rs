@@ -42,6 +42,8 @@ const MIN_PARTITIONS: u64 = 8;
 const ENOUGH_PARTITIONS: u64 = 40;
 const MANY_PARTITIONS: u64 = 160;
 const ROWS_WORTH_A_PARTITION: u64 = 100_000;
+/// A cluster has plenty of partitions once it has this many times the usual number of one collection.
+const PLENTY: u64 = 3;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
 const MIN_SAMPLE_ROWS: u64 = 32_768;
@@ -64,17 +66,29 @@ pub struct Shape {
 
 impl Shape {
     pub fn new(rows: u64, servers: usize) -> Self {
-        let servers = servers as u64;
+        let partitions = Self::usual_partitions(rows, servers as u64);
+        let small_cells = (rows / MIN_ROWS_PER_CELL).min(partitions * MIN_CELLS_PER_PARTITION);
+        let cells = (rows / ROWS_PER_CELL).max(small_cells).max(1);
+        let partitions = partitions.min(cells.div_ceil(MIN_CELLS_PER_PARTITION));
+        Self { cells: cells as usize, partitions: partitions as usize }
+    }
+
+    /// The shape in a cluster whose other collections have so many partitions. Each costs its servers a Raft
+    /// group, so once they have plenty, a collection gets only as many as its rows are worth.
+    pub fn beside(others: usize, rows: u64, servers: usize) -> Self {
+        let alone = Self::new(rows, servers);
+        let is_crowded = others as u64 >= PLENTY * Self::usual_partitions(rows, servers as u64);
+        let most = if is_crowded { rows.div_ceil(ROWS_WORTH_A_PARTITION) } else { u64::MAX };
+        Self { partitions: (alone.partitions as u64).min(most.max(1)) as usize, ..alone }
+    }
+
+    fn usual_partitions(rows: u64, servers: u64) -> u64 {
         let worthwhile = MANY_PARTITIONS.max(rows / ROWS_WORTH_A_PARTITION) / servers;
         let enough = ENOUGH_PARTITIONS.div_ceil(servers);
         let most = enough.clamp(PARTITIONS_PER_SERVER / 2, PARTITIONS_PER_SERVER);
         let usual = worthwhile.clamp(1, most);
         let per_server = rows.div_ceil(MAX_ROWS_PER_PARTITION * servers).max(usual);
-        let partitions = (per_server * servers).max(MIN_PARTITIONS);
-        let small_cells = (rows / MIN_ROWS_PER_CELL).min(partitions * MIN_CELLS_PER_PARTITION);
-        let cells = (rows / ROWS_PER_CELL).max(small_cells).max(1);
-        let partitions = partitions.min(cells.div_ceil(MIN_CELLS_PER_PARTITION));
-        Self { cells: cells as usize, partitions: partitions as usize }
+        (per_server * servers).max(MIN_PARTITIONS)
     }
 
     /// Whether a collection with only so many `partitions` should be given more, even if nothing is being written to it.
@@ -91,12 +105,20 @@ impl Shape {
 
     /// How many rows to sample for [`Plan::new`], if it may use `memory_bytes`.
     pub fn sample_rows(&self, dim: usize, memory_bytes: usize) -> u64 {
-        // Each sampled row is held both as a vector and as a point, and its neighbourhood is held
-        // in two forms.
-        let affordable = (memory_bytes / (8 * dim + 300)) as u64;
+        let affordable = (memory_bytes / sampled_row_bytes(dim)) as u64;
         let cells = self.cells as u64;
         (cells * SAMPLE_ROWS_PER_CELL).max(MIN_SAMPLE_ROWS).min(affordable).max(4 * cells)
     }
+
+    /// The most memory that planning has a use for.
+    pub fn planning_bytes(&self, dim: usize) -> usize {
+        self.sample_rows(dim, usize::MAX) as usize * sampled_row_bytes(dim)
+    }
+}
+
+/// A sampled row is held both as a vector and as a point, and its neighbourhood is held in two forms.
+fn sampled_row_bytes(dim: usize) -> usize {
+    8 * dim + 300
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,6 +262,14 @@ fn zones(servers: &[(ServerId, Option<&str>)]) -> Vec<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn among_many_partitions_a_collection_gets_only_as_many_as_its_rows_are_worth() {
+        let partitions = |others| {
+            [2000, 250_000, 10_000_000].map(|rows| Shape::beside(others, rows, 10).partitions)
+        };
+        assert_eq!([0, 119, 120].map(partitions), [[8, 40, 40], [8, 40, 40], [1, 3, 40]]);
+    }
 
     #[test]
     fn in_a_large_cluster_a_small_collection_gets_fewer_partitions_for_each_server() {

@@ -127,6 +127,7 @@ impl Control {
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();
                 self.node.handle(Input::SearchLoad(self.search_load), turn);
+                self.handle.import_pace.follow_searches(self.search_load, self.handle.threads());
             }
             self.revise_pace(turn);
             let goes_on = self.finish_turn();

@@ -34,6 +34,8 @@ const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a failure, a worker that does not answer within this time is given up.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A plan of this size is taken even by a server with no memory to spare.
+const SMALL_PLAN_BYTES: usize = 6 << 20;
 /// How many rounds may fail with no worker lost, as from a broken connection.
 const UNEXPLAINED_FAILURES: usize = 2;
 
@@ -129,9 +131,10 @@ impl Orchestrator {
             self.members.push(ImportConnection::new(handle, collection, id, &url)?);
             self.spec.servers.push((id, url));
         }
-        let (shape, memory_bytes) = (Shape::new(rows, servers.len()), worker::memory_bytes(handle));
-        let loan = handle.memory.lend(memory_bytes as u64);
-        let advance = senders.plan(memory_bytes / 3).await?;
+        let shape = Shape::beside(metadata.partitions.len(), rows, servers.len());
+        let largest_plan = (handle.memory.spare_bytes() as usize / 5).max(SMALL_PLAN_BYTES);
+        let (memory_bytes, loan) = worker::borrow(handle, shape.planning_bytes(schema.dim));
+        let advance = senders.plan(largest_plan).await?;
         let RowSample { ids, vectors } = match advance {
             Some(_) => RowSample::default(),
             None => senders.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?,
@@ -157,9 +160,10 @@ impl Orchestrator {
             let shares = plan.shares(schema, &vectors);
             Ok(((plan, shares), readers))
         };
-        // Only this server is at work, so it takes all of its host's cores.
+        // Only this server is at work, so it takes all of its host's cores unless searches need them.
+        let threads = handle.import_pace.cores().map_or(usize::MAX, |cores| cores.ceil() as usize);
         let ((Plan { router, mut placement, .. }, shares), readers) =
-            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
+            worker::on_pool(&worker::pool(threads)?, plan).await?;
         drop(loan);
         placement.iter_mut().for_each(|replicas| replicas.extend(absent));
         reservation.lay_out(&router, placement.clone()).await?;

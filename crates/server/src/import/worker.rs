@@ -24,7 +24,7 @@ use super::{build_failed, room};
 use crate::gateway::Call;
 use crate::{Handle, MemoryLoan};
 
-/// Import threads run at low priority, so that they hardly slow the searches of other collections.
+/// Import threads run at low priority, so that a search seldom waits for one.
 const NICENESS: i32 = 10;
 /// The least memory that a build gets, even if the server then exceeds its budget. With less, a
 /// build would be far too slow.
@@ -64,11 +64,21 @@ struct RemoteBuilders {
     stop: Arc<oneshot::Sender<()>>,
 }
 
-/// How much memory this server can give to an import's builder.
-pub fn memory_bytes(handle: &Handle) -> usize {
-    // Three fifths of the spare memory. The rest is for the allocator's slack, and for messages in
-    // flight.
-    (handle.memory.spare_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES)
+/// Borrows memory for work that has a use for so much, and returns how much the work may take.
+pub fn borrow(handle: &Handle, useful_bytes: usize) -> (usize, MemoryLoan) {
+    let spare_bytes = handle.memory.spare_bytes() as usize;
+    let is_searched = handle.import_pace.cores().is_some();
+    let lendable = lendable(spare_bytes, is_searched.then(|| handle.memory.cache.used_bytes()));
+    // Two fifths of a loan are for the allocator's slack, and for messages in flight.
+    let bytes = (lendable / 5 * 3).min(useful_bytes).max(MIN_MEMORY_BYTES);
+    (bytes, handle.memory.lend((bytes / 3 * 5).min(spare_bytes) as u64))
+}
+
+/// A cache that is in use keeps what it holds, or most of that if it leaves no room. What a borrower
+/// has allocated is withheld from it twice, so a loan is half of that room.
+fn lendable(spare_bytes: usize, cache_in_use_bytes: Option<usize>) -> usize {
+    let beside = |cached| spare_bytes.saturating_sub(cached).max(spare_bytes / 4) / 2;
+    cache_in_use_bytes.map_or(spare_bytes, beside)
 }
 
 /// Threads of low priority: about one for each core, but no more than `most`.
@@ -114,11 +124,12 @@ impl Worker {
         let ended = || Error::unavailable("the import has ended");
         let point_schema =
             metadata.collections.get(&collection).ok_or_else(ended)?.point_schema.clone();
-        let memory_bytes = memory_bytes(&handle);
+        let plan = plan(&layout, spec.placement);
         // Size the pool by the search threads and not by the cores, because servers that share a
         // host all build at the same time.
-        let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(2 * handle.threads()))?;
-        let loan = Mutex::new(Some(handle.memory.lend(handle.memory.spare_bytes())));
+        let threads = 2 * handle.threads();
+        let (memory_bytes, loan) = borrow(&handle, Builder::useful_bytes(me, &plan, threads));
+        let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(threads))?;
 
         // Gigabytes of codes come in over the connections to other builders, so those connections
         // get a thread that serves no searches.
@@ -137,10 +148,9 @@ impl Worker {
         };
         let connections = spec.servers.iter().map(connection).collect::<Result<_>>()?;
 
-        let plan = plan(&layout, spec.placement);
-        let disk = handle.disk.clone();
+        let (disk, paced) = (handle.disk.clone(), handle.clone());
         let open = move || Builder::new(me, schema, plan, &disk, memory_bytes);
-        let builder = on_pool(&pool, open).await?;
+        let builder = on_pool(&pool, open).await?.pausing(move || paced.import_pace.pause());
         let (round, stop) = (spec.round, Arc::new(stop));
         let builders = RemoteBuilders { me, round, builder, connections, runtime, stop };
         let builders = ArcSwap::from_pointee(builders);
@@ -156,7 +166,7 @@ impl Worker {
             pool,
             requests,
             route_bytes: memory_bytes / 32,
-            loan,
+            loan: Mutex::new(Some(loan)),
         }))
     }
 
@@ -352,4 +362,15 @@ fn plan(layout: &WriteLayout, placement: Vec<Vec<ServerId>>) -> Arc<Plan> {
 
 fn no_thread(error: impl ToString) -> Error {
     Error::new(ErrorCode::Overloaded, format!("no thread could be started: {}", error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loan_leaves_a_cache_in_use_alone_unless_that_has_all_the_memory() {
+        let caches = [None, Some(0), Some(600), Some(1600)];
+        assert_eq!(caches.map(|cached| lendable(1600, cached)), [1600, 800, 500, 200]);
+    }
 }

@@ -52,7 +52,7 @@ impl Pace {
         let share = match self {
             Self::Steady => 0.01,
             Self::Brisk => 0.03,
-            Self::Hurried => return now(),
+            Self::Hurried => return handle.import_pace.charge(cost, now()),
         };
         let cores = share * handle.threads() as f64;
         handle.recall.budget.lock().charge((cost, spacing), cores, now())
@@ -165,7 +165,8 @@ pub async fn earn(
     let batch = |first| async move {
         let left = |&(kind, trials): &(_, usize)| (kind, trials.saturating_sub(first).min(BATCH));
         let wanted = Vec::from_iter(share.iter().map(left));
-        Batch::new(handle, id, Pace::Hurried).run(Default::default(), &wanted).await;
+        let paid_at = Batch::new(handle, id, Pace::Hurried).run(Default::default(), &wanted).await;
+        sleep(paid_at - now()).await;
     };
     // Each batch has one thread of every server scan.
     let at_once = 1 + handle.threads().div_ceil(holders(handle, id).len().max(1));

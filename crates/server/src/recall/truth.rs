@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use trellis_api::{Error, Result};
@@ -18,7 +17,7 @@ use super::calls::{RecallCall, RecallReply, call};
 use super::random_below;
 use super::trials::{BATCH, Pace};
 use crate::Handle;
-use crate::host::clock::now;
+use crate::host::clock::{now, thread_time};
 use crate::host::panics::contain;
 
 /// A scan of a large collection takes seconds, and may wait for every other server's.
@@ -164,8 +163,4 @@ fn leased(
     let leased = |id| collection.local.get(id).filter(|it| it.is_searchable(now())).cloned();
     let replicas = partitions.iter().map(leased).collect::<Option<_>>()?;
     Some((Space::clone(&collection.layout.space), replicas))
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -28,6 +28,29 @@ fn an_import_that_would_not_fit_is_refused_and_leaves_its_name_free() {
 }
 
 #[test]
+fn a_small_import_leaves_the_cache_of_another_collection_alone() {
+    let cluster = cluster(1, 1024);
+    let (http, stored) = (cluster.http(0), Vectors::base(20_000, 96));
+    cluster.import("old", &stored, &[]);
+    let search_and_count_reads = || {
+        stored.rows().take(20).for_each(|(_, row)| drop(http.search("old", row, 10)));
+        let metrics = http.get("/metrics").text;
+        let reads = metrics.lines().find(|line| line.starts_with("trellis_block_reads_total"));
+        reads.unwrap().to_owned()
+    };
+    let mut reads = String::new();
+    eventually("all is cached", || {
+        std::mem::replace(&mut reads, search_and_count_reads()) == reads
+    });
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| cluster.import("new", &Vectors::base(2000, 96), &[]));
+        while !import.is_finished() {
+            assert_eq!(search_and_count_reads(), reads);
+        }
+    });
+}
+
+#[test]
 fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
     const MEMORY_MIB: u64 = 192;
     let cluster = cluster(1, MEMORY_MIB);

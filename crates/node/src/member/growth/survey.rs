@@ -47,7 +47,9 @@ impl Survey {
         let rows_of = |progress: &&GrowthProgress| progress.rows;
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
-        let shape = Shape::new(rows * growth.magnification, cx.liveness.live_servers().len());
+        let others = cx.metadata.partitions.len().saturating_sub(layout.partitions.len());
+        let servers = cx.liveness.live_servers().len();
+        let shape = Shape::beside(others, rows * growth.magnification, servers);
         // A collection is outgrown if its partitions were made for far fewer servers. Moving
         // replicas cannot mend that, so it needs a generation even without new writes.
         let is_outgrown = shape.outgrows(layout.partitions.len())

@@ -44,6 +44,9 @@ pub struct Access {
     /// Connect only to the URL, and never to the addresses that servers give for each other
     #[cfg_attr(feature = "clap", arg(long, env = "TRELLIS_BEHIND_PROXY"))]
     pub behind_proxy: bool,
+    /// The zone that this client runs in, as the servers name it. Its searches stay there where they can
+    #[cfg_attr(feature = "clap", arg(long, env = "TRELLIS_ZONE", value_name = "NAME"))]
+    pub zone: Option<String>,
 }
 
 impl<S: AsRef<str> + ?Sized> From<&S> for Access {

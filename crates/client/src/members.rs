@@ -66,7 +66,7 @@ impl Members {
         let known = self.servers.load();
         let mut servers = if has_majority(reply) { Servers::new() } else { Servers::clone(&known) };
         servers.retain(|id, server| !asked.contains(id) && !server.health.has_failed());
-        for proto::ServerRoute { id, url, load, threads } in &reply.servers {
+        for proto::ServerRoute { id, url, load, threads, .. } in &reply.servers {
             let server = match known.get(&ServerId(*id)) {
                 Some(server) if servers.contains_key(&server.id) => continue,
                 Some(server) if server.url == *url || self.given.contains(&server.url) => {

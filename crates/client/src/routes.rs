@@ -10,7 +10,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use trellis_api::{Error, ErrorCode, Result, proto};
-use trellis_routing::LoadBiases;
+use trellis_routing::{LoadBiases, favour_own_zone};
 use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
 use trellis_types::{Moment, ServerId};
 
@@ -36,6 +36,9 @@ pub struct Routes {
     members: Members,
     /// The biases, and when they last changed.
     biases: ArcSwap<(LoadBiases, Moment)>,
+    zone: Option<String>,
+    /// The servers of that zone.
+    own_zone: ArcSwap<Vec<ServerId>>,
     round_robin: AtomicUsize,
     pub layouts: Arc<Layouts>,
     refresh_now: Arc<Notify>,
@@ -69,6 +72,8 @@ impl Routes {
                         dialer,
                         members,
                         biases: ArcSwap::default(),
+                        zone: access.zone.clone(),
+                        own_zone: ArcSwap::default(),
                         round_robin: 0.into(),
                         layouts,
                         refresh_now: Arc::default(),
@@ -110,10 +115,11 @@ impl Routes {
     ) -> Option<(Arc<Server>, Vec<u8>)> {
         if !self.pinned {
             let (servers, now) = (self.members.servers.load(), health::now());
-            let biases = &self.biases.load().0;
+            let (biases, own_zone) = (&self.biases.load().0, self.own_zone.load());
             let load_score = |id| {
                 let server = servers.get(&id).filter(|_| !tried.contains(&id))?;
-                Some(server.health.load_score(now)? + biases.of(id))
+                let score = favour_own_zone(server.health.load_score(now)?, own_zone.contains(&id));
+                Some(score + biases.of(id))
             };
             match self.layouts.advise(collection, vector, load_score) {
                 Advice::StartAt((id, route)) => {
@@ -260,6 +266,8 @@ impl Routes {
             let loads = reply.servers.iter().filter_map(|s| Some((ServerId(s.id), s.load?)));
             self.biases.store(Arc::new((biases.0.after(loads.collect()), now)));
         }
+        let near = reply.servers.iter().filter(|it| Some(&it.zone) == self.zone.as_ref());
+        self.own_zone.store(Arc::new(near.map(|server| ServerId(server.id)).collect()));
         self.members.learn(reply, asked);
     }
 }

@@ -22,5 +22,5 @@ pub use layout::{
     CellRanking, FormerLayout, NEAR_CELLS, NearCell, Route, RoutingLayout, ServingReplicas,
 };
 pub use load_biases::LoadBiases;
-pub use server_gains::{ServerGains, add, preference};
+pub use server_gains::{ServerGains, add, favour_own_zone, preference};
 pub use stalls::Stalls;

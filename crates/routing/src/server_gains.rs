@@ -1,6 +1,7 @@
 //! Chooses between the servers that hold a partition: by how much of what a search needs each one
 //! holds, and by how busy it is.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
@@ -16,6 +17,12 @@ const MAX_BACKLOG: u32 = 200;
 /// A reported backlog counts for half at this age. Reports must fade, because a server that is
 /// avoided sends no new ones and would otherwise never be tried again.
 const HALF_STALE: Duration = Duration::from_millis(50);
+
+/// A server in the chooser's own zone is preferred, whatever others hold, up to the first of these load
+/// scores. From the second on it is like any other, so that a zone with most of the clients is relieved.
+const OWN_ZONE_SCORES: Range<f32> = 0.65..0.95;
+/// How much a preference falls with the load score.
+const WEIGHT_OF_LOAD: f32 = 0.3;
 
 /// What there is to gain at each server: the sum over the partitions that it holds.
 pub struct ServerGains<'a> {
@@ -61,7 +68,14 @@ impl<'a> ServerGains<'a> {
 
 /// Turns a server's load score into a preference, whose unit is the share of the total gain.
 pub fn preference(load_score: f32) -> f32 {
-    -0.3 * load_score
+    -WEIGHT_OF_LOAD * load_score
+}
+
+/// Lowers the load score of a server that is in the zone of whoever chooses.
+pub fn favour_own_zone(load_score: f32, is_in_own_zone: bool) -> f32 {
+    let Range { start, end } = OWN_ZONE_SCORES;
+    let favour = ((end - load_score) / (end - start)).clamp(0.0, 1.0);
+    load_score - f32::from(is_in_own_zone) * favour / WEIGHT_OF_LOAD
 }
 
 /// A server's load from 0 to 1, raised by a backlog that it reported `age` ago.
@@ -75,5 +89,18 @@ pub fn add<K: PartialEq>(gains: &mut Vec<(K, f32)>, key: K, gain: f32) {
     match gains.iter_mut().find(|(known, _)| *known == key) {
         Some((_, sum)) => *sum += gain,
         None => gains.push((key, gain)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_own_zone_outweighs_all_gain_elsewhere_until_it_is_nearly_full() {
+        let merit = |load, is_own| preference(favour_own_zone(load, is_own));
+        assert!(merit(0.6, true) >= merit(0.6, false) + 0.999);
+        assert!(merit(0.8, true) > merit(0.0, false));
+        assert!(merit(1.0, true) < merit(0.9, false));
     }
 }

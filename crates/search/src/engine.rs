@@ -341,7 +341,10 @@ impl Engine {
         let detector = &self.coordinator.detector;
         let shunned = detector.ejected(now).chain(view.distant.iter().copied());
         shunned.for_each(|server| baton.progress.detours.avoid_server(server));
-        let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
+        let load_score = |server| {
+            let score = detector.load_score(server, *view.loads.get(&server)?, now);
+            Some(trellis_routing::favour_own_zone(score, view.own_zone.contains(&server)))
+        };
         if let Some(server) = next_stop(baton, layout, load_score, me) {
             // The next visit is a walk, even if the search had begun to resolve overwrites. That
             // can happen when a partition that was out of reach has come back.

@@ -30,6 +30,8 @@ pub struct View {
     pub loads: BTreeMap<ServerId, f32>,
     /// The servers that are much farther away than the rest. Batons and probes go there only if they must.
     pub distant: Vec<ServerId>,
+    /// The servers of this one's zone, itself included, if it has a zone. Batons stay among them where they can.
+    pub own_zone: Vec<ServerId>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
 }

@@ -194,6 +194,7 @@ impl Trellis for Service {
             url: url.clone(),
             load: (!self.0.lost.lock().contains(&id)).then_some(0.0),
             threads: 1,
+            zone: format!("zone-{id}"),
         };
         let servers = (0..).zip(self.0.urls.lock().iter()).map(route).collect();
         let mut routes = proto::Routes { answered_by: self.0.id, servers, ..Default::default() };
@@ -204,10 +205,12 @@ impl Trellis for Service {
             if map_version != Some(version) && !omit_map {
                 self.0.take(1);
                 tokio::time::sleep(2 * ROUTES_TIMEOUT).await;
-                let settings = Some(CollectionSettings::new(1).into());
-                let router = format::encode(&Router::single(1)).into();
-                routes.map = Some(proto::CellMap { version, settings, router, cells: vec![0] });
+                routes.map = Some(map_of_one_cell(version));
             }
+        } else if collection == "mapped" {
+            let servers = routes.servers.iter().map(|server| server.id).collect();
+            routes.partitions = vec![proto::PartitionRoute { id: 1, servers }];
+            (routes.map_version, routes.map) = (Some(1), Some(map_of_one_cell(1)));
         }
         Ok(Response::new(routes))
     }
@@ -268,4 +271,10 @@ impl Trellis for Service {
             Behaviour::Breaking => Err(Status::unavailable("reset")),
         }
     }
+}
+
+fn map_of_one_cell(version: u64) -> proto::CellMap {
+    let settings = Some(CollectionSettings::new(1).into());
+    let router = format::encode(&Router::single(1)).into();
+    proto::CellMap { version, settings, router, cells: vec![0] }
 }

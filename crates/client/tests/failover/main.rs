@@ -10,7 +10,7 @@ use fake::{Behaviour, FakeCluster};
 use futures::future::join_all;
 use trellis_api::limits;
 use trellis_client::{
-    Client, CollectionSettings, Error, ErrorCode, Outcome, SearchReply, SearchRequest,
+    Access, Client, CollectionSettings, Error, ErrorCode, Outcome, SearchReply, SearchRequest,
     resend_refused,
 };
 
@@ -47,6 +47,25 @@ async fn searches_are_spread_over_servers_that_the_client_was_never_told_of() {
     let (cluster, client) = start(3).await;
     assert_eq!(answerers(&client, 30).await, [0, 1, 2].into());
     assert_eq!(cluster.requests().iter().sum::<usize>(), 30);
+}
+
+#[tokio::test]
+async fn a_client_searches_in_its_own_zone_while_that_has_a_server() {
+    let mut cluster = FakeCluster::start(3);
+    let in_zone = async |zone: u64| {
+        let access = Access { zone: Some(format!("zone-{zone}")), ..cluster.url(0).into() };
+        let client = Client::connect(access).await.unwrap();
+        client.prepare("mapped").await.unwrap();
+        client
+    };
+    let answerer = async |client: &Client| {
+        let request = SearchRequest { deadline_ms: DEADLINE_MS, ..SearchRequest::new(vec![1.0]) };
+        client.search("mapped", request).await.unwrap().hits[0].id
+    };
+    let clients = join_all([0, 1, 2].map(in_zone)).await;
+    assert_eq!(join_all(clients.iter().map(answerer)).await, [0, 1, 2]);
+    cluster.kill(1);
+    assert_ne!(answerer(&clients[1]).await, 1);
 }
 
 #[tokio::test]

@@ -38,7 +38,8 @@ impl Published {
         let relays = cx.messenger.relay_routes.relays().clone();
         let (format, boot_id) = (cx.format, cx.groups.boot_id());
         let (loads, distant) = (loads(cx), Vec::from_iter(cx.groups.distant_peers()));
-        self.set_view(cx, View { format, boot_id, collections, loads, distant, relays });
+        let own_zone = own_zone(cx);
+        self.set_view(cx, View { format, boot_id, collections, loads, distant, own_zone, relays });
     }
 
     pub fn update_loads(&mut self, cx: &mut MemberContext) {
@@ -136,6 +137,12 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
 pub fn late_disks(cx: &MemberContext) -> [BTreeSet<ServerId>; 3] {
     let hung_for = |span| cx.groups.hung_disks(span, cx.now).collect();
     [cx.groups.slow_disks().collect(), hung_for(LEASE), hung_for(REQUEST_TIMEOUT)]
+}
+
+fn own_zone(cx: &MemberContext) -> Vec<ServerId> {
+    let zone = &cx.config.server.zone;
+    let mates = cx.metadata.servers.iter().filter(|(_, it)| zone.is_some() && it.zone == *zone);
+    mates.map(|(&id, _)| id).collect()
 }
 
 fn loads(cx: &MemberContext) -> BTreeMap<ServerId, f32> {

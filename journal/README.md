@@ -60,6 +60,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [import-speed.md](import-speed.md): fewer and cheaper comparisons in an import, and why it does not demote hubs.
 - [check-beside-writes.md](check-beside-writes.md): auditing partitions at different moments, without pausing writes.
 - [import-for-billions.md](import-for-billions.md): many senders, a plan made beforehand, resuming, and numbers of 40 bits.
+- [imports-beside-searches.md](imports-beside-searches.md): an import that leaves other collections their caches and their CPU time.
 - [loading.md](loading.md): files as users have them, bad rows, and payloads in the bulk builder.
 - [partitioning.md](partitioning.md): grouping cells into partitions, and placing their replicas.
 - [planning-in-levels.md](planning-in-levels.md): doing that faster and better, and evening out the servers' work.
@@ -111,6 +112,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
 
 ## Operating
+- [many-collections.md](many-collections.md): what idle collections cost, and fewer partitions.
+- [zones.md](zones.md): keeping searches in their client's zone.
 - [security.md](security.md): TLS on one port, how servers authenticate each other, and what that costs.
 - [hostile-requests.md](hostile-requests.md): bounding the memory, sockets and time that a client can take, and refusing other sites' web pages.
 - [attacks-on-the-limits.md](attacks-on-the-limits.md): floods with no key and with a read-only one, and what they broke.

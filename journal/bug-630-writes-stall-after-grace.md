@@ -13,6 +13,11 @@
 **Cause.** Unknown, and the three need not share one. [The first two have guesses](long-runs-of-seeds.md#with-the-restored-checks).
 In the third, the log shows no election during the write. Noise delays messages by up to 3 s, so some may still have been under way, and the simulator may have begun grace too soon. We did not confirm that.
 
-**Why it is open.** No fix was tried.
+**A later replay** of 31000229 at bc79258e passed, but has the same circumstances, and shows what happens at that moment. Noise had made all servers spike, and while most do, none is excluded. Their penalties of 4 s ran out one by one,
+so 2.56 s after the noise had ended the cluster counted as steady, while two of five servers had spiked in the last 2 s. All excluded those two, and four groups changed leaders within the next 0.8 s.
+Under `dot` a new leader holds writes for 660 ms, unless the last one has told it who leases the summaries, which with the change itself passes a deadline of 830 ms. That is also the guess for both other seeds.
+
+**Why it is open.** The replay has no failing write by which to judge a fix. The likely one is to exclude only a peer that spikes again after the cluster has become steady (`stands_out` in `consensus/src/peers.rs`).
+That rule exists so that a server which really goes on losing packets is found in time, and the change would delay that by a spike.
 
 **Tests.** It has no directed test, and no expected failure. `cargo run -p trellis-sim -- 31000229 --log debug` showed it, but seeds shift with the code: by then the first two passed, with no fix aimed at them.

@@ -441,6 +441,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-512-counts-stall-other-calls.md](bug-512-counts-stall-other-calls.md): four counts stalled a server's other calls.
 - [bug-513-stopped-after-a-full-disk.md](bug-513-stopped-after-a-full-disk.md): a replica stopped just after its full disk had room again.
 - [bug-514-searches-wait-for-each-other.md](bug-514-searches-wait-for-each-other.md): searches with payloads waited for each other.
+- [bug-517-writes-crowd-searches-out.md](bug-517-writes-crowd-searches-out.md): a flood of writes failed searches, and was hardly refused itself.
 - [bug-601-stale-names.md](bug-601-stale-names.md): A stale name pinned a connection to the wrong server.
 - [bug-602-replicas-hidden-by-a-drain.md](bug-602-replicas-hidden-by-a-drain.md): A rolling restart during a drain left no replica searchable.
 - [bug-603-all-unready-together.md](bug-603-all-unready-together.md): Every server failed `/readyz` at once.

@@ -58,7 +58,7 @@ impl Engine {
     /// [`Output::Answer`] with the returned ticket will follow.
     pub fn search(&mut self, request: EngineRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket(request.key);
-        if self.scheduler.has_room_for_request(Some(self.key_of(ticket))) {
+        if self.lets_in(self.key_of(ticket), &request, now) {
             let first_round =
                 self.lease_checks.arrive(request.collection, &mut self.scheduler.timers, now);
             self.scheduler.add(State::Requested(ticket, request, first_round), now);

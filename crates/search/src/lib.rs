@@ -45,7 +45,7 @@ pub use linking::{LinkBaton, LinkMap, LinkScratch};
 pub use request::{Answer, EngineHit, EngineRequest, Reason, SearchError, Trace};
 pub use schedule::job::{FinishedJob, Job, Urgency};
 pub use schedule::shares::{KeyTag, KeyTags, has_room};
-pub use schedule::shedding::{Shedder, WriteQuota, affordable_wait};
+pub use schedule::shedding::affordable_wait;
 pub use schedule::slices::Walker;
 pub use trellis_routing::{FormerLayout, Route, RoutingLayout, ServingReplicas};
 pub use view::{CollectionView, View};

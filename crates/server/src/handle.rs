@@ -28,6 +28,7 @@ use crate::permits::Permits;
 use crate::recall::RecallMonitor;
 use crate::reports::slow_log::SlowLogger;
 use crate::search_threads::Searchers;
+use crate::writes::throttle::Throttle;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a committed metadata change is given to reach every live server. After that it is
@@ -49,6 +50,7 @@ pub struct Handle {
     pub recall: RecallMonitor,
     pub import_pace: ImportPace,
     pub slow_log: Arc<SlowLogger>,
+    pub throttle: parking_lot::Mutex<Throttle>,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
     searchers: OnceLock<Searchers>,
@@ -82,6 +84,7 @@ impl Handle {
             recall: RecallMonitor::default(),
             import_pace: ImportPace::default(),
             slow_log: Arc::default(),
+            throttle: Default::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),
             server,

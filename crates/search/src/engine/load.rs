@@ -116,10 +116,20 @@ impl Engine {
         self.scheduler.queue.heads(Class::Quick).count()
     }
 
-    /// The keys whose writes are being shed, and their shedders.
-    pub fn overloading_keys(&self, now: Moment) -> impl Iterator<Item = (KeyTag, Shedder)> {
-        let shedders = self.load.shedders.iter().map(|(&key, &shedder)| (key, shedder));
-        shedders.filter(move |(_, shedder)| shedder.share_of_writes_to_shed(now) > 0.0)
+    /// The keys whose searches overload the thread.
+    pub fn overloading_keys(&self, now: Moment) -> impl Iterator<Item = KeyTag> {
+        self.load.shedders.iter().filter(move |(_, it)| it.is_overloaded(now)).map(|(&key, _)| key)
+    }
+
+    /// Whether a new search may be queued.
+    pub(super) fn lets_in(&mut self, key: KeyTag, request: &EngineRequest, now: Moment) -> bool {
+        let queued = self.scheduler.queue.len_of((Class::Quick, key));
+        let shedder = self.shedder(key);
+        let is_let_in = request.is_shadow || shedder.lets_in(queued, request.deadline, now);
+        if !is_let_in && request.deadline >= LEAST_TIME {
+            shedder.record(true, now);
+        }
+        is_let_in && self.scheduler.has_room_for_request(Some(key))
     }
 
     /// Charges a new search for its wait, and decides whether to begin it.

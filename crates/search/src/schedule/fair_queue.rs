@@ -96,6 +96,10 @@ impl FairQueue {
         self.flows.entry(flow).or_default().served += took.min(LONGEST_PIECE) * flow.0.stinting();
     }
 
+    pub fn len_of(&self, flow: Flow) -> usize {
+        self.flows.get(&flow).map_or(0, |flow| flow.pieces.len())
+    }
+
     /// A flow's pieces, the most urgent first.
     pub fn of(&self, flow: Flow) -> impl Iterator<Item = Piece> {
         self.flows.get(&flow).into_iter().flat_map(|flow| flow.pieces.iter().copied())

@@ -5,9 +5,8 @@
 //! that is under way is never shed for its wait.
 //!
 //! A thread whose queue stays long is overloaded. It then sheds enough to keep the queue short, so
-//! that the searches it admits finish in good time. If the overload lasts, a similar share of
-//! writes is refused too. They would otherwise just queue up, and then take processor time from
-//! searches.
+//! that the searches it admits finish in good time. It refuses them as they arrive, by the length of the
+//! queue, which costs next to nothing and lets their clients go elsewhere in time.
 //!
 //! All of this is decided for each API key by itself, from the waits of its own searches.
 
@@ -20,13 +19,9 @@ const PERIOD: Duration = Duration::from_millis(250);
 const OVERLOADED_SHARE: f32 = 0.01;
 /// After this many overloaded periods in a row, every search with an unaffordable wait is shed.
 const PERIODS_TO_SHORTEN: u32 = 2;
-/// After this many overloaded periods in a row, writes are shed too.
-const PERIODS_TO_SHED_WRITES: u32 = 8;
-/// Up to this share of searches are shed before any write is.
-const TOLERATED_SHARE: f32 = 0.1;
+/// Even an overloaded thread lets so many searches queue, however few it has lately served.
+const SHORT_QUEUE: usize = 16;
 /// This many admitted searches are added to each period's count, to damp the share that was shed.
-/// If searches are few, they are not what overloads the server, so writers should be slowed as
-/// usual and not refused.
 const IMAGINED_SEARCHES: f32 = 100.0;
 
 /// The longest that a search should wait in its first queue. It is only a part of the time left,
@@ -36,16 +31,15 @@ pub fn affordable_wait(time_left: Duration) -> Duration {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Shedder {
+pub(crate) struct Shedder {
     period_ends: Moment,
     /// The searches that have ended in this period, and how many of them were shed.
     searches: u32,
     shed: u32,
     /// The unaffordable waits in this period, less the affordable ones.
     long_waits: i64,
-    /// The share of searches that was shed in the last period, and how many periods in a row have
-    /// been overloaded.
-    share: f32,
+    /// How many were not shed in the last period, and how many periods in a row have been overloaded.
+    served: u32,
     streak: u32,
 }
 
@@ -55,7 +49,19 @@ impl Shedder {
     pub(crate) fn admits(&mut self, wait: Duration, time_left: Duration, now: Moment) -> bool {
         let is_affordable = wait <= affordable_wait(time_left);
         self.long_waits += if is_affordable { -1 } else { 1 };
-        is_affordable || self.streak(now) < PERIODS_TO_SHORTEN && wait <= 2 * time_left
+        is_affordable || !self.is_overloaded(now) && wait <= 2 * time_left
+    }
+
+    /// Whether a search may join a queue of so many.
+    pub(crate) fn lets_in(&self, queued: usize, time_left: Duration, now: Moment) -> bool {
+        queued < SHORT_QUEUE || !self.is_overloaded(now) || {
+            let wait = PERIOD * queued as u32 / self.served.max(1);
+            wait <= affordable_wait(time_left.saturating_sub(wait))
+        }
+    }
+
+    pub(crate) fn is_overloaded(&self, now: Moment) -> bool {
+        self.streak(now) >= PERIODS_TO_SHORTEN
     }
 
     /// Counts a client's search that has ended.
@@ -64,36 +70,17 @@ impl Shedder {
             let share = self.shed as f32 / (self.searches as f32 + IMAGINED_SEARCHES);
             let was_overloaded = self.long_waits > 0 || share > OVERLOADED_SHARE;
             let streak = if was_overloaded { self.streak(now) + 1 } else { 0 };
-            *self = Self { period_ends: now + PERIOD, share, streak, ..Self::default() };
+            let served = self.searches - self.shed;
+            *self = Self { period_ends: now + PERIOD, served, streak, ..Self::default() };
         }
         self.searches += 1;
         self.shed += u32::from(was_shed);
-    }
-
-    pub fn share_of_writes_to_shed(&self, now: Moment) -> f32 {
-        let is_lasting = self.streak(now) >= PERIODS_TO_SHED_WRITES;
-        if is_lasting { (self.share - TOLERATED_SHARE).max(0.0) } else { 0.0 }
     }
 
     /// How many periods in a row have been overloaded. A whole period with no search resets the
     /// count.
     fn streak(&self, now: Moment) -> u32 {
         if now < self.period_ends + PERIOD { self.streak } else { 0 }
-    }
-}
-
-/// Refuses a given share of writes, spread evenly among them.
-#[derive(Default)]
-pub struct WriteQuota {
-    /// The fraction of a refusal that earlier writes have left over.
-    owed: f32,
-}
-
-impl WriteQuota {
-    pub fn admits(&mut self, share_to_shed: f32) -> bool {
-        let total = self.owed + share_to_shed;
-        self.owed = total.fract();
-        total < 1.0
     }
 }
 
@@ -116,23 +103,21 @@ mod tests {
     }
 
     #[test]
-    fn writes_share_a_lasting_overload_and_nothing_less() {
-        let percent_shed = |periods: &[_]| {
-            let (shedder, now) = after(periods);
-            (100.0 * shedder.share_of_writes_to_shed(now)) as u32
-        };
-        assert_eq!(percent_shed(&[OVERLOADED; 8]), 35);
-        assert_eq!(percent_shed(&[&[OVERLOADED; 8][..], &[CALM]].concat()), 0);
-        assert_eq!(percent_shed(&[(1000, 1000); 7]), 0, "a stall");
-        assert_eq!(percent_shed(&[(1000, 50); 12]), 0, "a slight overload");
-        assert_eq!(percent_shed(&[(5, 5); 12]), 0, "a bulk load, and few searches");
+    fn an_overload_ends_when_searches_stop_coming() {
+        let (shedder, now) = after(&[OVERLOADED; 8]);
+        assert!(shedder.is_overloaded(now + PERIOD));
+        assert!(!shedder.is_overloaded(now + 2 * PERIOD));
     }
 
     #[test]
-    fn an_overload_ends_when_searches_stop_coming() {
-        let (shedder, now) = after(&[OVERLOADED; 8]);
-        assert!(shedder.share_of_writes_to_shed(now + PERIOD) > 0.0);
-        assert_eq!(shedder.share_of_writes_to_shed(now + 2 * PERIOD), 0.0);
+    fn an_overloaded_thread_queues_only_what_it_can_begin_in_good_time() {
+        let longest_queue = |periods: &[_], ms| {
+            let ((shedder, now), time_left) = (after(periods), Duration::from_millis(ms));
+            (0..9999).find(|&queued| !shedder.lets_in(queued, time_left, now))
+        };
+        assert_eq!([40, 400].map(|ms| longest_queue(&[OVERLOADED; 2], ms)), [Some(27), Some(267)]);
+        assert_eq!(longest_queue(&[(1000, 1000); 2], 40), Some(SHORT_QUEUE), "it has stalled");
+        assert_eq!(longest_queue(&[CALM, OVERLOADED], 40), None);
     }
 
     #[test]
@@ -154,13 +139,6 @@ mod tests {
             [30, 31].map(|wait| shedder.admits(ms(wait), ms(45 - wait), now)),
             [true, false]
         );
-    }
-
-    #[test]
-    fn the_share_of_writes_is_refused_evenly() {
-        let mut quota = WriteQuota::default();
-        let refused = Vec::from_iter((0..100).filter(|_| !quota.admits(0.375)));
-        assert_eq!((refused.len(), &refused[..3]), (37, &[2, 5, 7][..]));
     }
 
     #[test]

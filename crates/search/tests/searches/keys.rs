@@ -49,7 +49,7 @@ fn the_key_whose_searches_another_server_sheds_is_the_only_one_to_be_refused() {
         assert_eq!(rig.search_via(via, search(FLOOD, 17)), Err(SearchError::Overloaded));
         rig.now += Duration::from_millis(1);
     }
-    let overloading = rig.engine(via).overloading_keys(rig.now).map(|(key, _)| key);
+    let overloading = rig.engine(via).overloading_keys(rig.now);
     assert_eq!(Vec::from_iter(overloading), [FLOOD]);
     let [flood, modest] = [FLOOD, MODEST]
         .map(|key| rig.engines.get_mut(&via).unwrap().search(search(key, 40), rig.now));

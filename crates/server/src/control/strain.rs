@@ -30,11 +30,14 @@ impl StrainMeter {
         Self { search_threads, last: (Instant::now(), Taken::read()) }
     }
 
-    /// How near the server has been to its tightest limit since the last call, from 0 to 1. This reads
-    /// two files for each thread.
-    pub fn measure(&mut self) -> f32 {
+    /// How near the server has been to its tightest limit since the last call, from 0 to 1, and the share of
+    /// its busy time that writes have taken. This reads two files for each thread.
+    pub fn measure(&mut self) -> (f32, f32) {
         let (since, before) = std::mem::replace(&mut self.last, (Instant::now(), Taken::read()));
-        self.last.1.strain_since(&before, since.elapsed(), self.search_threads)
+        let writing = self.last.1.writing().saturating_sub(before.writing());
+        let busy = writing + self.last.1.searching.saturating_sub(before.searching);
+        let strain = self.last.1.strain_since(&before, since.elapsed(), self.search_threads);
+        (strain, writing.div_duration_f32(busy.max(Duration::from_nanos(1))))
     }
 }
 
@@ -57,6 +60,10 @@ impl Taken {
             }
         }
         taken
+    }
+
+    fn writing(&self) -> Duration {
+        self.control + self.linking
     }
 
     fn strain_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {

@@ -10,6 +10,7 @@ use trellis_node::{Input, Vitals};
 
 use super::strain::StrainMeter;
 use crate::Handle;
+use crate::host::clock::now;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_PER_STRAIN: u64 = 3;
@@ -31,7 +32,10 @@ pub fn keep_watch(handle: &Handle) {
         let cold = Vec::from_iter(warming.map(|(id, _)| id));
         let measures = look.is_multiple_of(LOOKS_PER_STRAIN);
         if measures {
-            strain = meter.measure();
+            let writes_share;
+            (strain, writes_share) = meter.measure();
+            let delays = handle.searchers().take_delays();
+            handle.throttle.lock().revise(delays, writes_share, now());
         }
         if measures || cold != were_cold {
             were_cold.clone_from(&cold);

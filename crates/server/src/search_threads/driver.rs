@@ -176,8 +176,10 @@ impl Driver {
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         self.searcher.backlog.store(engine.backlog(), Relaxed);
         let (work, wait) = (engine.work(), engine.wait(time));
-        let shedders = engine.overloading_keys(time).collect();
-        *self.searcher.report.lock() = DriverReport { work, wait, shedders, times: spans.totals };
+        let mut report = self.searcher.report.lock();
+        let delays = report.delays.plus(std::mem::take(&mut spans.delays));
+        *report = DriverReport { work, wait, delays, times: spans.totals };
+        drop(report);
         engine.poll_timeout().min(self.stalls.poll(engine.endpoint(), due, time))
     }
 

@@ -13,7 +13,7 @@ mod spans;
 mod stalls;
 mod workers;
 
-use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -25,8 +25,8 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_search::{
-    Answer, EngineRequest, KeyTag, KeyTags, Probes, SearchError, SearchMessage, Shedder, ThreadId,
-    WorkCounts, WriteQuota,
+    Answer, EngineRequest, KeyTag, KeyTags, Probes, SearchError, SearchMessage, ThreadId,
+    WorkCounts,
 };
 use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
@@ -36,6 +36,7 @@ use self::driver::{Driver, Polling};
 use self::gate::WalkGate;
 pub use self::links::BATON_PREFIX;
 use self::pool::Pool;
+pub use self::spans::Delays;
 use self::spans::PartTimes;
 use self::workers::{Lent, Returned};
 use crate::Handle;
@@ -140,8 +141,7 @@ impl Searcher {
 struct DriverReport {
     work: WorkCounts,
     wait: Duration,
-    /// Those of the keys whose writes are being shed.
-    shedders: BTreeMap<KeyTag, Shedder>,
+    delays: Delays,
     times: PartTimes,
 }
 
@@ -153,7 +153,6 @@ pub struct Searchers {
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
-    write_quotas: Mutex<BTreeMap<KeyTag, WriteQuota>>,
 }
 
 #[derive(Default)]
@@ -186,7 +185,7 @@ impl Searchers {
             workers_busy_nanos,
             polling,
         });
-        let (next_for_api, next_for_others, load, write_quotas) = Default::default();
+        let (next_for_api, next_for_others, load) = Default::default();
         let mut searchers = Self {
             drivers: Vec::new(),
             shared: shared.clone(),
@@ -194,7 +193,6 @@ impl Searchers {
             next_for_api,
             next_for_others,
             load,
-            write_quotas,
         };
         let named = |number| thread::Builder::new().name(format!("search-{number}"));
         for number in 0..drivers {
@@ -279,20 +277,10 @@ impl Searchers {
         load
     }
 
-    /// Whether to accept a write request. A share of a key's are shed while its own searches
-    /// overload the search threads.
-    pub fn admit_write(&self, key: KeyTag) -> bool {
-        // Searches that allow no time are shed even by an idle server, and cost it nothing.
-        const LEAST_OVERLOAD: f32 = 0.5;
-        if self.load.lock().load < LEAST_OVERLOAD {
-            return true;
-        }
-        let (threads, now) = (&self.drivers, now());
-        let shedders =
-            threads.iter().filter_map(|each| each.report.lock().shedders.get(&key).copied());
-        let shares = shedders.map(|shedder| shedder.share_of_writes_to_shed(now));
-        let share = shares.sum::<f32>() / threads.len() as f32;
-        self.write_quotas.lock().entry(key).or_default().admits(share)
+    /// How clients' searches have fared since the last call.
+    pub fn take_delays(&self) -> Delays {
+        let each = self.drivers.iter().map(|driver| take(&mut driver.report.lock().delays));
+        each.fold(Delays::default(), Delays::plus)
     }
 
     pub fn work(&self) -> WorkCounts {

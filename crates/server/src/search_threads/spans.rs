@@ -22,6 +22,29 @@ const SLOW_VISIT: Duration = Duration::from_millis(2);
 /// that has been in the same part for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
+/// A search is held up if it waits for its deadline divided by this. One with less than the least deadline
+/// does not count, since even an idle server may hold it up or refuse it.
+const HELD_UP_DIVISOR: u32 = 4;
+const LEAST_DEADLINE: Duration = Duration::from_millis(20);
+
+/// How many searches have ended, and how many of them their coordinator's threads held up, or refused.
+#[derive(Clone, Copy, Default)]
+pub struct Delays {
+    pub searches: u64,
+    pub held_up: u64,
+    pub refused: u64,
+}
+
+impl Delays {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            searches: self.searches + other.searches,
+            held_up: self.held_up + other.held_up,
+            refused: self.refused + other.refused,
+        }
+    }
+}
+
 /// The fields of [`SearchParts`].
 #[derive(Clone, Copy, PartialEq)]
 pub enum Part {
@@ -61,12 +84,14 @@ pub struct Mark {
 pub struct Asked {
     collection: CollectionId,
     k: usize,
+    deadline: Duration,
     filter: Option<Arc<Filter>>,
 }
 
 impl From<&EngineRequest> for Asked {
     fn from(request: &EngineRequest) -> Self {
-        Self { collection: request.collection, k: request.k, filter: request.filter.clone() }
+        let &EngineRequest { collection, k, deadline, .. } = request;
+        Self { collection, k, deadline, filter: request.filter.clone() }
     }
 }
 
@@ -101,13 +126,14 @@ pub struct Spans {
     open: FxHashMap<SearchTicket, OpenSpan>,
     /// The sum of all spans that have ended.
     pub totals: PartTimes,
+    pub delays: Delays,
     forget_at: Moment,
 }
 
 impl Spans {
     pub fn new(me: ThreadId, log: Arc<SlowLogger>) -> Self {
-        let (open, totals, forget_at) = Default::default();
-        Self { me, log, open, totals, forget_at }
+        let (open, totals, delays, forget_at) = Default::default();
+        Self { me, log, open, totals, delays, forget_at }
     }
 
     /// Begins the span of a search that this thread coordinates, as it is queued.
@@ -161,6 +187,13 @@ impl Spans {
         let Some((took, OpenSpan { times, asked: Some(asked), .. })) = self.end(ticket, now) else {
             return;
         };
+        let waited = times.0[Part::Queue as usize] + times.0[Part::Gate as usize];
+        self.delays.searches += 1;
+        match result {
+            _ if asked.deadline < LEAST_DEADLINE => {}
+            Err(SearchError::Overloaded) => self.delays.refused += 1,
+            _ => self.delays.held_up += u64::from(waited > asked.deadline / HELD_UP_DIVISOR),
+        }
         let failure = match result {
             Ok(answer) => answer.partial.then_some("partial"),
             Err(SearchError::Overloaded) => Some("overloaded"),
@@ -216,7 +249,7 @@ mod tests {
     }
 
     fn asked() -> Asked {
-        Asked { collection: CollectionId(1), k: 10, filter: None }
+        Asked { collection: CollectionId(1), k: 10, deadline: 2 * LEAST_DEADLINE, filter: None }
     }
 
     fn full() -> Result<Answer, SearchError> {
@@ -250,6 +283,26 @@ mod tests {
         });
         assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
         assert!(log.visits.is_empty());
+    }
+
+    #[test]
+    fn a_search_counts_as_held_up_or_refused_unless_it_allowed_no_time() {
+        let held_up = |(deadline_ms, part, result): (u64, Part, Result<Answer, SearchError>)| {
+            let (mut spans, ticket) = (Spans::new(ME, Arc::default()), SearchTicket::default());
+            let deadline = Duration::from_millis(deadline_ms);
+            spans.begin_search(ticket, Asked { deadline, ..asked() }, mark(0, 0));
+            spans.switch(ticket, part, || mark(0, 0));
+            spans.answer(ticket, &result, mark(15, 0), |_| None);
+            [spans.delays.held_up, spans.delays.refused]
+        };
+        let refused = || Err(SearchError::Overloaded);
+        assert_eq!(
+            [(40, Part::Queue, full()), (900, Part::Queue, refused())].map(held_up),
+            [[1, 0], [0, 1]]
+        );
+        let others =
+            [(40, Part::Walk, full()), (900, Part::Queue, full()), (5, Part::Queue, refused())];
+        assert_eq!(others.map(held_up), [[0; 2]; 3]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod changes;
 pub mod edits;
+pub mod throttle;
 mod versions;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
 use crate::gateway::call::{Call, UNCLAIMED_BYTES};
+use crate::host::clock::now;
 use crate::reads::{BYTES_PER_ID, at_item};
 use crate::reports::counts::Traffic;
 use crate::service::{Service, about};
@@ -31,7 +33,7 @@ const WRITE_PATH_BYTES: usize = 12 << 20;
 /// More text than this is validated on another thread, because it would hold up this thread's searches
 /// for over a millisecond.
 const MAX_INLINE_TEXT_BYTES: usize = 64 << 10;
-const OVERLOADED: &str = "the server is overloaded; send fewer requests, or add servers";
+const OVERLOADED: &str = "writes are holding searches up; send fewer, or add servers";
 
 /// Validates a batch for a collection, and gives each item's key and the bytes to write with it.
 type Validator<T> = fn(&[T], Schema, &PointSchema) -> Result<Vec<(PointKey, Bytes)>>;
@@ -208,11 +210,15 @@ impl Service {
             self.handle.require_newest_format("writes can have versions or conditions")?;
             outdated = versions::keep_newest(&mut writes)?;
         }
-        if self.handle.searchers().admit_write(call.searcher().key()) {
+        let wait = self.handle.throttle.lock().admit(call.searcher().key(), writes.len(), now());
+        if let Some(wait) = wait {
             let began = Instant::now();
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
             let written = self
                 .handle
-                .operate_after(batch.spent, batch.collection, Operation::Write(writes))
+                .operate_after(batch.spent + wait, batch.collection, Operation::Write(writes))
                 .await;
             self.metrics.time_write(began.elapsed());
             let WritePathReply::Written(mut written) = written

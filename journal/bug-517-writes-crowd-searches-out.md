@@ -1,0 +1,33 @@
+# Bug 517: writes crowd searches out
+
+**Problem.** With ten times the usual writes, 88% of searches failed while 13% of writes were refused. An append failed up to a quarter of another collection's searches.
+Writes were shed by the share of searches that had been *refused*, after two seconds. That is the wrong measure: starved searches mostly time out, and an equal share of a flood is still a flood.
+
+## Options
+| Option | Why not |
+|---|---|
+| Count time-outs too | The shares still balance where a tenth of searches fail. |
+| Lower the priority of the control and link threads | Walks wait at the gate for them, leases depend on them, and a write that has been taken must be finished anyway. |
+| Refuse all writes while searches are slow | A flood of searches would stop deletes altogether. |
+| **Pace writes at the gateway, by their share of the CPU** | Chosen (`server/src/writes/throttle.rs`). |
+
+Every 300 ms a server looks whether a twentieth of its searches were held up or refused. If so twice in a row, and its control and link threads took more than their share of its busy time, it cuts a limit on items a second.
+A batch waits for its turn, which slows a loader with no error, and is refused only if that is over half a second away. Writes spread over all partitions, so a gateway's own CPU is a fair sample.
+
+## Measurements
+Searches were pinned to rung 1, with skewed traffic. These are single runs of 3 to 5 s, with the first version of the rule: one share, of a quarter.
+
+| | Searches failed | Full replies a second | Writes refused |
+|---|---|---|---|
+| Five servers on eight busy cores, 6,000 searches and 13,500 writes a second: no limit | 68% | 1,900 | 2% |
+| ... with it | 4.6% | 5,700 | 96% |
+| ... with the usual writes, for comparison | 9.2% | 5,400 | 11% |
+| Ten servers on a quiet 32-core EPYC, 10M, offered 47,000 searches with the usual writes: no limit, and no refusal on arrival | 23% | 36,400 | 0 |
+| ... with both | 9.7% | 42,600 | 48% |
+
+## Wrong guesses
+- **That one bad period is evidence.** On the quiet host, a stall at the start of a healthy hold cut the limit, which grew back by a tenth each period. Up to 21% of that hold's writes were refused.
+  So a cut takes two periods, writes keep two fifths unless searches are being refused, and the limit grows ever faster.
+- **That a shorter queue is better in overload.** Refusing on arrival beyond a quarter of the deadline failed 12% of a closed loop of 768. It now refuses only what would have been shed after waiting.
+
+**Not covered.** A batch is paced as a whole, so one of 10,000 points still arrives as a burst.

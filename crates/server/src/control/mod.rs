@@ -217,8 +217,8 @@ impl Control {
         match event {
             InboxEvent::Input(input) => self.node.handle(input, turn),
             InboxEvent::Request(request, caller) if caller.is_too_late_for(&request, turn) => {
-                let reason = "this write may have waited for over a second, at a paused server or behind \
-                              other requests, and may no longer be wanted; send it again";
+                let reason = "this server has been paused, or the write has waited behind other requests \
+                              for over a second, so it may no longer be wanted; send it again";
                 let _ = caller.reply.send(Reply::Failed(Error::Unavailable(reason.into())));
             }
             InboxEvent::Request(request, caller) => {

@@ -28,9 +28,6 @@ pub struct EngineRequest {
     pub deadline: Duration,
     /// Fixes the beam at this width.
     pub beam: Option<u32>,
-    /// Divides the share of misses that the collection's target recall allows. Above 1 the search
-    /// works harder.
-    pub strictness: f32,
     /// Pins the rung to which the search climbs, whatever the audits say and however idle the servers are.
     /// Its own evidence may still take it higher. Before format 9 only its first server knows this.
     pub rung: Option<Rung>,
@@ -38,9 +35,9 @@ pub struct EngineRequest {
     /// Before format 9 only its first server knows this.
     pub hidden: Option<Address>,
     /// Whether this is a shadow search, which has no client and yields to those that have. Unless its
-    /// rung is pinned, it scans widely and is nearly exact.
+    /// rung is pinned, it scans widely and is nearly exact. Servers of format 8 send such ones during an upgrade.
     pub is_shadow: bool,
-    /// Whether to score every vector, and so miss none. The beam and the strictness are then ignored.
+    /// Whether to score every vector, and so miss none. The beam is then ignored.
     pub is_exact: bool,
     pub filter: Option<Arc<Filter>>,
     /// Which payloads the answer is to [carry](Self::carry_payloads).
@@ -60,7 +57,6 @@ impl EngineRequest {
             k,
             deadline,
             beam: None,
-            strictness: 1.0,
             rung: None,
             hidden: None,
             is_shadow: false,

@@ -39,7 +39,7 @@ impl Effort {
         // A caller who fixes a wide beam must not lose its recall to skipped reads and hand-offs.
         let rigour = match request.beam {
             Some(_) => (width as f32 / judged as f32).ln().max(0.0) / 2.0,
-            None => (request.strictness * USUAL_MISSES / (1.0 - target_recall)).ln(),
+            None => (USUAL_MISSES / (1.0 - target_recall)).ln(),
         };
         let rigour = rigour.clamp(-MOST_RIGOUR, MOST_RIGOUR);
         Self { width, is_fixed: request.beam.is_some(), rigour }

@@ -17,8 +17,14 @@ use crate::{
     replicas, rig_between_generations, rig_of,
 };
 
-/// A strictness at which scans are too short to stand in for the lists that servers send each other.
-const LAX: f32 = 0.1;
+/// A target at which scans are too short to stand in for the lists that servers send each other.
+const LAX: f32 = 0.5;
+
+fn aim_at(rig: &mut Rig, target: f32) -> &mut Rig {
+    let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+    collections.for_each(|collection| collection.target_recall = target);
+    rig
+}
 
 fn answers(
     rig: &mut Rig,
@@ -72,8 +78,7 @@ fn a_higher_target_is_met_for_more_work() {
     // Easy queries do the least that any search does, whatever the target.
     let (hard, mut last_work) = (perturbed(&QUERIES, 1.0, 0), 0.0);
     for target in [0.8, 0.95, 0.995] {
-        let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
-        collections.for_each(|collection| collection.target_recall = target);
+        aim_at(&mut rig, target);
         assert!(recall(&answers(&mut rig, &QUERIES, |request| request), 10) >= target.into());
         let answers = answers(&mut rig, &hard, |request| request);
         let recall = recall_among(Metric::L2, &BASE, &hard, &answers);
@@ -291,15 +296,15 @@ fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all(
     let faint = Vec::from_iter(centres[FIRST * DIM..].iter().map(|x| 0.5 * x));
     let queries = perturbed(&faint, 1.5, 900_000);
     let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
-    let found = |rig: &mut Rig, strictness| {
-        let replies = answers(rig, &queries, |request| EngineRequest { strictness, ..request });
+    let found = |rig: &mut Rig, target| {
+        let replies = answers(aim_at(rig, target), &queries, |request| request);
         let replies = replies.into_iter().zip(&nearest);
         replies.filter(|(reply, truth)| reply.hits[0].distance < 1.02 * truth[0].distance).count()
     };
     let untold = found(&mut rig, LAX);
     tell_of_groups(&mut rig);
     let lists = rig.views[&ServerId(1)].collections[&COLLECTION].long.len();
-    let (told, lax) = (found(&mut rig, 1.0), found(&mut rig, LAX));
+    let (told, lax) = (found(&mut rig, 0.95), found(&mut rig, LAX));
     assert!(lists > 64 && told >= 294 && lax > untold, "{lists} lists, {told}, {lax}, {untold}");
 }
 
@@ -326,7 +331,7 @@ fn a_graph_that_has_lost_one_edge_in_sixteen_keeps_its_recall_for_few_more_steps
     assert!(ratio < 1.2 && loss < 0.005, "{ratio}, {loss}");
 }
 
-fn remove_edges(rig: &Rig, is_removed: impl Fn(&EdgeRef) -> bool) {
+pub fn remove_edges(rig: &Rig, is_removed: impl Fn(&EdgeRef) -> bool) {
     for shared in rig.layout.partitions.iter().flat_map(|placement| replicas(rig, placement.id)) {
         let graph = &mut shared.write().graph;
         let vertices: Vec<Address> = graph.addresses(SlotState::Linked).collect();
@@ -371,14 +376,14 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
         build_in_process(&BuildOptions::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
     let indexes: Vec<VectorIndex> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
     let mut rig = Rig::new(schema, &built.plan, &indexes);
-    let lax = |request| EngineRequest { strictness: LAX, ..request };
-    let untold = answers(&mut rig, &QUERIES, lax);
+    let aiming_at = |rig: &mut Rig, target| answers(aim_at(rig, target), &QUERIES, |it| it);
+    let untold = aiming_at(&mut rig, LAX);
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &untold) < 0.95);
 
     let list = |index: &VectorIndex| Arc::new(Longest::of(&index.graph).list(&index.graph));
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| collection.long = indexes.iter().map(list).collect());
-    for told in [answers(&mut rig, &QUERIES, |request| request), answers(&mut rig, &QUERIES, lax)] {
+    for told in [aiming_at(&mut rig, 0.95), aiming_at(&mut rig, LAX)] {
         assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
     }
 
@@ -392,7 +397,8 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
             false => collection.long = indexes.iter().map(list).collect(),
         }
     }
-    let via_paused = |query| stale.search_via(paused, lax(request(query, 10))).unwrap();
+    let via_paused =
+        |query| aim_at(&mut stale, LAX).search_via(paused, request(query, 10)).unwrap();
     let found = Vec::from_iter(QUERIES.chunks(DIM).map(via_paused));
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &found) >= 0.95);
 
@@ -403,7 +409,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
         collection.listed_until = partitions.map(|id| (id, until(id))).collect();
         collection.long = collection.local.values().map(|local| list(&local.read())).collect();
     }
-    let restarted = answers(&mut rig, &QUERIES, lax);
+    let restarted = aiming_at(&mut rig, LAX);
     assert!(restarted.iter().all(|answer| !answer.partial));
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &restarted) >= 0.95);
 
@@ -411,7 +417,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
     let lapsed = rig.layout.partitions[0].id;
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| _ = collection.listed_until.insert(lapsed, Moment::ZERO));
-    let without = answers(&mut rig, &QUERIES, |request| request);
+    let without = aiming_at(&mut rig, 0.95);
     assert!(without.iter().all(|answer| answer.partial && answer.missing_partitions == [lapsed]));
 }
 

@@ -4,7 +4,7 @@ use trellis_import::BuiltCollection;
 use trellis_search::recall::{self, Evidence, RecallMeter, RecallSums, Trial};
 use trellis_search::{Answer, EngineRequest, Rung};
 
-use crate::effort::work;
+use crate::effort::{remove_edges, work};
 use crate::rig::{Rig, request};
 use crate::trials::{rely_on, trial, truth};
 use crate::{BASE, BUILT, queries, recall, rig_of};
@@ -26,16 +26,17 @@ pub fn trials_of_rows(
 }
 
 #[test]
-fn trials_make_up_for_searches_that_judge_themselves_too_kindly() {
-    let too_kind = |query| EngineRequest { strictness: 0.02, ..request(query, 10) };
+fn trials_make_up_for_a_graph_that_is_worse_than_its_searches_can_tell() {
     let (mut rig, mut evidence, mut meter) =
         (rig_of(&BUILT), Evidence::default(), RecallMeter::default());
+    remove_edges(&rig, |edge| edge.to.slot % 4 == 0);
+    rig.rung = Some(Rung::LEAN);
     let answers =
-        |rig: &mut Rig| Vec::from_iter(queries().map(|q| rig.search(too_kind(q)).unwrap()));
+        |rig: &mut Rig| Vec::from_iter(queries().map(|q| rig.search(request(q, 10)).unwrap()));
     let unwatched = recall(&answers(&mut rig), 10);
     assert!(unwatched < 0.93, "{unwatched}");
     for _ in 0..6 {
-        evidence.add(&Vec::from_iter(queries().map(|query| trial(&mut rig, too_kind(query)))));
+        evidence.add(&Vec::from_iter(queries().map(|query| trial(&mut rig, request(query, 10)))));
     }
     rely_on(&mut rig, &evidence);
     let (last, mut sums) = (answers(&mut rig), RecallSums::default());

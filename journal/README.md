@@ -40,6 +40,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [leased-summaries.md](leased-summaries.md): leasing the lists of long vectors, so that no full reply rests on a stale one.
 - [survey-of-changed-slabs.md](survey-of-changed-slabs.md): finding far groups at a cost that follows the writes, and not the size.
 - [evidence.md](evidence.md): earning rungs by trials against exact truth, with stored rows as queries, and why the evidence is not in the metadata.
+- [spread-of-misses.md](spread-of-misses.md): why the first evidence made no search cheaper, and earning rungs by how evenly the misses are spread.
 - [recall-monitor.md](recall-monitor.md): the monitor that this replaced, with one strictness for all searches.
 - [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.

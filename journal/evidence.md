@@ -102,7 +102,7 @@ The aim was two thirds of the CPU, and the ratio of the medians is 1.06. So bug 
 - Searches hand off a third more often, and each hand-off costs a real server about 220 µs.
 - Replaying the trials of 1.5M rows gives 78% of a saturated server's searches rung 0, but 6.4% rung 4 and 1.2% more, for their rare bins. On a server that is not saturated only 2% get rung 0.
 
-The rungs were not counted at 10M, and the servers were not profiled. Do that first.
+[spread-of-misses.md](spread-of-misses.md) has the counts at 10M, and the rule that replaced the two aims.
 
 ### The rated load at ef03d063
 

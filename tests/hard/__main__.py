@@ -2,7 +2,7 @@
 
 It needs the Python client, and a release binary or the path of one in $TRELLIS. Some cases read
 Debian's dataset-fashion-mnist, wordnet-base, asterisk-core-sounds-en-wav,
-asterisk-core-sounds-fr-wav and asterisk-moh-opsound-wav. One needs PyPI's wordllama.
+asterisk-core-sounds-fr-wav and asterisk-moh-opsound-wav. Others need PyPI's wordllama or model2vec.
 """
 
 import argparse

@@ -13,6 +13,7 @@ from . import (
     fifth_set,
     fourth_set,
     magnitudes,
+    prose,
     second_set,
     sixth_set,
     third_set,
@@ -37,8 +38,9 @@ SETS = {
     "unseen": names_in(unseen),
     "costly": names_in(costly),
     "blind": names_in(blind),
+    "prose": names_in(prose),
 }
-UNFITTED = SETS["unseen"] + SETS["costly"] + SETS["magnitudes"] + SETS["blind"]
+UNFITTED = SETS["unseen"] + SETS["costly"] + SETS["magnitudes"] + SETS["blind"] + SETS["prose"]
 FITTED = [name for name in CASES if name not in UNFITTED]
 
 

@@ -56,7 +56,7 @@ pub(crate) struct Standing<'a> {
     pub thinness: f32,
     /// How many cells the ranked scan must cover.
     pub ranked_length: usize,
-    /// The partitions that no server can search. They get the gains of the lowest rung.
+    /// The partitions that no server can search. Their gains are the same at every rung.
     pub lost: &'a [PartitionId],
     pub rules: Rules,
 }

@@ -128,13 +128,13 @@ pub(crate) fn next_stop(
         }
         left -= gain;
     }
-    // Whether the reply is partial is judged by the votes of the lowest rung, which lost partitions have already.
+    // Whether the reply is partial is judged by votes without the rung's factor, which lost partitions have already.
     let (mut missing, mut left, votes) = (Vec::new(), 0.0, baton.climb.settings().votes);
     let may_miss = server_gains.total() > MISSED_SHARE * allowance;
     for &(partition, gain) in gains.iter().rev().take_while(|_| may_miss) {
         let is_lost = layout.servers_of(partition).iter().all(|&s| way_to(partition)(s).is_none());
         left += if is_lost { gain } else { gain / votes };
-        // If only a visit could show the loss, that rung would learn of it only by a hand-off.
+        // If only a visit could show the loss, a lean search would learn of it only by a hand-off.
         let seems_up = || layout.servers_of(partition).iter().any(|&s| preference(s).is_some());
         let share = if is_lost && seems_up() { 1.0 } else { MISSED_SHARE };
         missing.extend((is_lost && left > share * allowance).then_some(partition));

@@ -42,9 +42,10 @@ const fn rung(slack: f32, votes: f32, centroid_weight: f32, margin: f32, scan: S
 /// No rung has a wider slack.
 pub(crate) const WIDEST_SLACK: f32 = 1.4;
 
+/// Steps are far cheaper than hand-offs, so the slack widens first. journal/spread-of-misses.md has the prices.
 const LADDER: [Settings; Rung::COUNT] = [
-    rung(0.6, 1.0, 1.0, 1.0, Scan::Near(0)),
-    rung(0.8, 1.5, 1.0, 1.0, Scan::Near(0)),
+    rung(0.6, 0.8, 1.0, 1.0, Scan::Near(0)),
+    rung(1.0, 0.8, 1.0, 1.0, Scan::Near(0)),
     rung(1.0, 1.5, 1.0, 1.0, Scan::Near(0)),
     rung(1.0, 3.0, 0.7, 1.0, Scan::Near(1)),
     rung(1.2, 8.0, 0.4, 1.1, Scan::Near(4)),

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, build_in_process};
-use trellis_search::recall::Evidence;
+use trellis_search::recall::{self, Evidence, SearchKind};
 use trellis_search::{Answer, EngineRequest, Rung};
-use trellis_standin::{DIM, exact_neighbours};
+use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Metric, Schema};
 
 use crate::effort::{noise, work};
 use crate::evidence::trials_of_rows;
 use crate::rig::{Rig, request};
-use crate::trials::rely_on;
+use crate::trials::{rely_on, replay};
 use crate::unfitted::normal;
 use crate::{BASE, BUILT, QUERIES, SCHEMA, ids, queries, recall, rig_of};
 
@@ -113,6 +113,44 @@ fn batons_of_format_8_lose_no_recall_and_turn_no_precaution_into_a_fallback() {
         let [old_work, new_work] = [&old, &new].map(|found| found.iter().map(work).sum::<u32>());
         assert!(recall(&old, 10) >= 0.995 && old_work <= new_work + new_work / 20);
     }
+}
+
+#[test]
+fn ordinary_queries_earn_a_cheap_rung_at_which_even_the_sparsest_tenth_keeps_the_target() {
+    const ROWS: u64 = 300_000;
+    const TRIED: usize = 3000;
+    let (standin, row_ids) = (Standin::new(3), Vec::from_iter(0..ROWS));
+    let rows = standin.rows(RowStream::BASE, 0..ROWS);
+    let mut rig =
+        rig_of(&build_in_process(&BuildOptions::new(SCHEMA, 10), &row_ids, &rows).unwrap());
+    let sent = standin.rows(RowStream::queries(0), 0..TRIED as u64 + 1000);
+    let truths = exact_neighbours(Metric::L2, DIM, &rows, &sent, 10).into_iter();
+    let truths = truths.map(|truth| Vec::from_iter(truth.iter().map(|near| near.distance)));
+    let mut known = sent.chunks(DIM).map(|query| request(query, 10)).zip(truths);
+
+    let (mut evidence, kind) = (Evidence::default(), SearchKind::of(10, false));
+    let tried =
+        known.by_ref().take(TRIED).filter_map(|(it, truth)| replay(&mut rig, kind, it, truth));
+    evidence.add(&Vec::from_iter(tried));
+    rely_on(&mut rig, &evidence);
+    let mut new = Vec::from_iter(known);
+    new.sort_by(|a, b| b.1[9].total_cmp(&a.1[9]));
+    let [earned, usual] = [None, Some(Rung::USUAL)].map(|rung| {
+        Vec::from_iter(
+            new.iter().map(|it| rig.search(EngineRequest { rung, ..it.0.clone() }).unwrap()),
+        )
+    });
+    let sparsest = earned.iter().zip(&new).take(100);
+    let recall =
+        sparsest.map(|(answer, it)| recall::recall(&answer.hits, &it.1)).sum::<f32>() / 100.0;
+    let cheap = earned.iter().filter(|answer| answer.trace.rung <= Rung::at(1)).count();
+    let [handoffs, usual] =
+        [earned, usual].map(|all| all.iter().map(|answer| answer.trace.handoffs()).sum::<usize>());
+    println!("ZZ {recall} {cheap} {handoffs} {usual}");
+    assert!(
+        recall >= 0.95 && cheap >= 700 && handoffs < usual / 2,
+        "{recall}, {cheap}, {handoffs} of {usual}"
+    );
 }
 
 /// Each feature of a scene is its strongest response to a background or to either of two objects. A query that

@@ -55,6 +55,8 @@ const STRANGE_BINS: usize = 2;
 const ROWS_PER_TRIAL: u64 = 100;
 const FEWEST_WANTED: u64 = 500;
 const MOST_WANTED: u64 = 6000;
+/// With fewer trials for ten results, many searches fall in bins that prove nothing.
+const THIN: f32 = 2000.0;
 /// A trial for a hundred results costs several times as much, so fewer are made.
 const COSTLY_KIND_DIVISOR: u64 = 4;
 /// So many blends are kept counted. A few outliers can change what they need, so trials fade them this many
@@ -232,9 +234,7 @@ impl Evidence {
 
     /// Whether so few trials count that searches pay much for it.
     pub fn is_thin(&self) -> bool {
-        let kind = SearchKind::USUAL[0];
-        self.trials_lacking(kind, self.rows)
-            > Self::default().trials_lacking(kind, self.rows) * 3 / 4
+        self.table(SearchKind::USUAL[0]).whole.trials < THIN
     }
 
     /// How many more of a collection's rows should be tried for a kind.

@@ -44,7 +44,7 @@ By the mean the stand-in is the hardest of the three, and by the spread the easi
 ## The rule
 
 No search goes below its collection's *floor*: the lowest rung, up to 4, at which the spread is within 0.64 of what is allowed, and the mean within a half. Bins then need less margin. A bin's mean may be 0.7 of what is allowed,
-and its bound uses its own squares. Under 90 trials it takes rung 3, and two bins of under 30 mean rung 7. There is one aim at every load.
+and its bound uses its own squares. A bin of under 90 trials takes rung 3, and two bins of under 30 mean rung 7. There is one aim at every load.
 
 Each kind is a vanishing share of the stream here, and has 600 queries.
 
@@ -57,6 +57,9 @@ Each kind is a vanishing share of the stream here, and has 600 queries.
 | With a floor at 0.5 | 463 | 0.70 | 0.989; 0.981 | 0.967, 0.976 |
 
 The limit of 0.64 was chosen on these sets. A kind that has no likeness among the rows, and no rare sign, is still unseen.
+
+**That margin was too thin.** Among 150,000 scenes with one partition lost, full replies to strong objects then had 0.945, since a lost partition is judged by few votes and costs them a little more.
+So a bin of under 90 trials now takes two rungs more than the floor. That is still rung 3 on the stand-in, and rung 6 for the scenes, whose strong objects then have 0.990, and 0.981 to 0.992 without one of three partitions.
 
 ## Spare time and trials
 

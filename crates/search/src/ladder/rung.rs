@@ -87,6 +87,10 @@ impl Rung {
         self.min(Self::EXACT).0.into()
     }
 
+    pub(crate) fn raised(self, by: u8) -> Self {
+        Self(self.0 + by).min(Self::EXACT)
+    }
+
     pub(crate) fn settings(self) -> Settings {
         LADDER[self.index()]
     }

@@ -44,10 +44,11 @@ const BLENDS_AIM: f32 = 0.1;
 /// No target allows fewer misses than this, since no number of trials could prove it.
 const LEAST_ALLOWED: f32 = 1e-3;
 /// A bin counts as telling, as rare, or as common by how many whole misses the target allows its trials.
-/// Only a common one earns a rung that scans nothing.
 const TELLING: f32 = 1.0;
 const RARE: f32 = 1.5;
 const COMMON: f32 = 4.5;
+/// Hard kinds gather in uncommon bins. A search with one scans, and is so many rungs above the floor.
+const ABOVE_FLOOR: u8 = 2;
 /// A search with so many rare bins is unlike all that have been tried.
 const STRANGE_BINS: usize = 2;
 /// Stored rows are tried until each usual kind counts one trial for so many of them, within these
@@ -166,9 +167,12 @@ impl Evidence {
             let unrefuted = bins.map(|bin| bin.lowest_unrefuted(Rung::USUAL, allowed, AIM));
             return unrefuted.into_iter().fold(Rung::USUAL, Rung::max);
         }
-        let rare = bins.iter().filter(|bin| bin.trials * allowed < RARE).count();
-        let mut rung =
-            if rare >= STRANGE_BINS { Rung::FALLBACK } else { self.floor(kind, allowed) };
+        let under = |share| bins.iter().filter(|bin| bin.trials * allowed < share).count();
+        let mut rung = match (under(RARE), under(COMMON)) {
+            (STRANGE_BINS.., _) => Rung::FALLBACK,
+            (_, 1..) => self.floor(kind, allowed).raised(ABOVE_FLOOR).max(Rung::TRIGGERED),
+            _ => self.floor(kind, allowed),
+        };
         let blends = self.table(kind.blended());
         if blends.is_likelier(signs, table) {
             rung = blends.whole.lowest_unrefuted(rung, allowed, BLENDS_AIM);
@@ -297,9 +301,8 @@ impl Counts {
     }
 
     fn earned(&self, allowed: f32) -> Rung {
-        let least = if self.trials * allowed >= COMMON { Rung::LEAN } else { Rung::TRIGGERED };
         let unproven = if self.trials * allowed >= TELLING { Rung::USUAL } else { Rung::STRICT };
-        let mut provable = Rung::all().filter(|rung| (least..unproven).contains(rung));
+        let mut provable = Rung::all().take_while(|&rung| rung < unproven);
         let proven = provable.find(|&rung| {
             self.mean_miss(rung) <= PROVEN_AIM * allowed && self.most_miss(rung) <= allowed
         });

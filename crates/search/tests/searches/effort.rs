@@ -285,7 +285,7 @@ fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all(
     const FIRST: usize = 400;
     let centres = noise(0..FIRST as u64 + 300);
     let rows = Vec::from_iter(centres.chunks(DIM).take(FIRST).flat_map(|at| at.repeat(250)));
-    let (options, ids) = (BuildOptions::new(SCHEMA, 20), Vec::from_iter(0..250 * FIRST as u64));
+    let (options, ids) = (BuildOptions::new(SCHEMA, 40), Vec::from_iter(0..250 * FIRST as u64));
     let mut rig = rig_of(&build_in_process(&options, &ids, &perturbed(&rows, 0.03, 1000)).unwrap());
     let later = perturbed(&centres[FIRST * DIM..].repeat(10), 0.03, 500_000);
     for (id, row) in (1 << 20..).zip(later.chunks(DIM)) {

@@ -146,7 +146,6 @@ fn ordinary_queries_earn_a_cheap_rung_at_which_even_the_sparsest_tenth_keeps_the
     let cheap = earned.iter().filter(|answer| answer.trace.rung <= Rung::at(1)).count();
     let [handoffs, usual] =
         [earned, usual].map(|all| all.iter().map(|answer| answer.trace.handoffs()).sum::<usize>());
-    println!("ZZ {recall} {cheap} {handoffs} {usual}");
     assert!(
         recall >= 0.95 && cheap >= 700 && handoffs < usual / 2,
         "{recall}, {cheap}, {handoffs} of {usual}"

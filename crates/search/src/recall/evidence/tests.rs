@@ -134,3 +134,13 @@ fn searches_that_resemble_the_blends_take_their_rung_until_such_searches_are_com
     };
     assert_eq!([300, 20_000].map(rungs), [[0, 0, 9], [0, 0, 0]]);
 }
+
+#[test]
+fn a_search_with_an_uncommon_bin_is_two_rungs_above_the_floor() {
+    let rung_beside = |uneven| {
+        let (hard, uncommon) = (trial(COMMON, 0.8, 4), trial(unlike(1), 0.0, 0));
+        let evidence = after(&[(4000, trial(COMMON, 0.0, 0)), (uneven, hard), (60, uncommon)]);
+        [COMMON, unlike(1)].map(|signs| rung(&evidence, signs).index())
+    };
+    assert_eq!([0, 50].map(rung_beside), [[0, 3], [4, 6]]);
+}

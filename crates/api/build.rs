@@ -9,6 +9,7 @@ const JSON_MESSAGES: &[&str] = &[
     "GetReply",
     "PointPage",
     "PointCount",
+    "FacetReply",
     "SearchReply",
     "Trace",
     "ClusterStatus",
@@ -28,7 +29,7 @@ const JSON_MESSAGES: &[&str] = &[
 const SEARCH_FLAGS: &[&str] = &["vector", "trace", "exact", "with_payload", "exclude_groups"];
 const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype", "IdType", "FieldType"];
 /// The messages that have another shape in JSON, which the type of the same name in `json.rs` gives.
-const RESHAPED: &[&str] = &["Point", "PayloadChange", "StoredPoint", "Hit", "IdPage"];
+const RESHAPED: &[&str] = &["Point", "PayloadChange", "StoredPoint", "Hit", "IdPage", "FacetValue"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

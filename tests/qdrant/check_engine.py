@@ -1,7 +1,8 @@
-"""Under indexes, seeded random filters get from a cluster what they get from Qdrant's own engine.
+"""Seeded random filters, facets and orders get from a cluster what they get from Qdrant's engine.
 
-Two of the engine's own faults are left out. An index of numbers takes a UUID in `value` for a
-number. And under one of integers, a fraction can fail both a `nested` range and its negation.
+Three of the engine's own faults are left out. An index of numbers takes a UUID in `value` for a
+number. An index overlooks `gte` beside `gt`, and `lte` beside `lt`. And a value of another type
+than its index's can fail both a `nested` range and its negation.
 
 Set SEEDS to try more of them.
 """
@@ -18,22 +19,37 @@ from engine import Both, Json
 SEEDS = range(int(os.environ.get("SEEDS", "2")))
 UUIDS = [uuid.UUID(int=0xABCDEF << 100 | n) for n in range(3)]
 SPELLINGS = [it for one in UUIDS for it in (str(one), str(one).upper(), one.hex, one.urn)]
+DATES = [
+    "2024-01-02",
+    "2024-01-02 03:04",
+    "2024-01-02T04:04:00+01:00",
+    "1969-12-31T23:59:59.9999995Z",
+]
+DATES += ["2024-01-02T03:04:00.000001Z", "2024-01-02T03:04:00.5", "2031-07-09 23:00:00-0800"]
+PLACES = [
+    {"lat": lat, "lon": lon} for lat in (-60, 52.5, 52.52, 89) for lon in (-179.9, 13.4, 13.43, 179)
+]
+TEXTS = ["Red wool", "wool, red!", "red", "wool hat", "Été 2024", "hat red-wool", "", "?"]
 VALUES: dict[str, list[Any]] = {
     "keyword": ["a", "b", "A", "", *SPELLINGS[:2]],
     "uuid": SPELLINGS,
     "integer": [-1, 0, 7, 8],
     "float": [-0.5, 7, 7.5, 8.25],
     "bool": [True, False],
+    "datetime": DATES,
+    "geo": PLACES,
+    "text": TEXTS,
 }
 # Each field is at the top, in an object, and in a list of objects.
 KEYS = ["f", "f", "d.f", "l[].f"]
-FILTERS = 60
+ORDERED = ("integer", "float", "datetime")
+FILTERS = 80
 
 
 class Chance(random.Random):
     def __init__(self, seed: int, kind: str) -> None:
         super().__init__(f"{seed} {kind}")
-        self.kind = kind
+        self.kind, self.has_odd = kind, seed % 2 == 1
 
     def value(self, is_odd: bool) -> Json:
         """An odd value may be of any type, and can only be stored before the index is made."""
@@ -46,7 +62,27 @@ class Chance(random.Random):
         members = {"f": self.value(is_odd), "d": {"f": self.value(is_odd)}, "l": listed}
         return {name: value for name, value in members.items() if self.random() < 0.9}
 
+    def rich_test(self) -> Json:
+        sides = [self.choice(["gt", "gte"]), self.choice(["lt", "lte"])]
+        bounds = self.sample(sides, self.choice([1, 2]))
+        circle = {
+            "center": self.choice(PLACES),
+            "radius": self.choice([1, 2100, 3100, 5e5, 5e6, 1.5e7]),
+        }
+        south, north = sorted(self.sample([-90, -60, 52.5, 52.51, 89.5], 2))
+        west, east = self.sample([-180, -179.9, -170, 13.4, 13.41, 170, 180], 2)
+        box = {"top_left": {"lat": north, "lon": west}, "bottom_right": {"lat": south, "lon": east}}
+        rule = self.choice(["text", "text", "text_any", "phrase", "value"])
+        tests: dict[str, list[Json]] = {
+            "datetime": [{"range": {bound: self.choice(DATES) for bound in bounds}}],
+            "geo": [{"geo_radius": circle}, {"geo_bounding_box": box}],
+            "text": [{"match": {rule: self.choice([*TEXTS, "ÉTÉ", "hat red"])}}],
+        }
+        return self.choice(tests[self.kind if self.kind in tests else self.choice(list(tests))])
+
     def test(self) -> Json:
+        if self.random() < (0.8 if self.kind in ("datetime", "geo", "text") else 0.1):
+            return self.rich_test()
         strings = self.choice([SPELLINGS, SPELLINGS, VALUES["keyword"], [*SPELLINGS, "a", "b"]])
         values = self.choice([strings, strings, VALUES["integer"]])
         several = self.sample(values, self.randrange(4))
@@ -68,7 +104,7 @@ class Chance(random.Random):
         key = self.choice([*KEYS, "f[]"])
         nested = {"key": "l", "filter": {self.clause(): [{"key": "f"} | self.test()]}}
         empty = {self.choice(["is_empty", "is_null"]): {"key": key}}
-        if self.kind == "integer" and "range" in str(nested):
+        if self.has_odd and self.kind in ORDERED and "range" in str(nested):
             return empty
         return self.choice([{"key": key} | self.test()] * 6 + [{"nested": nested}] * 2 + [empty])
 
@@ -81,13 +117,25 @@ class Chance(random.Random):
 
 @pytest.mark.parametrize("kind", VALUES)
 @pytest.mark.parametrize("seed", SEEDS)
-def test_filters_under_an_index(cluster: Any, tmp_path: Path, seed: int, kind: str) -> None:
+def test_filters_facets_and_orders(cluster: Any, tmp_path: Path, seed: int, kind: str) -> None:
     chance, both = Chance(seed, kind), Both(cluster.urls[seed % 3], f"{kind}-{seed}", tmp_path)
-    both.upsert({id: chance.payload(is_odd=seed % 2 == 1) for id in range(30)})
+    both.upsert({id: chance.payload(is_odd=chance.has_odd) for id in range(30)})
+    both.compare_all([chance.filter() for _ in range(FILTERS // 2)])
     for key in dict.fromkeys(KEYS):
         both.index(key, kind)
     both.upsert({id: chance.payload(is_odd=False) for id in range(30, 60)})
     both.compare_all([chance.filter() for _ in range(FILTERS)])
+    for _ in range(FILTERS // 2):
+        key, limit = chance.choice(KEYS), chance.choice([1, 3, 20, 200])
+        filter = chance.choice(
+            [{}, chance.filter(), {"must": [{"has_id": chance.sample(range(70), 30)}]}]
+        )
+        if kind in ("keyword", "uuid", "integer", "bool"):
+            both.compare_facet(key, filter, limit)
+        if kind in ORDERED:
+            start = chance.choice([None, chance.choice(VALUES[kind])])
+            order = {"key": key, "direction": chance.choice(["asc", "desc"]), "start_from": start}
+            both.compare_order(order, filter, limit)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -140,14 +140,14 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster):
         lambda c: client.create_collection("named", {"text": params}),
         lambda c: client.create_collection("l1", models.VectorParams(size=8, distance="Manhattan")),
         lambda c: client.create_collection("s", params, {"s": models.SparseVectorParams()}),
-        lambda c: client.create_payload_index(c, "where", "geo"),
+        lambda c: client.create_payload_index(
+            c, "title", models.TextIndexParams(type="text", tokenizer="prefix")
+        ),
         lambda c: client.create_snapshot(c),
-        lambda c: client.facet(c, "seller"),
         lambda c: client.query_points(c, sparse),
         lambda c: client.query_points(c, QUERY, using="text"),
         lambda c: client.query_points(c, QUERY, prefetch=models.Prefetch(query=OTHER)),
         lambda c: client.query_points(c, models.SampleQuery(sample="random")),
-        lambda c: client.scroll(c, order_by="price"),
         lambda c: client.upsert(c, [models.PointStruct(id=1, vector={"text": QUERY})]),
         lambda c: client.set_payload(c, {"price": None}, [1]),
         lambda c: client.set_payload(c, {"name": "x"}, [1], key="maker"),
@@ -158,6 +158,8 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster):
         assert "not supported" in refusal.value.structured()["status"]["error"]
     for status, call in [
         (404, lambda: client.set_payload("refusals", {"a": 1}, [1, 12345])),
+        (400, lambda: client.facet("refusals", "seller")),
+        (400, lambda: client.scroll("refusals", order_by="price")),
         (404, lambda: client.query_points("absent", QUERY)),
         (400, lambda: client.upsert("refusals", [models.PointStruct(id="7", vector=QUERY)])),
         (400, lambda: client.upsert("refusals", [models.PointStruct(id=7, vector=[1.0])])),

@@ -24,6 +24,8 @@ def condition(json: Json) -> Any:
     match json:
         case {"nested": {"key": key, "filter": inner}}:
             return edge.NestedCondition(key, clauses(inner))
+        case {"has_id": ids}:
+            return edge.HasIdCondition(set(ids))
         case {"is_empty": {"key": key}}:
             return edge.IsEmptyCondition(key)
         case {"is_null": {"key": key}}:
@@ -32,7 +34,16 @@ def condition(json: Json) -> Any:
             [(rule, value)] = wanted.items()
             return edge.FieldCondition(key, match=MATCHES[rule](value))
         case {"key": key, "range": bounds}:
-            return edge.FieldCondition(key, range=edge.RangeFloat(**bounds))
+            has_dates = any(isinstance(bound, str) for bound in bounds.values())
+            kind = edge.RangeDateTime if has_dates else edge.RangeFloat
+            return edge.FieldCondition(key, range=kind(**bounds))
+        case {"key": key, "geo_radius": {"center": center, "radius": radius}}:
+            return edge.FieldCondition(
+                key, geo_radius=edge.GeoRadius(edge.GeoPoint(**center), radius)
+            )
+        case {"key": key, "geo_bounding_box": corners}:
+            box = edge.GeoBoundingBox(**{name: edge.GeoPoint(**at) for name, at in corners.items()})
+            return edge.FieldCondition(key, geo_bounding_box=box)
         case {"key": key, "values_count": bounds}:
             return edge.FieldCondition(key, values_count=edge.ValuesCount(**bounds))
     return clauses(json)
@@ -65,6 +76,8 @@ class Both:
     def index(self, key: str, kind: str) -> None:
         self.call("PUT", "/index", field_name=key, field_schema=kind)
         schema = getattr(edge.PayloadSchemaType, kind.title())
+        if kind == "text":
+            schema = edge.TextIndexParams(phrase_matching=True)
         self.shard.update(edge.UpdateOperation.create_field_index(key, schema))
 
     def compare(self, filter: Json) -> list[int]:
@@ -82,6 +95,34 @@ class Both:
         with ThreadPoolExecutor(8) as pool:
             total, *counts = map(len, pool.map(self.compare, [{}, *filters]))
         assert sum(0 < count < total for count in counts) > len(filters) / 5
+
+    def compare_facet(self, key: str, filter: Json, limit: int) -> None:
+        hits = self.shard.facet(edge.FacetRequest(key, limit, True, clauses(filter)))
+        expected = [{"value": hit.value, "count": hit.count} for hit in hits if hit.count]
+        found = self.call("POST", "/facet", key=key, filter=filter, limit=limit)["hits"]
+        assert found == expected, (key, filter, limit)
+
+    def compare_order(self, order: Json, filter: Json, limit: int) -> None:
+        """Points with equal values may come in any order."""
+        direction = getattr(edge.Direction, order["direction"].title())
+        own = edge.OrderBy(order["key"], direction, order["start_from"])
+        scrolled, _ = self.shard.scroll(
+            edge.ScrollRequest(limit=ALL, filter=clauses(filter), order_by=own)
+        )
+        queried = self.shard.query(edge.QueryRequest(ALL, query=own, filter=clauses(filter)))
+        for path, request, points in [
+            ("scroll", {"order_by": order}, scrolled),
+            ("query", {"query": {"order_by": order}}, queried),
+        ]:
+            expected = [(point.order_value, point.id) for point in points]
+            reply = self.call("POST", f"/points/{path}", filter=filter, limit=limit, **request)
+            found = [(point["order_value"], point["id"]) for point in reply["points"]]
+            assert [it[0] for it in found] == [it[0] for it in expected[:limit]], (
+                path,
+                order,
+                filter,
+            )
+            assert len(set(found) & set(expected)) == len(found), (path, order, filter)
 
     def upsert_if(self, payloads: dict[int, Json], mode: str, filter: Json | None) -> None:
         """Makes a conditional upsert in both, and compares all of their payloads."""

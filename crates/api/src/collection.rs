@@ -171,8 +171,16 @@ fn recall_or_default<'de, D: Deserializer<'de>>(field: D) -> Result<f32, D::Erro
 const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
 const DATATYPES: [Datatype; 2] = [Datatype::F32, Datatype::F16];
 const ID_TYPES: [IdType; 2] = [IdType::Integer, IdType::String];
-const FIELD_TYPES: [FieldType; 5] =
-    [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool, FieldType::Uuid];
+const FIELD_TYPES: [FieldType; 8] = [
+    FieldType::Keyword,
+    FieldType::Integer,
+    FieldType::Float,
+    FieldType::Bool,
+    FieldType::Uuid,
+    FieldType::Datetime,
+    FieldType::Geo,
+    FieldType::Text,
+];
 
 impl From<CollectionSettings> for proto::CollectionSettings {
     fn from(settings: CollectionSettings) -> Self {
@@ -209,7 +217,11 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
 pub(crate) fn fields_of(numbered: BTreeMap<String, i32>) -> Result<Fields> {
     let field = |(path, kind)| Some((path, *FIELD_TYPES.get(kind as usize)?));
     let fields = numbered.into_iter().map(field).collect::<Option<_>>();
-    fields.ok_or_else(|| Error::invalid("a field must be a keyword, integer, float, bool or uuid"))
+    fields.ok_or_else(|| {
+        Error::invalid(
+            "a field must be a keyword, integer, float, bool, uuid, datetime, geo or text",
+        )
+    })
 }
 
 impl From<Collection> for proto::Collection {

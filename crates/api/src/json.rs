@@ -118,6 +118,27 @@ pub struct IdPage {
     partial: Option<bool>,
 }
 
+/// A value, and how many matches have it.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FacetValue {
+    /// A string, an integer or a boolean.
+    #[schema(value_type = Value)]
+    value: Payload,
+    count: u64,
+}
+
+impl From<crate::FacetValue> for FacetValue {
+    fn from(crate::FacetValue { value, count }: crate::FacetValue) -> Self {
+        Self { value: Payload(value), count }
+    }
+}
+
+impl From<FacetValue> for crate::FacetValue {
+    fn from(FacetValue { value, count }: FacetValue) -> Self {
+        Self { value: value.0, count }
+    }
+}
+
 /// Converts between a shape and its message. They have an id, the listed fields, and perhaps a payload.
 /// The message may have one more, which JSON lacks.
 macro_rules! convert {
@@ -194,4 +215,4 @@ macro_rules! document {
     )*};
 }
 
-document!(Point, StoredPoint, Hit, PayloadChange, WriteResult, IdPage);
+document!(Point, StoredPoint, Hit, PayloadChange, WriteResult, IdPage, FacetValue);

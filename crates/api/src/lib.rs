@@ -31,15 +31,18 @@ pub use collection::{
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use export_runs::ExportRuns;
 pub use id::Id;
-pub use matches::{FilterRequest, GivenFilter, ScrollRequest, matching_time, parse_filter};
+pub use matches::{
+    FacetRequest, FilterRequest, GivenFilter, ScrollRequest, matching_time, parse_filter,
+};
 pub use point::{
     DeleteRequest, IdsRequest, ListIdsRequest, STALE, SetPayloadRequest, UpsertRequest, WriteReply,
     WriteResult,
 };
 pub use proto::{
-    Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health,
-    Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point, PointCount, PointPage,
-    SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WaiverReport,
+    Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, FacetReply,
+    FacetValue, GetReply, Health, Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point,
+    PointCount, PointPage, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
+    StoredPoint, Trace, WaiverReport,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};

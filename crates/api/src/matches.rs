@@ -35,6 +35,28 @@ pub struct ScrollRequest {
     pub limit: Option<u32>,
     #[schema(minimum = 1, maximum = 600_000, default = 30_000)]
     pub deadline_ms: Option<u32>,
+    /// A declared field of numbers or dates. Points come in the order of their first values, and those with
+    /// none are left out.
+    pub order_by: Option<String>,
+    #[serde(default, deserialize_with = "crate::search::or_default")]
+    #[schema(nullable)]
+    pub descending: bool,
+}
+
+/// Which field's values to count, and among which points.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FacetRequest {
+    /// A declared field of keywords, UUIDs, integers or booleans.
+    pub field: String,
+    /// Without one, every point matches.
+    #[serde(default, with = "crate::json::object_text")]
+    #[schema(value_type = Option<Object>)]
+    pub filter: Option<String>,
+    #[schema(minimum = 1, maximum = 10_000, default = 10)]
+    pub limit: Option<u32>,
+    #[schema(minimum = 1, maximum = 600_000, default = 30_000)]
+    pub deadline_ms: Option<u32>,
 }
 
 impl FilterRequest {
@@ -72,10 +94,15 @@ pub fn parse_filter(
     fields: &Fields,
     format: FormatVersion,
 ) -> Result<Option<Filter>> {
-    given.parse(
-        id_type,
-        if format < FormatVersion::EVIDENCE { const { &Fields::new() } } else { fields },
-    )
+    let no_fields = Fields::new();
+    match given
+        .parse(id_type, if format < FormatVersion::EVIDENCE { &no_fields } else { fields })?
+    {
+        Some(filter) if filter.needed_format() > format => Err(Error::invalid(
+            "filters can have dates and places only once the upgrade is finalized",
+        )),
+        filter => Ok(filter),
+    }
 }
 
 /// The JSON that Trellis's own API takes.

@@ -117,7 +117,9 @@ fn depth(value: &Value) -> usize {
 
 fn describe(kind: FieldType) -> &'static str {
     match kind {
-        FieldType::Keyword => "a string",
+        FieldType::Keyword | FieldType::Text => "a string",
+        FieldType::Datetime => r#"a date such as "2026-03-04T12:00:00Z""#,
+        FieldType::Geo => "an object with a `lat` from -90 to 90 and a `lon` from -180 to 180",
         FieldType::Integer => "a signed 64-bit integer with no decimal point",
         FieldType::Float => "a number",
         FieldType::Bool => "true or false",

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use trellis_api::{
-    FilterRequest, PointPage, Result, ScrollRequest, SearchReply, SearchRequest, matching_time,
-    proto,
+    FacetRequest, FacetValue, FilterRequest, PointPage, Result, ScrollRequest, SearchReply,
+    SearchRequest, matching_time, proto,
 };
 
 use crate::Client;
@@ -24,9 +24,17 @@ pub struct SearchPages {
 impl Client {
     /// A page of the points that match. For the next, give its `next` as `from`.
     pub async fn scroll(&self, collection: &str, request: ScrollRequest) -> Result<PointPage> {
-        let ScrollRequest { filter, from, limit, deadline_ms } = request;
+        let ScrollRequest { filter, from, limit, deadline_ms, order_by, descending } = request;
         let (collection, from) = (collection.to_owned(), from.map(|from| from.to_string()));
-        let request = proto::ScrollRequest { collection, filter, from, limit, deadline_ms };
+        let request = proto::ScrollRequest {
+            collection,
+            filter,
+            from,
+            limit,
+            deadline_ms,
+            order_by,
+            descending,
+        };
         let timeout = matching_time(deadline_ms)? + SLACK;
         Ok(call!(self, scroll(request), Always, timeout)?)
     }
@@ -35,6 +43,20 @@ impl Client {
         let (timeout, request) =
             (matching_time(request.deadline_ms)? + SLACK, request.into_request(collection));
         Ok(call!(self, count(request), Always, timeout)?.count)
+    }
+
+    /// The commonest values of a declared field among the matches, each as JSON and with how many have it.
+    pub async fn facet(&self, collection: &str, request: FacetRequest) -> Result<Vec<FacetValue>> {
+        let FacetRequest { field, filter, limit, deadline_ms } = request;
+        let request = proto::FacetRequest {
+            collection: collection.to_owned(),
+            field,
+            filter,
+            limit,
+            deadline_ms,
+        };
+        let timeout = matching_time(deadline_ms)? + SLACK;
+        Ok(call!(self, facet(request), Always, timeout)?.values)
     }
 
     /// Deletes the points that match, and counts them. After `DeadlineExceeded` or `Internal`, only some

@@ -44,10 +44,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use trellis_api::{
     Alias, CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings,
-    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, FilterRequest, GetReply,
-    Hit, Id, IdPage, IdType, Metric, Outcome, PartitionStatus, PayloadChange, Point, PointPage,
-    ScrollRequest, SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall,
-    StoredPoint, Trace, WaiverReport, WriteResult,
+    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FacetRequest, FacetValue, FieldType,
+    FilterRequest, GetReply, Hit, Id, IdPage, IdType, Metric, Outcome, PartitionStatus,
+    PayloadChange, Point, PointPage, ScrollRequest, SearchParts, SearchReply, SearchRequest,
+    ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WaiverReport, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;

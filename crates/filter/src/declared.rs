@@ -7,6 +7,7 @@ use serde_json::Value;
 use trellis_types::FieldType;
 
 use crate::keys::KeySet;
+use crate::text::TextRule;
 use crate::tree::Test;
 use crate::uuids;
 
@@ -23,9 +24,14 @@ pub(crate) fn own_match(by_spelling: Test, listed: &[Value]) -> Vec<Test> {
 }
 
 /// What Qdrant makes of a match of the `listed` values, under an index of this kind.
-pub(crate) fn indexed_match(test: Test, kind: FieldType, listed: &[Value]) -> Test {
+pub(crate) fn indexed_match(mut test: Test, kind: FieldType, listed: &[Value]) -> Test {
     let all = |is_of_kind: fn(&Value) -> bool| listed.iter().all(is_of_kind);
     let is_exclusion = matches!(test, Test::InOrCompound(..));
+    if let (Test::Text(_, wanted), FieldType::Text) = (&mut test, kind)
+        && wanted.rule == TextRule::AllWords
+    {
+        wanted.rule = TextRule::AllWordsAnywhere;
+    }
     match kind {
         FieldType::Uuid if all(|value| uuids::parse(value).is_some()) => by_value(&test, listed),
         FieldType::Keyword if is_exclusion && all(Value::is_string) => only_as(kind, test),
@@ -37,9 +43,14 @@ pub(crate) fn indexed_match(test: Test, kind: FieldType, listed: &[Value]) -> Te
     }
 }
 
-/// The same for a range of numbers.
-pub(crate) fn indexed_range(test: Test, kind: FieldType) -> Test {
-    if kind == FieldType::Integer { only_as(kind, test) } else { test }
+/// The same for a range, in which a date is its microseconds.
+pub(crate) fn indexed_range(test: Test, kind: Option<FieldType>, has_dates: bool) -> Test {
+    match kind {
+        Some(kind @ (FieldType::Integer | FieldType::Datetime)) => only_as(kind, test),
+        Some(FieldType::Float) => test,
+        _ if has_dates => only_as(FieldType::Datetime, test),
+        _ => test,
+    }
 }
 
 fn only_as(kind: FieldType, test: Test) -> Test {

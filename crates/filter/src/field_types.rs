@@ -3,7 +3,8 @@
 use serde_json::Value;
 use trellis_types::{FieldType, Fields};
 
-use crate::uuids;
+use crate::geo::Place;
+use crate::{dates, uuids};
 
 /// A field, and its value that is of another type than was declared.
 pub fn first_misfit<'a>(payload: &'a Value, fields: &'a Fields) -> Option<(&'a str, &'a Value)> {
@@ -27,7 +28,9 @@ fn misfit<'a>(value: &'a Value, path: Option<&str>, kind: FieldType) -> Option<&
 fn fits(value: &Value, kind: FieldType) -> bool {
     value.is_null()
         || match kind {
-            FieldType::Keyword => value.is_string(),
+            FieldType::Keyword | FieldType::Text => value.is_string(),
+            FieldType::Datetime => dates::micros(value).is_some(),
+            FieldType::Geo => Place::of(value).is_some(),
             FieldType::Integer => value.is_i64(),
             FieldType::Float => value.is_number(),
             FieldType::Bool => value.is_boolean(),

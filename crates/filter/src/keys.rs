@@ -15,7 +15,8 @@ use serde_json::{Number, Value};
 use sha2::{Digest, Sha256};
 use trellis_types::FieldType;
 
-use crate::uuids;
+use crate::geo::Place;
+use crate::{dates, uuids};
 
 const SIGN: u64 = 1 << 63;
 /// A set has the first of these keys of booleans without the second, or the reverse, if it lists large
@@ -41,9 +42,7 @@ pub struct KeySet([Vec<Span>; 4]);
 /// The type and the key of a value that is not a list, an object or null.
 pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
     Some(match value {
-        Value::String(text) => {
-            (FieldType::Keyword, u64::from_le_bytes(*Sha256::digest(text).first_chunk()?))
-        }
+        Value::String(text) => (FieldType::Keyword, text_key(text)),
         Value::Bool(flag) => (FieldType::Bool, u64::from(*flag)),
         _ => match (value.as_i64(), value.as_u64()) {
             (Some(integer), _) => (FieldType::Integer, integer_key(integer)),
@@ -51,6 +50,22 @@ pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
             _ => (FieldType::Float, float_key(value.as_f64()?)),
         },
     })
+}
+
+pub(crate) fn text_key(text: &str) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(text).first_chunk().expect("it has 32 bytes"))
+}
+
+/// The value that has this key in a column of this type, if the key shows it.
+pub(crate) fn value_of(kind: FieldType, key: u64) -> Option<Value> {
+    match kind {
+        FieldType::Integer | FieldType::Datetime => Some(((key ^ SIGN) as i64).into()),
+        FieldType::Float => {
+            Some(f64::from_bits(if key & SIGN == 0 { !key } else { key ^ SIGN }).into())
+        }
+        FieldType::Bool => Some((key == 1).into()),
+        FieldType::Keyword | FieldType::Uuid | FieldType::Geo | FieldType::Text => None,
+    }
 }
 
 fn integer_key(integer: i64) -> u64 {
@@ -71,28 +86,34 @@ pub(crate) fn key_as(kind: FieldType, value: &Value) -> Option<u64> {
         }
         (FieldType::Bool, Some(_)) => None,
         (FieldType::Uuid, _) => key_as(FieldType::Keyword, &uuids::usual(value)?),
+        (FieldType::Datetime, _) => dates::micros(value).map(integer_key),
+        (FieldType::Geo, _) => Place::of(value).map(Place::key),
         _ => key_of(value).filter(|found| found.0 == kind).map(|found| found.1),
     }
 }
 
-/// The same, but a float with no fraction also counts as an integer.
+/// The same, but a float with no fraction also counts as an integer, and any number as its nearest float.
 pub(crate) fn read_as(kind: FieldType, value: &Value) -> Option<u64> {
-    let whole = || value.as_f64().filter(|&float| float as i64 as f64 == float);
-    let as_integer = || whole().filter(|_| kind == FieldType::Integer);
-    key_as(kind, value).or_else(|| Some(integer_key(as_integer()? as i64)))
+    key_as(kind, value).or_else(|| match (kind, value.as_f64()?) {
+        (FieldType::Integer, float) => {
+            (float as i64 as f64 == float).then(|| integer_key(float as i64))
+        }
+        (FieldType::Float, float) => Some(float_key(float)),
+        _ => None,
+    })
 }
 
-/// Half a key, which keeps the order but may stand for several keys. Only keywords, UUIDs and integers have
+/// Half a key, which keeps the order but may stand for several keys. Only keywords, UUIDs, words and integers have
 /// one, since only they name things.
 #[inline]
 pub fn coarse_key(kind: FieldType, key: u64) -> Option<u32> {
     match kind {
-        FieldType::Keyword | FieldType::Uuid => Some((key >> 32) as u32),
+        FieldType::Keyword | FieldType::Uuid | FieldType::Text => Some((key >> 32) as u32),
         FieldType::Integer => {
             let bits = ((key ^ SIGN) as i64 as f32).to_bits();
             Some(if key & SIGN == 0 { !bits } else { bits | 1 << 31 })
         }
-        FieldType::Float | FieldType::Bool => None,
+        FieldType::Float | FieldType::Bool | FieldType::Datetime | FieldType::Geo => None,
     }
 }
 
@@ -172,9 +193,15 @@ impl KeySet {
         Self(rest)
     }
 
+    /// A date counts as its microseconds. No place or word is in a set.
     #[inline]
     pub fn spans(&self, kind: FieldType) -> &[Span] {
-        &self.0[if kind == FieldType::Uuid { FieldType::Keyword } else { kind } as usize]
+        let own = match kind {
+            FieldType::Uuid => FieldType::Keyword,
+            FieldType::Datetime => FieldType::Integer,
+            own => own,
+        };
+        self.0.get(own as usize).map_or(&[], Vec::as_slice)
     }
 
     pub fn contains(&self, value: &Value) -> bool {

@@ -4,8 +4,11 @@
 //! can be put to a `payload`, which is the definition of what matches. For declared fields, the
 //! columns of `trellis_store` give the same answers from RAM.
 
+mod dates;
 mod declared;
+mod field_keys;
 mod field_types;
+mod geo;
 mod groups;
 mod json;
 mod keys;
@@ -16,7 +19,9 @@ mod text;
 mod tree;
 mod uuids;
 
+pub use field_keys::FieldKeys;
 pub use field_types::first_misfit;
+pub use geo::Area;
 pub use groups::{GroupBy, GroupKey, GroupValue};
 pub use json::Json;
 pub use keys::{KeySet, Span, coarse_key, covers};

@@ -5,13 +5,14 @@ use std::ops::Bound;
 use serde_json::{Number, Value};
 use trellis_types::{FieldType, Fields, PointKey};
 
-use crate::declared;
+use crate::geo::{Area, Place, Shape};
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
 use crate::path::{loose_path, strict_path};
 use crate::payload::items;
 use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test, foregone};
+use crate::{dates, declared};
 
 /// The longest JSON text of a filter.
 pub const MAX_BYTES: usize = 256 << 10;
@@ -25,10 +26,10 @@ const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
 const MATCHES: [&str; 8] =
     ["value", "any", "except", "text", "text_any", "phrase", "prefix", "substring"];
 const NAMED: [&str; 4] = ["has_id", "is_empty", "is_null", "nested"];
-const FIELD: [&str; 4] = ["key", "match", "range", "values_count"];
+const FIELD: [&str; 6] =
+    ["key", "match", "range", "values_count", "geo_radius", "geo_bounding_box"];
 /// Qdrant's other tests of a field. Some of its clients send each as null.
-const UNUSED_IN_FIELD: [&str; 5] =
-    ["geo_bounding_box", "geo_radius", "geo_polygon", "is_empty", "is_null"];
+const UNUSED_IN_FIELD: [&str; 3] = ["geo_polygon", "is_empty", "is_null"];
 const BOUNDS: [&str; 4] = ["gt", "gte", "lt", "lte"];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -243,7 +244,7 @@ impl Parser<'_> {
             return self.field(condition);
         }
         // A sender with one type for all kinds of condition gives the other kinds as null.
-        let others = [FIELD, NAMED, CLAUSES].concat();
+        let others = [&FIELD[..], &NAMED, &CLAUSES].concat();
         let Some(name) = NAMED.into_iter().find(given) else {
             return match FIELD.into_iter().chain(NAMED).find(|name| has(name)) {
                 Some(name)
@@ -301,22 +302,45 @@ impl Parser<'_> {
             members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
         let path = self.path(key)?;
         let declared = self.declared(key.and_then(Value::as_str).unwrap_or(""), &path);
-        let test = match tests {
-            [Some(wanted), None, None] => {
-                let test = self.matching(path, wanted).map_err(inside("match"))?;
-                return self.add_match(test, wanted, declared);
-            }
-            [None, Some(bounds), None] => {
-                let test = Test::In(path, self.range(bounds).map_err(inside("range"))?);
-                declared.into_iter().fold(test, declared::indexed_range)
-            }
-            [None, None, Some(bounds)] => {
-                Test::Count(path, self.range(bounds).map_err(inside("values_count"))?)
-            }
-            _ => return Err(bad("give exactly one of `match`, `range` and `values_count`")),
+        let mut given =
+            FIELD[1..].iter().zip(tests).filter_map(|(name, body)| Some((*name, body?)));
+        let (Some((name, body)), None) = (given.next(), given.next()) else {
+            return Err(bad(format!("give exactly one of `{}`", FIELD[1..].join("`, `"))));
         };
-        self.leaf(test);
-        Ok(())
+        let added = match name {
+            "match" => {
+                self.matching(path, body).and_then(|test| self.add_match(test, body, declared))
+            }
+            "range" => self.range(path, body, declared).map(|test| self.leaf(test)),
+            "values_count" => self.bounds(body).and_then(|bounds| {
+                let set = numbers(bounds).ok_or_else(|| bad("give numbers as bounds"))?;
+                self.leaf(Test::Count(path, set));
+                Ok(())
+            }),
+            _ => {
+                self.shape(name, body).map(|shape| self.leaf(Test::Within(path, Area::new(shape))))
+            }
+        };
+        added.map_err(inside(name))
+    }
+
+    fn shape(&self, name: &str, body: &Value) -> Result<Shape> {
+        let place = |given: Option<&Value>, name: &str| {
+            let advice = "give a `lat` from -90 to 90, and a `lon` from -180 to 180";
+            given.and_then(Place::of).ok_or_else(|| inside(name)(bad(advice)))
+        };
+        if name == "geo_radius" {
+            let [center, radius] = members(body, ["center", "radius"])?;
+            let radius_m = radius.and_then(Value::as_f64).filter(|&radius| radius >= 0.0);
+            let radius_m = radius_m.ok_or_else(|| bad("give a `radius` in metres"))?;
+            return Ok(Shape::Circle { center: place(center, "center")?, radius_m });
+        }
+        let [from, to] = members(body, ["top_left", "bottom_right"])?;
+        let (top_left, bottom_right) = (place(from, "top_left")?, place(to, "bottom_right")?);
+        if top_left.lat < bottom_right.lat && (self.dialect == Dialect::Own || self.is_for_write) {
+            return Err(bad("`top_left` is south of `bottom_right`; swap their latitudes"));
+        }
+        Ok(Shape::Box { top_left, bottom_right })
     }
 
     fn matching(&mut self, path: String, wanted: &Value) -> Result<Test> {
@@ -355,9 +379,9 @@ impl Parser<'_> {
         if self.dialect == Dialect::Qdrant {
             return self.fields.get(key).copied().filter(|_| self.nested_in.is_empty());
         }
-        let mut of_uuids = self.fields.iter().filter(|field| *field.1 == FieldType::Uuid);
-        let is_named = of_uuids.any(|(name, _)| loose_path(name) == Some(self.whole_path(path)));
-        is_named.then_some(FieldType::Uuid)
+        let has_a_say = |kind| matches!(kind, FieldType::Uuid | FieldType::Datetime);
+        let mut fields = self.fields.iter().filter(|field| has_a_say(*field.1));
+        fields.find(|(name, _)| loose_path(name) == Some(self.whole_path(path))).map(|it| *it.1)
     }
 
     /// Adds the test that `wanted` gave.
@@ -365,9 +389,9 @@ impl Parser<'_> {
         let given = MATCHES.iter().map(|name| &wanted[name]).find(|given| !given.is_null());
         let listed = given.map_or(&[][..], items);
         let tests = match (declared, self.dialect) {
-            (Some(_), Dialect::Own) => declared::own_match(test, listed),
+            (Some(FieldType::Uuid), Dialect::Own) => declared::own_match(test, listed),
             (Some(kind), Dialect::Qdrant) => vec![declared::indexed_match(test, kind, listed)],
-            (None, _) => vec![test],
+            _ => vec![test],
         };
         self.group(Test::AtLeast(1), |parser| {
             tests.into_iter().for_each(|test| parser.leaf(test));
@@ -375,16 +399,23 @@ impl Parser<'_> {
         })
     }
 
-    fn range(&self, range: &Value) -> Result<KeySet> {
-        let bounds = members(range, BOUNDS)?;
-        if bounds.iter().flatten().any(|bound| !bound.is_number()) {
-            return Err(bad(
-                "give numbers as bounds; dates are not supported, so store a date as a Unix time",
-            ));
+    fn range(&self, path: String, range: &Value, declared: Option<FieldType>) -> Result<Test> {
+        let bounds = self.bounds(range)?;
+        let has_dates = bounds.iter().flatten().any(|bound| bound.is_string());
+        let micros = bounds.map(|bound| bound.map(|date| dates::micros(date).into()));
+        let set = numbers(if has_dates { micros.each_ref().map(Option::as_ref) } else { bounds });
+        let advice = "give only numbers as bounds, or only dates such as \"2026-03-04T12:00:00Z\"";
+        let test = Test::In(path, set.ok_or_else(|| bad(advice))?);
+        let has_numbers = !has_dates && bounds.iter().any(Option::is_some);
+        if self.dialect == Dialect::Own && declared == Some(FieldType::Datetime) && has_numbers {
+            return Err(bad("this field holds dates, so give dates as bounds"));
         }
-        self.write_needs("a bound", bounds.iter().any(Option::is_some))?;
-        let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
-        Ok(KeySet::between(&side(gt, gte), &side(lt, lte)))
+        Ok(declared::indexed_range(test, declared, has_dates))
+    }
+
+    fn bounds<'v>(&self, range: &'v Value) -> Result<[Option<&'v Value>; 4]> {
+        let bounds = members(range, BOUNDS)?;
+        self.write_needs("a bound", bounds.iter().any(Option::is_some)).map(|()| bounds)
     }
 
     fn values<'v>(&mut self, list: &'v Value) -> Result<&'v [Value]> {
@@ -401,7 +432,12 @@ fn likely_breadth(condition: &Value) -> u8 {
     match &wanted["value"] {
         Value::String(_) | Value::Number(_) => 0,
         _ if wanted["any"].is_array() => 1,
-        _ if condition["range"].is_object() => 2,
+        _ if ["range", "geo_radius", "geo_bounding_box"]
+            .iter()
+            .any(|name| condition[name].is_object()) =>
+        {
+            2
+        }
         _ => 3,
     }
 }
@@ -430,6 +466,13 @@ fn members_beside<'v, const N: usize>(
         }
     }
     Ok(found)
+}
+
+/// The numbers within [`BOUNDS`], if those that are given are numbers.
+fn numbers(bounds: [Option<&Value>; 4]) -> Option<KeySet> {
+    let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
+    let are_numbers = bounds.iter().flatten().all(|bound| bound.is_number());
+    are_numbers.then(|| KeySet::between(&side(gt, gte), &side(lt, lte)))
 }
 
 fn side<'v>(open: Option<&'v Number>, closed: Option<&'v Number>) -> [Bound<&'v Number>; 2] {

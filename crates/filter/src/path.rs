@@ -82,6 +82,10 @@ fn bit(depth: usize) -> u64 {
 }
 
 impl Shapes {
+    pub(crate) fn has_lists(&self) -> bool {
+        self.lists != 0
+    }
+
     pub fn join(&mut self, other: Self) {
         self.lists |= other.lists;
         self.others |= other.others;

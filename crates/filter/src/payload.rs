@@ -7,11 +7,12 @@ use serde_json::Value;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, PointKey};
 
+use crate::geo::Place;
 use crate::groups::is_name;
 use crate::json::Json;
 use crate::keys::{covers, key_as, read_as};
 use crate::path::{Shapes, any_at};
-use crate::text::Words;
+use crate::text::{TextRule, Words, add_word_keys};
 use crate::tree::{Condition, Filter, Test};
 
 /// The most keys that a column holds for one point. It bounds the memory and the time of a write.
@@ -60,7 +61,10 @@ impl Document {
         keys: &'k mut Vec<u64>,
     ) -> Option<&'k [u64]> {
         keys.clear();
-        let mut add = |item| key_as(kind, item).map(|key| keys.push(key)).is_some();
+        let mut add = |item: &Value| match kind {
+            FieldType::Text => item.as_str().map(|text| add_word_keys(text, keys)).is_some(),
+            _ => key_as(kind, item).map(|key| keys.push(key)).is_some(),
+        };
         let is_odd =
             any_at(&self.0, path, &mut |at| !at.is_null() && !items(at).iter().all(&mut add));
         keys.sort_unstable();
@@ -106,6 +110,19 @@ fn holds(
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())
         }
         Test::IsNull(path) => any(path, &mut |value| items(value).iter().any(Value::is_null)),
+        Test::Within(path, area) => any(path, &mut |value| {
+            items(value).iter().filter_map(Place::of).any(|place| area.contains(place))
+        }),
+        Test::Text(path, wanted) if wanted.rule == TextRule::AllWordsAnywhere => {
+            let mut all = String::new();
+            any(path, &mut |value| {
+                all.extend(
+                    items(value).iter().filter_map(Value::as_str).flat_map(|text| [text, " "]),
+                );
+                false
+            });
+            wanted.holds_for(&all, &OnceCell::new())
+        }
         Test::Text(path, wanted) => any(path, &mut |value| {
             let words =
                 words.entry(value).or_insert_with(|| vec![OnceCell::new(); items(value).len()]);

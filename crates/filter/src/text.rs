@@ -10,6 +10,8 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use serde::{Deserialize, Serialize};
 
+use crate::keys::{Span, text_key};
+
 /// In the order of their names in `parse`.
 pub(crate) const TEXT_RULES: [TextRule; 5] = [
     TextRule::AllWords,
@@ -26,15 +28,19 @@ pub(crate) enum TextRule {
     Phrase,
     Prefix,
     Substring,
+    /// As `AllWords`, but they may be in different strings. Since format 9.
+    AllWordsAnywhere,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TextMatch {
-    rule: TextRule,
+    pub(crate) rule: TextRule,
     /// Under a rule about words, it is [`spaced`].
     pub(crate) text: String,
     #[serde(skip)]
     words: OnceLock<Box<Words>>,
+    #[serde(skip)]
+    keys: OnceLock<Box<[Span]>>,
 }
 
 impl PartialEq for TextMatch {
@@ -62,6 +68,10 @@ impl Words {
         Self { spaced, places }
     }
 
+    fn keys(&self) -> impl Iterator<Item = u64> {
+        self.places.iter().map(|place| text_key(&self.spaced[place.clone()]))
+    }
+
     /// For each of its words, whether `other` has it too.
     fn shared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = bool> {
         let word = |place: &Range<usize>| &other.spaced[place.clone()];
@@ -77,6 +87,7 @@ impl TextMatch {
             rule,
             text: if is_literal { text.to_owned() } else { spaced(text) },
             words: OnceLock::new(),
+            keys: OnceLock::new(),
         }
     }
 
@@ -84,17 +95,49 @@ impl TextMatch {
         self.text == Self::new(self.rule, "").text
     }
 
+    /// The keys of which a matching text has one, and those of which it has each as well.
+    #[inline]
+    pub(crate) fn needed_keys(&self) -> Option<(&[Span], &[Span])> {
+        let keys = self.keys.get_or_init(|| {
+            let mut keys =
+                Vec::from_iter(self.words().keys().map(|key| Span { first: key, last: key }));
+            keys.sort_unstable();
+            keys.into()
+        });
+        match self.rule {
+            TextRule::Prefix | TextRule::Substring => None,
+            TextRule::AnyWord => Some((keys, &[])),
+            _ => Some(keys.split_at(keys.len().min(1))),
+        }
+    }
+
+    /// Whether those keys are also enough, in a field that may have lists.
+    #[inline]
+    pub(crate) fn is_decided_by_keys(&self, has_lists: bool) -> bool {
+        match self.rule {
+            TextRule::AnyWord | TextRule::AllWordsAnywhere => true,
+            TextRule::AllWords => !has_lists || self.words().places.len() <= 1,
+            _ => false,
+        }
+    }
+
+    fn words(&self) -> &Words {
+        self.words.get_or_init(|| Words::of(self.text.clone()).into())
+    }
+
     /// `words` keeps those of `value` for the other conditions.
     pub(crate) fn holds_for(&self, value: &str, words: &OnceCell<Words>) -> bool {
         let text = &self.text;
         let found = || words.get_or_init(|| Words::of(spaced(value)));
-        let wanted = || &**self.words.get_or_init(|| Words::of(text.clone()).into());
+        let wanted = || self.words();
         match self.rule {
             TextRule::Prefix => value.starts_with(text),
             TextRule::Substring => value.contains(text),
             _ if text == " " => false,
             TextRule::Phrase => found().spaced.contains(&wanted().spaced),
-            TextRule::AllWords => wanted().shared_with(found()).all(|has| has),
+            TextRule::AllWords | TextRule::AllWordsAnywhere => {
+                wanted().shared_with(found()).all(|has| has)
+            }
             TextRule::AnyWord => {
                 let mut both = [found(), wanted()];
                 both.sort_by_key(|words| words.places.len());
@@ -102,6 +145,11 @@ impl TextMatch {
             }
         }
     }
+}
+
+/// Adds the key of each distinct word.
+pub(crate) fn add_word_keys(text: &str, keys: &mut Vec<u64>) {
+    keys.extend(Words::of(spaced(text)).keys());
 }
 
 /// A text's words in lower case, with one space on either side of each. A word is a run of letters and

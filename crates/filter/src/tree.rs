@@ -5,10 +5,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{FieldType, PointKey};
 
+use crate::geo::Area;
 use crate::keys::{KeySet, Span};
 use crate::parse::MAX_CONDITIONS;
 use crate::path::{Shapes, is_within};
-use crate::text::TextMatch;
+use crate::text::{TextMatch, TextRule};
 
 /// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
 const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
@@ -68,6 +69,8 @@ pub enum Test {
     InGroups(String, KeySet),
     /// Some value at the path can be read as this type, and then has one of these keys. Since format 9.
     InAs(String, FieldType, Vec<Span>),
+    /// Some place at the path is in the area. Since format 9.
+    Within(String, Area),
 }
 
 impl Test {
@@ -86,23 +89,48 @@ impl Test {
     #[inline]
     pub fn needed_keys(&self, field: &str, kind: FieldType, shapes: &Shapes) -> Option<&[Span]> {
         let (path, spans) = match self {
-            Self::HasValue(path) => (&**path, ALL_KEYS),
+            // A text may have no words.
+            Self::HasValue(path) if kind != FieldType::Text => (&**path, ALL_KEYS),
+            Self::Within(path, area) if kind == FieldType::Geo => (&**path, area.spans()),
+            Self::Text(path, wanted) if kind == FieldType::Text => {
+                (&**path, wanted.needed_keys()?.0)
+            }
             Self::InAs(path, own_kind, spans) if *own_kind == kind => (&**path, &spans[..]),
             // Any other test is of spellings, which such keys do not tell apart.
             _ if kind == FieldType::Uuid && shapes.has_respelt_uuid => return None,
+            _ if matches!(kind, FieldType::Datetime | FieldType::Geo | FieldType::Text) => {
+                return None;
+            }
             _ => self.values().map(|(path, set)| (path, set.spans(kind)))?,
         };
         is_within(path, field).then_some(spans)
     }
 
-    /// Whether one of the [needed keys](Self::needed_keys) is also enough, for payloads of these shapes.
+    /// Beside one of the [needed keys](Self::needed_keys), a point needs each of these.
+    #[inline]
+    pub fn further_keys(&self) -> &[Span] {
+        let Self::Text(_, wanted) = self else { return &[] };
+        wanted.needed_keys().unwrap_or_default().1
+    }
+
+    /// Of the needed keys, only those in this area pass.
+    #[inline]
+    pub fn area(&self) -> Option<&Area> {
+        if let Self::Within(_, area) = self { Some(area) } else { None }
+    }
+
+    /// Whether the [needed keys](Self::needed_keys) are also enough, for payloads of these shapes.
     #[inline]
     pub fn is_decided_by_keys(&self, kind: FieldType, shapes: &Shapes) -> bool {
         match self {
             Self::In(path, _)
             | Self::InOrCompound(path, _)
             | Self::InAs(path, ..)
+            | Self::Within(path, _)
             | Self::HasValue(path) => shapes.agree_with(path),
+            Self::Text(path, wanted) => {
+                shapes.agree_with(path) && wanted.is_decided_by_keys(shapes.has_lists())
+            }
             Self::InGroups(path, _) => {
                 matches!(kind, FieldType::Keyword | FieldType::Integer | FieldType::Uuid)
                     && shapes.agree_with(path)
@@ -150,6 +178,7 @@ fn write_shape(conditions: Conditions, shape: &mut String) {
             Test::Count(path, _) => ("count", &**path),
             Test::HasValue(path) => ("has_value", &**path),
             Test::IsNull(path) => ("is_null", &**path),
+            Test::Within(path, _) => ("area", &**path),
             Test::Text(path, _) => ("text", &**path),
         };
         shape.extend([if at > 0 { ", " } else { "" }, kind]);
@@ -187,6 +216,15 @@ impl Filter {
         self.nodes.iter().map(|node| &node.test)
     }
 
+    /// The oldest format whose servers understand it.
+    pub fn needed_format(&self) -> FormatVersion {
+        let is_new = |test: &Test| match test {
+            Test::Text(_, wanted) => wanted.rule == TextRule::AllWordsAnywhere,
+            _ => matches!(test, Test::InAs(..) | Test::Within(..)),
+        };
+        if self.tests().any(is_new) { FormatVersion::EVIDENCE } else { FormatVersion::FLOOR }
+    }
+
     /// The only ids that can match, if the filter lists them.
     pub fn listed_ids(&self) -> Option<Vec<PointKey>> {
         let mut ids = listed_ids(self.root())?;
@@ -198,7 +236,10 @@ impl Filter {
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
             Test::All | Test::AtLeast(_) | Test::NoneOf | Test::KeyWithin(..) => 0,
-            Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) => path.len(),
+            Test::Nested(path)
+            | Test::HasValue(path)
+            | Test::IsNull(path)
+            | Test::Within(path, _) => path.len(),
             Test::In(path, set)
             | Test::InOrCompound(path, set)
             | Test::InGroups(path, set)

@@ -37,6 +37,8 @@ pub enum Input {
     AlignTicks(Beat),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
+    /// A scan waits for new leases on these partitions.
+    RenewLeases(Vec<PartitionId>),
     /// Whether the API has writes that are arriving or being answered, for which a shutdown waits.
     Answering(bool),
     /// Hand over leadership, and then give [`Output::Stopped`].

@@ -7,7 +7,7 @@ use trellis_api::{
     Alias, Collection, CollectionSettings, CollectionUpdate, Datatype, GetReply, Id, IdType,
     Metric, Point, PointPage, Result, StoredPoint, WriteReply,
 };
-use trellis_query::{Found, Query, Selection};
+use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
 
 use crate::Filter;
 
@@ -109,6 +109,23 @@ pub trait Backend: Sync {
         deadline_ms: u32,
         selection: &Selection,
     ) -> impl Pending<PointPage>;
+
+    fn scroll_in_order(
+        &self,
+        target: &Target,
+        filter_and_order: (&Filter, &OrderBy),
+        from_and_limit: (Option<Id>, u32),
+        deadline_ms: u32,
+        selection: &Selection,
+    ) -> impl Pending<OrderedPage>;
+    /// The commonest values of a key, with their counts.
+    fn facet(
+        &self,
+        target: &Target,
+        filter_and_key: (&Filter, &str),
+        limit: Option<u32>,
+        deadline_ms: u32,
+    ) -> impl Pending<Vec<(serde_json::Value, u64)>>;
 
     /// Charges for one more copy of a point that has been read.
     fn hold_copy(&self, point: &StoredPoint) -> Result<()>;

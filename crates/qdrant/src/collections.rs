@@ -102,11 +102,28 @@ struct NewIndex {
     field_schema: IndexSchema,
 }
 
-/// Its type is given alone, or among settings that only tune Qdrant's own index.
-#[derive(Deserialize)]
+/// Its type is given alone, or among settings. All but these only tune Qdrant's own index.
+#[derive(Default, Deserialize)]
 #[serde(remote = "Self")]
 struct IndexSchema {
     r#type: String,
+    tokenizer: Option<String>,
+    lowercase: Option<bool>,
+    ascii_folding: Option<bool>,
+    min_token_len: Option<u64>,
+    max_token_len: Option<IgnoredAny>,
+    stopwords: Option<IgnoredAny>,
+    stemmer: Option<IgnoredAny>,
+}
+
+impl IndexSchema {
+    fn has_plain_words(&self) -> bool {
+        self.tokenizer.as_ref().is_none_or(|name| name == "word")
+            && self.lowercase != Some(false)
+            && self.ascii_folding != Some(true)
+            && self.min_token_len <= Some(1)
+            && self.max_token_len.or(self.stopwords).or(self.stemmer).is_none()
+    }
 }
 
 impl<'de> Deserialize<'de> for IndexSchema {
@@ -114,7 +131,7 @@ impl<'de> Deserialize<'de> for IndexSchema {
         by_first_byte(deserializer, "give a type, or an object with a `type`", |first, raw| {
             match first {
                 b'{' => Self::deserialize(raw),
-                _ => Ok(Self { r#type: String::deserialize(raw)? }),
+                _ => Ok(Self { r#type: String::deserialize(raw)?, ..Self::default() }),
             }
         })
     }
@@ -230,13 +247,18 @@ fn settings(config: Config) -> Result<CollectionSettings> {
     })
 }
 
-fn field_type(IndexSchema { r#type: name }: IndexSchema) -> Result<FieldType> {
-    Ok(match &*name {
+fn field_type(schema: IndexSchema) -> Result<FieldType> {
+    let name = &*schema.r#type;
+    Ok(match name {
         "keyword" => FieldType::Keyword,
         "uuid" => FieldType::Uuid,
         "integer" => FieldType::Integer,
         "float" => FieldType::Float,
         "bool" => FieldType::Bool,
+        "datetime" => FieldType::Datetime,
+        "geo" => FieldType::Geo,
+        "text" if schema.has_plain_words() => FieldType::Text,
+        "text" => return Err(unsupported("a `text` index with other than the default words")),
         _ => return Err(unsupported(&format!("an index of type `{name:.40}`"))),
     })
 }

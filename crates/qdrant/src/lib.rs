@@ -7,6 +7,7 @@
 
 mod aliases;
 mod backend;
+mod by_field;
 mod collections;
 mod filter;
 mod groups;

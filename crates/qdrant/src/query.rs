@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use trellis_api::{Error, Id, Metric, Result, StoredPoint, limits};
 use trellis_query::{Found, Grouping, Near, Query, Selection};
 
+use crate::by_field::Order;
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::reads::DEFAULT_LIMIT;
@@ -66,6 +67,7 @@ struct Sought {
     nearest: Option<Example>,
     mmr: Option<Mmr>,
     recommend: Option<Recommend>,
+    order_by: Option<Box<Order>>,
 }
 
 #[derive(Deserialize)]
@@ -183,6 +185,19 @@ impl<B: Backend> Points<'_, B> {
         if request.group_by.is_some() || request.group_size.is_some() {
             return Err(Error::invalid("send `group_by` and `group_size` to the call for groups"));
         }
+        let is_bare =
+            |it: &mut Sought| it.nearest.is_none() && it.mmr.is_none() && it.recommend.is_none();
+        if let Some(order) = request
+            .query
+            .take_if(|it| it.order_by.is_some() && is_bare(it))
+            .and_then(|it| it.order_by)
+        {
+            let filter = self.search_for(request, form).await?.filter;
+            let found =
+                Box::pin(self.first_in_order((&filter, *order), count, Some(1.0), &selection))
+                    .await?;
+            return Ok(Answer::Found { points: found.into_iter().skip(offset).collect() });
+        }
         let mmr = request.take_mmr();
         let search = self.search_for(request, form).await?;
         let hits = match mmr {
@@ -274,6 +289,7 @@ impl<B: Backend> Points<'_, B> {
             },
         };
         let near = match (query.nearest, query.recommend) {
+            _ if query.order_by.is_some() => return Err(unsupported("`order_by` in this query")),
             (Some(Example::Vector(vector)), None) => Near::Vector(vector),
             (Some(Example::Stored(id)), None) => Near::Point(self.own_id(id).await?),
             (None, Some(recommend)) => {

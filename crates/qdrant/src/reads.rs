@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint, limits};
 use trellis_query::Selection;
 use trellis_types::json_text::JsonText;
 
+use crate::by_field::Order;
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::scores::as_stored;
@@ -31,6 +32,14 @@ pub struct Shown {
     payload: Option<JsonText<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vector: Option<Vec<f32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order_value: Option<Box<Value>>,
+}
+
+impl Shown {
+    pub fn at(self, order_value: Value) -> Self {
+        Self { order_value: Some(order_value.into()), ..self }
+    }
 }
 
 #[derive(Deserialize)]
@@ -53,7 +62,7 @@ pub struct Scroll {
     with_payload: Option<WithPayload>,
     #[serde(alias = "with_vectors")]
     with_vector: Option<WithVector>,
-    order_by: Unsupported,
+    order_by: Option<Order>,
     shard_key: Unsupported,
 }
 
@@ -82,6 +91,7 @@ impl<B: Backend> Points<'_, B> {
                 .has_payload
                 .then(|| JsonText(payload.unwrap_or_else(|| "{}".into()))),
             vector: selection.has_vector.then(|| as_stored(self.target.metric, vector)),
+            order_value: None,
         })
     }
 
@@ -124,10 +134,18 @@ impl<B: Backend> Points<'_, B> {
     }
 
     pub async fn scroll(&self, request: Scroll) -> Result<Answer> {
-        let Scroll { offset, limit, filter, with_payload, with_vector, .. } = request;
+        let Scroll { offset, limit, filter, with_payload, with_vector, order_by, .. } = request;
         let (selection, limit) =
             (selection(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
+        if let Some(order) = order_by {
+            if offset.is_some() {
+                return Err(Error::invalid("`order_by` takes no `offset`; give it a `start_from`"));
+            }
+            let filter = &self.filter(filter).await?;
+            let points = self.first_in_order((filter, order), limit, None, &selection).await?;
+            return Ok(Answer::Page { points, next_page_offset: None });
+        }
         let first = match offset {
             Some(offset) => self.place_of(offset).await?,
             None => None,

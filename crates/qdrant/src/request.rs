@@ -31,6 +31,7 @@ pub enum PointRequest<'a> {
     Retrieve(Retrieve),
     Scroll(Scroll),
     Count(Count),
+    Facet(crate::by_field::Facet),
     Query(QueryRequest, Form),
     QueryBatch(Batch, Form),
     Groups(QueryRequest, Form),
@@ -58,6 +59,7 @@ impl<'a> PointCall<'a> {
             Self::Retrieve => PointRequest::Retrieve(body.parse().await?),
             Self::Scroll => PointRequest::Scroll(body.parse().await?),
             Self::Count => PointRequest::Count(body.parse().await?),
+            Self::Facet => PointRequest::Facet(body.parse().await?),
             Self::Query(form) => PointRequest::Query(body.parse().await?, form),
             Self::QueryBatch(form) => PointRequest::QueryBatch(body.parse().await?, form),
             Self::Groups(form) => PointRequest::Groups(body.parse().await?, form),
@@ -89,6 +91,7 @@ impl PointRequest<'_> {
             Self::Retrieve(request) => Box::pin(points.retrieve(request)).await,
             Self::Scroll(request) => Box::pin(points.scroll(request)).await,
             Self::Count(request) => Box::pin(points.count(request)).await,
+            Self::Facet(request) => Box::pin(points.facet(request)).await,
             Self::Write(write) => Box::pin(points.write(write)).await.map(Answer::Plain),
         }
     }

@@ -40,6 +40,7 @@ pub enum PointCall<'a> {
     Retrieve,
     Scroll,
     Count,
+    Facet,
     Query(Form),
     QueryBatch(Form),
     Groups(Form),
@@ -80,6 +81,7 @@ impl<'a> Route<'a> {
             ("GET", "aliases", []) => Self::Catalog(CatalogCall::ListAliases),
             ("GET", "collections", []) => Self::Catalog(CatalogCall::ListCollections),
             ("POST", "collections", ["aliases"]) => Self::Catalog(CatalogCall::ChangeAliases),
+            ("POST", "collections", [name, "facet"]) => Self::Points(name, PointCall::Facet),
             (_, "collections", [name, "points", rest @ ..]) => {
                 point_call(method, rest).map_or(unsupported, |call| Self::Points(name, call))
             }

@@ -103,3 +103,20 @@ pub struct Found {
     /// Each group's name, and the positions of its hits. Only [named](GroupBy::has_names) groups are listed.
     pub groups: Vec<(Value, Vec<usize>)>,
 }
+
+/// The field that a scroll is to follow. In Qdrant's dialect a point comes once for each of its values.
+#[derive(Clone)]
+pub struct OrderBy {
+    pub dialect: trellis_filter::Dialect,
+    pub key: String,
+    pub is_descending: bool,
+    /// A number or a date, before which nothing is listed.
+    pub start: Option<serde_json::Value>,
+}
+
+#[derive(Default)]
+pub struct OrderedPage {
+    pub page: trellis_api::PointPage,
+    /// The value at which each point comes. A date's is in microseconds since 1970.
+    pub values: Vec<serde_json::Value>,
+}

@@ -191,10 +191,12 @@ impl Handle {
 
     /// Refuses fields that some server of the cluster may not understand.
     pub fn check_fields(&self, fields: &Fields) -> Result<()> {
-        let is_new = |&(path, &kind): &(&String, _)| kind == FieldType::Uuid || path.contains('[');
+        let is_new = |&(path, &kind): &(&String, _)| {
+            kind as u8 >= FieldType::Uuid as u8 || path.contains('[')
+        };
         fields.iter().find(is_new).map_or(Ok(()), |(path, _)| {
             self.require_newest_format(&format!(
-                "`{path}` can be declared as a uuid, or with `[]`,"
+                "`{path}` can be declared with this type, or with `[]`,"
             ))
         })
     }

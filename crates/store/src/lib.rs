@@ -50,8 +50,8 @@ pub use reader::{Reader, read_depth};
 pub use records::{
     BatchScan, Cut, CutReader, CutRecord, Fate, HeldRecord, Located, LostRecord, Naming, Neighbour,
     OwnedRecord, PayloadWish, Record, RecordHandle, Records, RecordsInRam, Remains, ScanQuery,
-    SegmentEntry, SegmentWriter, SlabMatches, Sought, Tally, UnlistedBlobs, Watch, WholeRecord,
-    keep_nearest,
+    SegmentEntry, SegmentWriter, SlabKeys, SlabMatches, SlotKey, Sought, Tally, UnlistedBlobs,
+    Watch, WholeRecord, keep_nearest,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -96,7 +96,7 @@ struct Chosen {
     /// The recall that each search aims at [default: as exported, or 0.95]
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
-    /// Declare fields of the payload as keyword, integer, float, bool or uuid, such as price=float
+    /// Declare fields of the payload as keyword, integer, float, bool, uuid, datetime, geo or text, such as price=float
     #[arg(long, value_name = "NAME=TYPE", value_delimiter = ',', value_parser = field)]
     field: Vec<(String, FieldType)>,
 }

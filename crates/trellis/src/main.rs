@@ -3,6 +3,7 @@
 mod append;
 mod backup;
 mod bad_blocks;
+mod browse;
 mod check;
 mod cluster;
 mod demo;
@@ -59,6 +60,10 @@ enum Command {
     Plan(import::PlanArgs),
     /// Write a collection to a Parquet file, which `import` restores
     Export(export::Args),
+    /// Print the ids and payloads of the points that match a filter, in the order of a field if you like
+    Scroll(browse::Scroll),
+    /// Count the points that have each value of a field
+    Facet(browse::Facet),
     /// Back a collection up while it serves, or restore one
     #[command(subcommand)]
     Backup(backup::BackupCommand),
@@ -96,6 +101,8 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(import::run(args)),
         Command::Plan(args) => import::plan(args),
         Command::Export(args) => block_on(export::run(args)),
+        Command::Scroll(args) => block_on(browse::scroll(args)),
+        Command::Facet(args) => block_on(browse::facet(args)),
         Command::Backup(command) => block_on(backup::run(command)),
         Command::Status(args) => block_on(status::run(args)),
         Command::SlowLog(args) => block_on(slow_log::run(args)),

@@ -71,6 +71,12 @@ pub enum FieldType {
     Bool,
     /// A string that spells a UUID. All spellings of one are equal. Since format 9.
     Uuid,
+    /// A string that spells a date, and perhaps a time. This and the next two are since format 9 too.
+    Datetime,
+    /// An object with `lat` and `lon`.
+    Geo,
+    /// A string, which is tested by its words.
+    Text,
 }
 
 fn dim_in_range<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {

@@ -253,6 +253,7 @@ class Collection:
     get = blocking(AsyncCollection.get)
     scroll = blocking(AsyncCollection.scroll)
     count = blocking(AsyncCollection.count)
+    facet = blocking(AsyncCollection.facet)
     delete_by_filter = blocking(AsyncCollection.delete_by_filter)
     search = blocking(AsyncCollection.search)
     search_many = blocking(AsyncCollection.search_many)

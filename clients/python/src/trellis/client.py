@@ -310,10 +310,21 @@ class AsyncCollection:
         return Points(found, vectors, partial, payloads, None, versions)
 
     async def scroll(
-        self, filter: AnyPayload | None = None, *, start: str | None = None, limit: int = 100
+        self,
+        filter: AnyPayload | None = None,
+        *,
+        start: str | None = None,
+        limit: int = 100,
+        order_by: str | None = None,
+        descending: bool = False,
     ) -> Points:
-        """A page of the points that match. Give its `next` as `start`, until that is `None`."""
+        """A page of the points that match. Give its `next` as `start`, until that is `None`.
+
+        `order_by` is a declared field of numbers or dates. A point without a value is left out.
+        """
         body = narrowing(filter, None, None) | {"from": start, "limit": limit}
+        if order_by is not None or descending:
+            body |= {"order_by": order_by, "descending": descending}
         reply = await self._by_filter("scroll", body)
         vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
         if not len(vectors):
@@ -326,6 +337,14 @@ class AsyncCollection:
     async def count(self, filter: AnyPayload | None = None) -> int:
         """How many points match."""
         return int((await self._by_filter("count", narrowing(filter, None, None)))["count"])
+
+    async def facet(
+        self, field: str, filter: AnyPayload | None = None, *, limit: int = 10
+    ) -> dict[str | int | bool, int]:
+        """The commonest values of a declared field, in order, with how many matches have each."""
+        body = narrowing(filter, None, None) | {"field": field, "limit": limit}
+        values = (await self._by_filter("facet", body))["values"]
+        return {one["value"]: one["count"] for one in values}
 
     async def delete_by_filter(self, filter: AnyPayload) -> int:
         """Deletes the points that match, and counts them. If this raises, some may be left."""

@@ -1,5 +1,6 @@
 """Payloads on their way to a server."""
 
+import datetime
 import json
 import re
 from collections.abc import Iterable, Mapping
@@ -94,6 +95,10 @@ def as_plain(value: object) -> Any:
         # These would become the `null` that removes a member or a bound.
         if np.ma.is_masked(value) or (value.dtype.kind in "mM" and np.isnat(value).any()):
             raise ValueError("NaT and masked values are not JSON compliant")
+        if value.dtype.kind == "M":
+            return np.asarray(
+                np.datetime_as_string(value.astype(date_unit(value.dtype)), timezone="UTC")
+            ).tolist()
         is_narrow = value.dtype.kind == "f" and value.dtype.itemsize <= 4
         if is_narrow and value.ndim == 0:
             # The shortest spelling, as `trellis import` stores it: 19.99, not 19.989999771118164.
@@ -103,7 +108,18 @@ def as_plain(value: object) -> Any:
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)
+    if isinstance(value, datetime.date):
+        # The NaT of pandas is a datetime too.
+        if (text := value.isoformat()) == "NaT":
+            raise ValueError("NaT and masked values are not JSON compliant")
+        return text
     raise TypeError(f"a payload cannot hold a {type(value).__name__}")
+
+
+def date_unit(kind: np.dtype[Any]) -> np.dtype[Any]:
+    """A server reads no date that ends with its year, its month, its hour or its minute."""
+    is_coarse = np.datetime_data(kind)[0] in ("Y", "M", "W", "h", "m")
+    return np.dtype("datetime64[s]") if is_coarse else kind
 
 
 def combined(ids: Ids, changes: Iterable[AnyPayload]) -> list[AnyPayload]:

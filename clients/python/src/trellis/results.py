@@ -13,7 +13,7 @@ Floats = NDArray[np.float32]
 Metric = Literal["l2", "cosine", "dot"]
 Datatype = Literal["f32", "f16"]
 IdType = Literal["integer", "string"]
-FieldType = Literal["keyword", "integer", "float", "bool", "uuid"]
+FieldType = Literal["keyword", "integer", "float", "bool", "uuid", "datetime", "geo", "text"]
 
 NO_ID = np.uint64(2**64 - 1)
 """Fills a row of `BatchHits.ids` that has fewer than `k` hits. Its distance is infinite.

@@ -32,6 +32,9 @@ impl Member {
             Input::Load(load) => cx.liveness.set_load(load),
             Input::Vitals(vitals) => cx.liveness.set_vitals(vitals),
             Input::DateJumped => cx.groups.renew_leases(),
+            Input::RenewLeases(partitions) => {
+                partitions.into_iter().for_each(|id| cx.groups.renew_lease(id))
+            }
             Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::Beat(beat) => cx.partitions.set_beat(beat),
             Input::AlignTicks(beat) => cx.groups.align_ticks(|from| beat.after(from)),

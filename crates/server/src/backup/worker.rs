@@ -24,7 +24,7 @@ use crate::host::memory::Claim;
 
 /// A watch keeps every record that is removed, so it cannot wait long for its cut.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
-const LEASE_POLL: Duration = Duration::from_millis(10);
+const LEASE_POLL: Duration = Duration::from_millis(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub async fn run(

@@ -91,7 +91,8 @@ fn needed(method: &Method, path: &str) -> Trust {
         ["healthz" | "readyz"] => Trust::Exposed,
         // These static files are the same in every cluster, so they need no key.
         ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
-        ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids" | "scroll" | "count"] => {
+        ["metrics"]
+        | ["v1", "collections", _, "search" | "get" | "ids" | "scroll" | "count" | "facet"] => {
             Trust::Reader
         }
         ["v1", "collections", _, "search", "batch"] => Trust::Reader,
@@ -100,7 +101,7 @@ fn needed(method: &Method, path: &str) -> Trust {
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
             | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
-            | "ListAliases" | "Scroll" | "Count",
+            | "ListAliases" | "Scroll" | "Count" | "Facet",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"]
         | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => Trust::Writer,

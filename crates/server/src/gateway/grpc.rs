@@ -156,9 +156,13 @@ impl Trellis for Grpc {
     }
 
     async fn scroll(&self, request: Request<ScrollRequest>) -> GrpcResult<PointPage> {
-        let (call, ScrollRequest { collection, filter, from, limit, deadline_ms }) = open(request);
+        let (
+            call,
+            ScrollRequest { collection, filter, from, limit, deadline_ms, order_by, descending },
+        ) = open(request);
         let from = from.filter(|from| !from.is_empty()).map(Id::String);
-        let request = trellis_api::ScrollRequest { filter, from, limit, deadline_ms };
+        let request =
+            trellis_api::ScrollRequest { filter, from, limit, deadline_ms, order_by, descending };
         reply(self.0.scroll(&call, &collection, request).await)
     }
 
@@ -169,6 +173,12 @@ impl Trellis for Grpc {
                 .count(&call, &collection, trellis_api::FilterRequest { filter, deadline_ms })
                 .await,
         )
+    }
+
+    async fn facet(&self, request: Request<FacetRequest>) -> GrpcResult<FacetReply> {
+        let (call, FacetRequest { collection, field, filter, limit, deadline_ms }) = open(request);
+        let request = trellis_api::FacetRequest { field, filter, limit, deadline_ms };
+        reply(self.0.facet(&call, &collection, request).await)
     }
 
     async fn count_replicas(&self, _: Request<CountReplicasRequest>) -> GrpcResult<PointCount> {

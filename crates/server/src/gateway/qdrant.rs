@@ -22,7 +22,7 @@ use trellis_cluster::CollectionMetadata;
 use trellis_qdrant::{
     ADVICE, Answer, Backend, Catalog, Filter, JsonBody, PayloadEdit, PointCall, Route, Target,
 };
-use trellis_query::{Found, Query, Selection};
+use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
 use trellis_replica::Edit;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, Schema};
@@ -424,6 +424,33 @@ impl Backend for OwnCalls<'_> {
             .scroll_matches(self.call, &target.name, filter, from, Some(limit), Some(deadline_ms))
             .await?;
         Ok(PointPage { points: self.hold_stored(page.points, selection).await?, ..page })
+    }
+
+    async fn scroll_in_order(
+        &self,
+        target: &Target,
+        (filter, by): (&Filter, &OrderBy),
+        from_and_limit: (Option<Id>, u32),
+        deadline_ms: u32,
+        selection: &Selection,
+    ) -> Result<OrderedPage> {
+        let Self { service, call, .. } = self;
+        let mut found = service
+            .scroll_in_order(call, &target.name, (filter, by), from_and_limit, Some(deadline_ms))
+            .await?;
+        found.page.points = self.hold_stored(found.page.points, selection).await?;
+        Ok(found)
+    }
+
+    async fn facet(
+        &self,
+        target: &Target,
+        (filter, key): (&Filter, &str),
+        limit: Option<u32>,
+        deadline_ms: u32,
+    ) -> Result<Vec<(serde_json::Value, u64)>> {
+        let wanted = (filter as _, trellis_filter::Dialect::Qdrant, key);
+        self.service.facet_of(self.call, &target.name, wanted, limit, Some(deadline_ms)).await
     }
 
     fn hold_copy(&self, point: &StoredPoint) -> Result<()> {

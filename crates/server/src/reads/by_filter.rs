@@ -1,9 +1,12 @@
 //! Scrolling through the points that match a filter, counting them, and editing or deleting them.
 
 use trellis_api::{
-    ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest, limits,
+    Error, ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest,
+    limits,
 };
-use trellis_replica::Edit;
+use trellis_filter::Dialect;
+use trellis_query::OrderBy;
+use trellis_replica::{Edit, StoredVector};
 
 use super::matches::Matches;
 use super::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
@@ -13,7 +16,7 @@ use crate::service::Service;
 use crate::writes::edits::Editor;
 
 /// Keeps a page under gRPC's usual limit of 4 MB.
-const MAX_PAGE_BYTES: usize = 3 << 20;
+pub const MAX_PAGE_BYTES: usize = 3 << 20;
 
 impl Service {
     pub async fn scroll(
@@ -22,7 +25,23 @@ impl Service {
         name: &str,
         request: ScrollRequest,
     ) -> Result<PointPage> {
-        let ScrollRequest { filter, from, limit, deadline_ms } = request;
+        let ScrollRequest { filter, from, limit, deadline_ms, order_by, descending } = request;
+        if let Some(key) = order_by {
+            let by = OrderBy { dialect: Dialect::Own, key, is_descending: descending, start: None };
+            let page = (from, limit.unwrap_or(limits::DEFAULT_PAGE_POINTS));
+            return Ok(Box::pin(self.scroll_in_order(
+                call,
+                name,
+                (&filter, &by),
+                page,
+                deadline_ms,
+            ))
+            .await?
+            .page);
+        }
+        if descending {
+            return Err(Error::invalid("`descending` needs `order_by`"));
+        }
         self.scroll_matches(call, name, &filter, from, limit, deadline_ms).await
     }
 
@@ -58,9 +77,7 @@ impl Service {
                 if bytes > MAX_PAGE_BYTES {
                     break 'page Some(point.id);
                 }
-                held += BYTES_PER_ID
-                    + BYTES_PER_FLOAT * point.vector.len()
-                    + PAYLOAD_COPIES * point.payload.len();
+                held += held_bytes(&point);
                 points.push(stored_point(point, id_type)?);
             }
             matches.hold(held)?;
@@ -136,4 +153,9 @@ impl Service {
         }
         Ok(PointCount { count: editor.count })
     }
+}
+
+/// What a point of a page takes until the page has been sent.
+pub fn held_bytes(point: &StoredVector) -> usize {
+    BYTES_PER_ID + BYTES_PER_FLOAT * point.vector.len() + PAYLOAD_COPIES * point.payload.len()
 }

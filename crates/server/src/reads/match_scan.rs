@@ -8,7 +8,8 @@
 //! 3. Report the *moves*: the ids whose vertices have changed, and those vertices.
 //! 4. *Finish*: count the other matches, and read the ids of these. A listing reads every match's id.
 //!
-//! The caller gets each moved id that no server has named, and puts the filter to it.
+//! The caller gets each moved id that no server has named, and puts the filter to it. A facet or an order
+//! [finishes](super::field_scan) in its own way, and a facet then asks for the values of its commonest keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +18,9 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use rustc_hash::FxHashMap;
 use tokio::time::timeout;
-use trellis_api::proto::scan_step::{Begin, Finish, Step};
+use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::Filter;
@@ -26,6 +28,7 @@ use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
 use super::replica_scan::{self, failure, pack_keys, unpack_keys};
+use super::summary::{Facet, Order, Position};
 use crate::gateway::call::Call;
 use crate::service::Service;
 
@@ -41,6 +44,12 @@ const CHECK_PERIOD: Duration = Duration::from_millis(250);
 pub enum Sought {
     Count,
     KeysFrom(PointKey),
+    /// This and the next are of the field that [ends](trellis_filter::FieldKeys::ending) the filter.
+    Facet {
+        limit: usize,
+        has_hashes: bool,
+    },
+    Order(Order),
 }
 
 #[derive(Default)]
@@ -52,6 +61,8 @@ pub struct Scanned {
     pub moved: Vec<PointKey>,
     /// Where the keys begin that a listing had no room for.
     pub rest: Option<PointKey>,
+    pub facet: Facet,
+    pub ranked: BTreeSet<Position>,
 }
 
 struct Part {
@@ -74,7 +85,8 @@ impl Service {
             let Some(parts) = self.share_out(call, (id, filter), wanted, &failed)? else { break };
             match self.run_scan(parts, wanted).await {
                 Ok(scanned) => {
-                    let keys = scanned.keys.len() + scanned.moved.len();
+                    let keys =
+                        scanned.keys.len() + scanned.moved.len() + scanned.facet.counts.len();
                     call.new_charge().resize(keys * BYTES_PER_KEY)?;
                     return Ok(Some(scanned));
                 }
@@ -136,8 +148,11 @@ impl Service {
             (&self.handle.transport, layout.version.searched_generation());
         let part = |(server, partitions)| {
             let (steps, sent) = unbounded();
-            let (filter, is_count) = (format::encode(filter).into(), wanted == Sought::Count);
-            let begin = Begin { collection: id.0, generation, partitions, filter, is_count };
+            let (filter, is_count) =
+                (format::encode(filter).into(), !matches!(wanted, Sought::KeysFrom(_)));
+            let by_field = is_count && wanted != Sought::Count;
+            let begin =
+                Begin { collection: id.0, generation, partitions, filter, is_count, by_field };
             steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
             if server == me {
                 let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
@@ -162,10 +177,100 @@ impl Service {
         let moves = self.take_step(&mut parts, moves, 2 * REQUEST_TIMEOUT).await?;
         let first = if let Sought::KeysFrom(first) = wanted { first } else { PointKey::FIRST };
         let addresses = moves.iter().flat_map(|reply| &reply.addresses).copied().collect();
-        let finish =
-            Finish { addresses, first_key: pack_keys([first]), most_keys: MOST_KEYS as u32 };
+        let finish = Finish {
+            addresses,
+            first_key: pack_keys([first]),
+            most_keys: MOST_KEYS as u32,
+            order: None,
+        };
+        let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
+        let by_field = match wanted {
+            Sought::Facet { limit, has_hashes } => {
+                self.finish_facet(&mut parts, finish, limit, has_hashes).await?
+            }
+            Sought::Order(order) => self.finish_order(&mut parts, finish, order).await?,
+            _ => return self.finish_matches(&mut parts, finish, wanted, (first, moved)).await,
+        };
+        Ok(Scanned { moved: moved.into_iter().collect(), ..by_field })
+    }
+
+    async fn finish_facet(
+        &self,
+        parts: &mut [Part],
+        finish: Finish,
+        limit: usize,
+        has_hashes: bool,
+    ) -> Result<Scanned, ServerId> {
+        let (mut facet, mut holders) = (Facet::default(), FxHashMap::default());
+        for (at, reply) in self
+            .take_step(parts, Some(Step::Finish(finish)), Duration::MAX)
+            .await?
+            .into_iter()
+            .enumerate()
+        {
+            for (key, count) in reply.field_keys.into_iter().zip(reply.counts) {
+                if !facet.is_overfull() {
+                    *facet.counts.entry(key).or_default() += count;
+                    holders.insert(key, at);
+                }
+            }
+        }
+        if has_hashes && !facet.is_overfull() {
+            // Any other key can be among the commonest only through a moved point, which has its value.
+            let mut wanted = vec![Name::default(); parts.len()];
+            facet
+                .leaders(limit)
+                .iter()
+                .for_each(|(key, _)| wanted[holders[key]].field_keys.push(*key));
+            for (part, name) in parts.iter().zip(wanted) {
+                part.steps
+                    .unbounded_send(ScanStep { step: Some(Step::Name(name)) })
+                    .map_err(|_| part.server)?;
+            }
+            for ScanReply { field_keys, values, .. } in
+                self.take_step(parts, None, Duration::MAX).await?
+            {
+                field_keys
+                    .into_iter()
+                    .zip(values)
+                    .for_each(|(key, value)| facet.name(key, value.into()));
+            }
+        }
+        Ok(Scanned { facet, ..Scanned::default() })
+    }
+
+    async fn finish_order(
+        &self,
+        parts: &mut [Part],
+        finish: Finish,
+        order: Order,
+    ) -> Result<Scanned, ServerId> {
+        let Order { is_descending: descending, lists_each_value, first: (first_rank, first), most } =
+            order;
+        let sent = scan_step::Order { descending, lists_each_value, first_rank };
+        let finish = Finish {
+            first_key: pack_keys([first]),
+            most_keys: most as u32,
+            order: Some(sent),
+            ..finish
+        };
+        let mut ranked = BTreeSet::new();
+        for reply in self.take_step(parts, Some(Step::Finish(finish)), Duration::MAX).await? {
+            let positions = reply.field_keys.into_iter().zip(unpack_keys(&reply.keys));
+            positions.for_each(|position| order.offer(position, &mut ranked));
+        }
+        Ok(Scanned { ranked, ..Scanned::default() })
+    }
+
+    async fn finish_matches(
+        &self,
+        parts: &mut [Part],
+        finish: Finish,
+        wanted: Sought,
+        (first, moved): (PointKey, BTreeSet<PointKey>),
+    ) -> Result<Scanned, ServerId> {
         let mut scanned = Scanned::default();
-        for reply in self.take_step(&mut parts, Some(Step::Finish(finish)), Duration::MAX).await? {
+        for reply in self.take_step(parts, Some(Step::Finish(finish)), Duration::MAX).await? {
             scanned.unnamed += reply.count;
             scanned.keys.extend(unpack_keys(&reply.keys));
             // A server that gave the most may have more after its last.
@@ -176,7 +281,6 @@ impl Service {
             }
             scanned.keys.retain(|&key| scanned.rest.is_none_or(|rest| key < rest));
         }
-        let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
         let is_due =
             |key: &&PointKey| **key >= first && scanned.rest.is_none_or(|rest| **key < rest);
         scanned.moved = moved.difference(&scanned.keys).filter(is_due).copied().collect();

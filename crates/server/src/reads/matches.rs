@@ -12,7 +12,7 @@ use std::time::Instant;
 use tokio::time::timeout_at;
 use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time, parse_filter};
 use trellis_cluster::CollectionMetadata;
-use trellis_filter::Filter;
+use trellis_filter::{FieldKeys, Filter};
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
 use trellis_types::{CollectionId, IdType, PointKey};
@@ -128,6 +128,36 @@ impl<'a> Matches<'a> {
         Ok(scanned.map(|scanned| scanned.unnamed + scanned.keys.len() as u64))
     }
 
+    /// Finds a facet or an order of the matches that have a key of `field`.
+    pub(super) async fn summarise(&mut self, field: &FieldKeys, wanted: Sought) -> Result<Scanned> {
+        let lists_ids = self.filter.is_some() && self.method == Method::Listing;
+        let filter =
+            self.filter.insert(self.filter.clone().unwrap_or_default().and(field.filter()));
+        let mut scanned = None;
+        if !lists_ids {
+            let scan = self.service.scan_matches(self.call, (self.collection, filter), wanted);
+            scanned = timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??;
+        }
+        if let Some(scanned) = &mut scanned {
+            (self.queue, self.rest) = (std::mem::take(&mut scanned.moved).into(), None);
+        }
+        let mut scanned = scanned.unwrap_or_default();
+        self.method = Method::Listing;
+        while self.cursor().is_some() && !scanned.facet.is_overfull() {
+            for StoredVector { id, payload, .. } in self.next_points(usize::MAX).await? {
+                match wanted {
+                    Sought::Order(order) => {
+                        let ranks = order.ranks(field, &payload).into_iter();
+                        ranks.for_each(|rank| order.offer((rank, id), &mut scanned.ranked))
+                    }
+                    _ => scanned.facet.add_point(field, &payload),
+                }
+            }
+            self.hold(scanned.facet.value_bytes)?;
+        }
+        Ok(scanned)
+    }
+
     /// The least key that is still to come.
     pub fn cursor(&self) -> Option<PointKey> {
         self.queue.front().copied().or(self.rest)
@@ -217,7 +247,7 @@ impl<'a> Matches<'a> {
         self.charge
     }
 
-    async fn read_matches(&mut self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
+    pub(super) async fn read_matches(&mut self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
         let Self { service, call, collection, ends_at, .. } = *self;
         let bytes_per_point = bytes_to_read(self.dim);
         let reads = PaidReads { service, call, collection, bytes_per_point, pay_by: ends_at };

@@ -1,11 +1,14 @@
 //! Getting points by their ids, and listing the ids.
 
+mod by_field;
 mod by_filter;
+mod field_scan;
 mod match_scan;
 pub mod matches;
 pub mod paced_filter;
 pub mod paid_reads;
 pub mod replica_scan;
+mod summary;
 
 use std::future::ready;
 use std::time::{Duration, Instant};

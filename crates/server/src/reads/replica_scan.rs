@@ -11,14 +11,18 @@ use tokio::time::sleep;
 use trellis_api::proto::scan_step::{Begin, Finish, Step};
 use trellis_api::proto::{ScanReply, ScanStep};
 use trellis_api::{Error, Result};
-use trellis_filter::Filter;
-use trellis_store::{Naming, SharedIndex, SlabMatches, WriteWatch};
+use trellis_filter::{FieldKeys, Filter};
+use trellis_node::Input;
+use trellis_store::{Naming, SharedIndex, SlabKeys, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
+use super::field_scan::FieldScan;
+use super::summary::Order;
 use crate::backup::catch_up;
-use crate::gateway::call::Call;
+use crate::gateway::call::{Call, no_room};
 use crate::handle::Handle;
+use crate::host::memory::Claim;
 
 /// A scan keeps a thread, which other calls need too, for about this long at a time.
 const SLICE: Duration = Duration::from_millis(20);
@@ -31,6 +35,10 @@ struct ReplicaScan {
     replicas: Vec<Arc<SharedIndex>>,
     watches: Vec<Arc<WriteWatch>>,
     slabs: VecDeque<SlabMatches>,
+    partitions: Vec<PartitionId>,
+    /// For a facet or an order it takes the place of `slabs`, and `claim` is for its keys.
+    by_field: Option<FieldScan>,
+    claim: Claim,
 }
 
 /// Replies to each step, until one fails.
@@ -51,9 +59,12 @@ pub fn serve(
                 scan = Some(ReplicaScan::begin(&handle, begin)?);
                 ScanReply::default()
             }
-            (Some(Step::Select(_)), Some(scan)) => scan.select(&call).await?,
-            (Some(Step::Moves(_)), Some(scan)) => scan.moves().await?,
+            (Some(Step::Select(_)), Some(scan)) => scan.select(&handle, &call).await?,
+            (Some(Step::Moves(_)), Some(scan)) => scan.moves(&handle).await?,
             (Some(Step::Finish(finish)), Some(scan)) => scan.finish(&handle, &call, finish).await?,
+            (Some(Step::Name(name)), Some(ReplicaScan { by_field: Some(scan), .. })) => {
+                scan.name(&call, name.field_keys).await?
+            }
             _ => return Err(Error::invalid("a scan's steps are out of order")),
         };
         Ok(Some((reply, (handle, call, steps, scan))))
@@ -63,48 +74,83 @@ pub fn serve(
 
 impl ReplicaScan {
     fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
-        let Begin { collection, generation, partitions, filter, is_count } = begin;
+        let Begin { collection, generation, partitions, filter, is_count, by_field } = begin;
+        let partitions = Vec::from_iter(partitions.into_iter().map(PartitionId));
         let (id, view) = (CollectionId(collection), handle.view());
         let absent = || Error::unavailable("this server lacks a replica");
         let open = view.collections.get(&id).ok_or_else(absent)?;
-        let filter =
+        let filter: Arc<Filter> =
             Arc::new(format::decode(&filter).map_err(|bad| Error::invalid(bad.to_string()))?);
-        let replicas = partitions.iter().map(|&id| open.local.get(&PartitionId(id)).cloned());
+        let replicas = partitions.iter().map(|id| open.local.get(id).cloned());
         let replicas: Vec<_> = replicas.collect::<Option<_>>().ok_or_else(absent)?;
         if replicas.iter().any(|replica| replica.applied() == u64::MAX) {
             return Err(Error::unavailable("a sealed collection may have two vectors of an id"));
         }
         let watches = replicas.iter().map(|replica| replica.directory_writes.watch()).collect();
-        Ok(Self { filter, generation, is_count, replicas, watches, slabs: VecDeque::new() })
+        let by_field = FieldKeys::ending(&filter).filter(|_| by_field).map(|field| FieldScan {
+            filter: filter.clone(),
+            field: field.into(),
+            cache: handle.memory.cache.clone(),
+            slabs: Vec::new(),
+        });
+        let (slabs, claim) = (VecDeque::new(), handle.memory.empty_claim());
+        Ok(Self {
+            filter,
+            generation,
+            is_count,
+            replicas,
+            watches,
+            slabs,
+            partitions,
+            by_field,
+            claim,
+        })
     }
 
-    async fn select(&mut self, call: &Call) -> Result<ScanReply> {
-        catch_up(&self.replicas).await.map_err(failure)?;
+    /// Asks for the leases at once, which would otherwise wait for the next heartbeat.
+    async fn catch_up(&self, handle: &Handle) -> Result<()> {
+        let renew = async { handle.inbox.input(Input::RenewLeases(self.partitions.clone())) };
+        futures::join!(catch_up(&self.replicas), renew).0.map_err(failure)
+    }
+
+    async fn select(&mut self, handle: &Handle, call: &Call) -> Result<ScanReply> {
+        self.catch_up(handle).await?;
         let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
         call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
+        let (test, mut key_bytes) = (self.by_field.as_ref().map(|scan| scan.field.test()), 0);
         for replica in &self.replicas {
             let mut ids =
                 VecDeque::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
             while !ids.is_empty() {
-                let (replica, filter) = (replica.clone(), self.filter.clone());
+                let (replica, filter, test) = (replica.clone(), self.filter.clone(), test.clone());
                 let slice = move || {
-                    let (is_over, mut slabs) = (begin_slice(), Vec::new());
+                    let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
                     while let Some(id) = ids.pop_front_if(|_| !is_over()) {
-                        slabs.extend(SlabMatches::of(&replica, id, &filter));
+                        match &test {
+                            Some(test) => keyed.extend(SlabKeys::of(&replica, id, &filter, test)),
+                            None => slabs.extend(SlabMatches::of(&replica, id, &filter)),
+                        }
                     }
-                    (ids, slabs)
+                    (ids, slabs, keyed)
                 };
-                let slabs;
-                (ids, slabs) = call.offload(slice).await?;
+                let (slabs, keyed);
+                (ids, slabs, keyed) = call.offload(slice).await?;
                 self.slabs.extend(slabs);
+                if let Some(scan) = &mut self.by_field {
+                    key_bytes += keyed.iter().map(SlabKeys::memory_bytes).sum::<usize>();
+                    self.claim
+                        .grow_to(key_bytes as u64)
+                        .map_err(|spare| no_room(key_bytes, spare))?;
+                    scan.slabs.extend(keyed);
+                }
             }
         }
         Ok(ScanReply::default())
     }
 
     /// The ids that these directories have moved, and for a count all of their vertices.
-    async fn moves(&self) -> Result<ScanReply> {
-        catch_up(&self.replicas).await.map_err(failure)?;
+    async fn moves(&self, handle: &Handle) -> Result<ScanReply> {
+        self.catch_up(handle).await?;
         let (mut ids, mut reply) = (BTreeSet::new(), ScanReply::default());
         await_intents(&self.replicas).await?;
         for (replica, watch) in self.replicas.iter().zip(&self.watches) {
@@ -130,12 +176,17 @@ impl ReplicaScan {
 
     async fn finish(&mut self, handle: &Handle, call: &Call, finish: Finish) -> Result<ScanReply> {
         self.watches.clear();
-        let Finish { addresses, first_key, most_keys } = finish;
-        let naming = Arc::new(match self.is_count {
-            true => Naming::At(addresses.into_iter().map(unpack_address).collect()),
-            false => Naming::All,
-        });
+        let Finish { addresses, first_key, most_keys, order } = finish;
+        let moved = addresses.into_iter().map(unpack_address).collect();
         let first = unpack_keys(&first_key).next().unwrap_or(PointKey::FIRST);
+        if let Some(scan) = &mut self.by_field {
+            scan.settle(call, moved).await?;
+            let Some(order) = order else { return scan.count(call).await };
+            let (is_descending, lists_each_value) = (order.descending, order.lists_each_value);
+            let (first, most) = ((order.first_rank, first), most_keys.max(1) as usize);
+            return scan.rank(call, Order { is_descending, lists_each_value, first, most }).await;
+        }
+        let naming = Arc::new(if self.is_count { Naming::At(moved) } else { Naming::All });
         let (mut count, mut keys) = (0, BTreeSet::new());
         while !self.slabs.is_empty() {
             let (mut slabs, naming) = (std::mem::take(&mut self.slabs), naming.clone());
@@ -159,7 +210,7 @@ impl ReplicaScan {
                 }
             }
         }
-        Ok(ScanReply { count, keys: pack_keys(keys), addresses: Vec::new() })
+        Ok(ScanReply { count, keys: pack_keys(keys), ..ScanReply::default() })
     }
 }
 
@@ -177,7 +228,7 @@ async fn await_intents(replicas: &[Arc<SharedIndex>]) -> Result<()> {
 }
 
 /// Returns a test of whether a [`SLICE`] has passed.
-fn begin_slice() -> impl Fn() -> bool {
+pub fn begin_slice() -> impl Fn() -> bool {
     let began = Instant::now();
     move || began.elapsed() >= SLICE
 }

@@ -293,6 +293,39 @@ impl Column {
         }
     }
 
+    /// Visits each key in `spans` with slots that have it.
+    #[inline]
+    pub fn for_each_key(&self, spans: &[Span], mut visit: impl FnMut(u64, &[u16])) {
+        for rank in runs(&self.keys, spans).flatten() {
+            visit(self.keys[rank], self.postings.of(rank..rank + 1));
+        }
+        if self.listed_slots > 0 {
+            let Listed { keys, slots } = &*self.listed;
+            runs(keys, spans).flatten().for_each(|at| visit(keys[at], &slots[at..=at]));
+        }
+    }
+
+    /// The greatest of what `judge` says of a slot's keys, among which are all that it has in `spans`.
+    #[inline]
+    pub fn best_of<T: Ord>(
+        &self,
+        slot: usize,
+        spans: &[Span],
+        judge: impl Fn(u64) -> T,
+    ) -> Option<T> {
+        if self.rank(slot) != SEVERAL {
+            return self.keys.get(usize::from(self.rank(slot))).copied().map(judge);
+        }
+        let Listed { keys, slots } = &*self.listed;
+        let own = runs(keys, spans).flatten().filter(|&at| slots[at] == slot as u16);
+        own.map(|at| judge(keys[at])).max()
+    }
+
+    #[inline]
+    pub fn is_odd(&self, slot: usize) -> bool {
+        self.rank(slot) == ODD
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let (keys, shorts) = (
             self.keys.capacity() + self.listed.keys.capacity(),

@@ -31,9 +31,16 @@ impl Columns {
         let mut conditions = filter.root().1;
         let first = conditions.next().unwrap_or(filter.root());
         let mut open = candidates(first, &numbered, |at| broad.push(slabs[at].1));
+        if needs_more_than_a_key(first) {
+            keep_passing(first, &numbered, &mut open);
+        }
         conditions.for_each(|condition| keep_passing(condition, &numbered, &mut open));
         open.into_iter().map(|(at, slot)| slabs[usize::from(at)].1.address(slot.into()))
     }
+}
+
+fn needs_more_than_a_key((test, _): Condition) -> bool {
+    test.area().is_some() || !test.further_keys().is_empty()
 }
 
 /// For each slab, the column that answers a condition, if it has one, and the keys that pass.
@@ -91,6 +98,12 @@ fn candidates(
 fn keep_passing(condition: Condition, slabs: &[Numbered], open: &mut Vec<Candidate>) {
     if open.is_empty() {
         return;
+    }
+    if needs_more_than_a_key(condition) {
+        return open.retain(|&(at, slot)| {
+            let (columns, number) = slabs[usize::from(at)];
+            columns.judge(condition, number, slot.into()) != Verdict::No
+        });
     }
     let columns = columns_for(condition, slabs);
     let by_slab =

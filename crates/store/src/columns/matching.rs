@@ -2,7 +2,7 @@
 //!
 //! They know nothing of ids, undeclared fields or odd slots, so the logic has three values.
 
-use trellis_filter::{Condition, Filter, Span, Test, coarse_key};
+use trellis_filter::{Area, Condition, Filter, Span, Test, coarse_key};
 use trellis_graph::{SLAB_SLOTS, SlabId};
 use trellis_types::Address;
 
@@ -42,7 +42,7 @@ impl Columns {
         self.numbers.get(&slab).map_or(usize::MAX, |&number| number as usize)
     }
 
-    /// Whether every verdict is yes or no, but for odd slots.
+    /// Whether every verdict is yes or no, but for odd slots and places on an area's border.
     pub fn can_decide(&self, filter: &Filter) -> bool {
         let is_logic = |test: &Test| matches!(test, Test::All | Test::AtLeast(_) | Test::NoneOf);
         filter.tests().all(|test| {
@@ -66,19 +66,16 @@ impl Columns {
             Test::NoneOf => {
                 [Verdict::Yes, Verdict::Maybe, Verdict::No][at_least(1, verdicts) as usize]
             }
-            _ => {
-                let passes = self.question(test).and_then(|(field, spans)| {
-                    field
-                        .columns
-                        .get(number)
-                        .map_or(Some(false), |column| column.test(slot, spans))
-                        .filter(|&has_key| !has_key || field.decides(test))
-                });
-                passes.map_or(
-                    Verdict::Maybe,
-                    |passes| if passes { Verdict::Yes } else { Verdict::No },
-                )
-            }
+            _ => self.question(test).map_or(Verdict::Maybe, |(field, spans)| {
+                match field
+                    .columns
+                    .get(number)
+                    .map_or(Verdict::No, |it| by_keys(it, slot, test, spans))
+                {
+                    Verdict::Yes if !field.decides(test) => Verdict::Maybe,
+                    verdict => verdict,
+                }
+            }),
         }
     }
 
@@ -94,6 +91,24 @@ impl Columns {
         let mut mask = SlotMask::first(slots);
         self.narrow(filter.root(), self.number_of(slab), false, &mut mask);
         mask
+    }
+
+    /// Visits each key that these slots have in the field of a test, which they must be sure to pass.
+    pub(crate) fn for_each_key(
+        &self,
+        test: &Test,
+        slab: SlabId,
+        slots: &SlotMask,
+        mut visit: impl FnMut(u64, usize),
+    ) {
+        let field = self.question(test).map(|(field, _)| field);
+        let Some(column) = field.and_then(|field| field.columns.get(self.number_of(slab))) else {
+            return;
+        };
+        column.for_each_key(&[Span { first: 0, last: u64::MAX }], |key, holders| {
+            let holders = holders.iter().map(|&slot| usize::from(slot));
+            holders.filter(|&slot| slots.contains(slot)).for_each(|slot| visit(key, slot));
+        });
     }
 
     /// Keeps the slots whose verdict is yes, and if `with_maybe` those in doubt too.
@@ -137,7 +152,7 @@ impl Columns {
                 .filter(|(field, _)| with_maybe || field.decides(test))
                 .map(|(field, spans)| (field.columns.get(number), spans))
             {
-                Some((Some(column), spans)) => narrow_by(column, spans, with_maybe, slots),
+                Some((Some(column), spans)) => narrow_by(column, test, spans, with_maybe, slots),
                 None if with_maybe => {}
                 _ => *slots = SlotMask::EMPTY,
             },
@@ -190,13 +205,42 @@ fn at_least(least: usize, verdicts: impl Iterator<Item = Verdict>) -> Verdict {
     }
 }
 
-fn narrow_by(column: &Column, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
-    if slots.len() <= FEW_SLOTS {
-        return retain(slots, |slot| column.test(slot, spans).unwrap_or(with_odd));
+/// Whether a slot has the keys that a test needs, of which `spans` are the first.
+#[inline]
+fn by_keys(column: &Column, slot: usize, test: &Test, spans: &[Span]) -> Verdict {
+    if column.is_odd(slot) {
+        return Verdict::Maybe;
     }
-    let mut passing = SlotMask::EMPTY;
-    column.select(spans, with_odd, &mut passing);
-    slots.combine(&passing, |kept, passing| kept & passing);
+    if let Some(area) = test.area() {
+        return column.best_of(slot, spans, |key| in_area(area, key)).unwrap_or(Verdict::No);
+    }
+    let has = |spans| column.test(slot, spans) == Some(true);
+    if has(spans) && test.further_keys().chunks(1).all(has) { Verdict::Yes } else { Verdict::No }
+}
+
+#[inline]
+fn in_area(area: &Area, key: u64) -> Verdict {
+    area.has_key(key).map_or(Verdict::Maybe, |is_in| if is_in { Verdict::Yes } else { Verdict::No })
+}
+
+fn narrow_by(column: &Column, test: &Test, spans: &[Span], with_maybe: bool, slots: &mut SlotMask) {
+    let least = if with_maybe { Verdict::Maybe } else { Verdict::Yes };
+    if slots.len() <= FEW_SLOTS {
+        return retain(slots, |slot| by_keys(column, slot, test, spans) >= least);
+    }
+    for spans in [spans].into_iter().chain(test.further_keys().chunks(1)) {
+        let mut passing = SlotMask::EMPTY;
+        column.select(if test.area().is_some() { &[] } else { spans }, with_maybe, &mut passing);
+        if let Some(area) = test.area() {
+            column.for_each_key(spans, |key, holders| {
+                let holders = holders.iter().map(|&slot| usize::from(slot));
+                if holders.clone().any(|slot| slots.contains(slot)) && in_area(area, key) >= least {
+                    holders.for_each(|slot| passing.insert(slot));
+                }
+            });
+        }
+        slots.combine(&passing, |kept, passing| kept & passing);
+    }
 }
 
 fn retain(slots: &mut SlotMask, passes: impl Fn(usize) -> bool) {

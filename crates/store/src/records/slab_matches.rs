@@ -90,32 +90,10 @@ impl SlabMatches {
             }
         });
         self.unread.sort_unstable_by_key(|unread| Reverse(unread.place));
-        let mut cursor =
-            (self.unread.len() >= MANY_READS).then(|| RecordCursor::new(&self.records));
-        let mut buffer = Vec::new();
+        let mut reader = PlaceReader::new(&self.records, cache, self.unread.len());
         while let Some(Unread { place, is_sure, is_named }) = self.unread.pop() {
             let judge = |id, payload: &[u8]| (is_sure || filter.matches(id, payload)).then_some(id);
-            let found = match (&mut cursor, self.records.locate(place)) {
-                (_, None) => return Err(Error::damaged("the index", "a vertex has no record")),
-                (_, Some(Located::Memory(record))) => {
-                    judge(record.id, record.payload().unwrap_or_default())
-                }
-                (cursor, Some(Located::Disk(handle))) => {
-                    let handle =
-                        if is_sure { handle } else { handle.with_payload(PayloadWish::ANY_SIZE) };
-                    match (cache.get(&handle, &mut buffer), cursor) {
-                        (Some(record), _) => judge(record.id, record.payload().unwrap_or_default()),
-                        (None, Some(cursor)) if is_sure => Some(cursor.record(place)?.id),
-                        (None, Some(cursor)) => {
-                            judge(cursor.record(place)?.id, cursor.payload(place)?)
-                        }
-                        (None, None) => {
-                            let record = handle.read_into(&mut buffer)?;
-                            judge(record.id, record.payload().unwrap_or_default())
-                        }
-                    }
-                }
-            };
+            let found = reader.read(place, !is_sure, judge)?;
             match found {
                 Some(id) if is_named => tally.named.push(id),
                 found => tally.unnamed += u64::from(found.is_some()),
@@ -125,5 +103,48 @@ impl SlabMatches {
             }
         }
         Ok(tally)
+    }
+}
+
+/// Reads some records of a slab by their places, which should ascend. It blocks.
+pub(super) struct PlaceReader<'a> {
+    records: &'a Records,
+    cache: &'a BlockCache,
+    cursor: Option<RecordCursor<'a>>,
+    buffer: Vec<u8>,
+}
+
+impl<'a> PlaceReader<'a> {
+    pub fn new(records: &'a Records, cache: &'a BlockCache, count: usize) -> Self {
+        let cursor = (count >= MANY_READS).then(|| RecordCursor::new(records));
+        Self { records, cache, cursor, buffer: Vec::new() }
+    }
+
+    /// Gives `visit` a record's id, and its payload if that is wanted.
+    pub fn read<T>(
+        &mut self,
+        place: u32,
+        with_payload: bool,
+        visit: impl FnOnce(PointKey, &[u8]) -> T,
+    ) -> Result<T> {
+        let handle = match self.records.locate(place) {
+            None => return Err(Error::damaged("the index", "a vertex has no record")),
+            Some(Located::Memory(record)) => {
+                return Ok(visit(record.id, record.payload().unwrap_or_default()));
+            }
+            Some(Located::Disk(handle)) if with_payload => {
+                handle.with_payload(PayloadWish::ANY_SIZE)
+            }
+            Some(Located::Disk(handle)) => handle,
+        };
+        Ok(match (self.cache.get(&handle, &mut self.buffer), &mut self.cursor) {
+            (Some(record), _) => visit(record.id, record.payload().unwrap_or_default()),
+            (None, Some(cursor)) if !with_payload => visit(cursor.record(place)?.id, &[]),
+            (None, Some(cursor)) => visit(cursor.record(place)?.id, cursor.payload(place)?),
+            (None, None) => {
+                let record = handle.read_into(&mut self.buffer)?;
+                visit(record.id, record.payload().unwrap_or_default())
+            }
+        })
     }
 }

@@ -19,6 +19,8 @@ const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::
 const VECTOR: [u8; 8] = [0; 8];
 /// The last is not declared.
 const KEYS: [&str; 5] = ["keyword", "integer", "float", "bool", "other"];
+/// These are declared too, and have tests of their own.
+const RICH_KEYS: [&str; 3] = ["datetime", "geo", "text"];
 
 fn scalar(field: usize) -> impl Strategy<Value = Value> {
     let of = |field, n: i64| match field {
@@ -27,6 +29,9 @@ fn scalar(field: usize) -> impl Strategy<Value = Value> {
         2 => json!(n as f64 / 2.0),
         3 => json!(n > 0),
         4 => json!((1 << 53) + n),
+        6 => json!(format!("2026-03-04T12:00:{:02}+0{}:00", (n + 40) & 31, n & 1)),
+        7 => json!({"lat": n / 8, "lon": 180.0 * (n % 8) as f64 / 7.0}),
+        8 => json!(format!("W{} w{}, w{}", n & 3, n >> 2 & 3, n >> 4 & 7)),
         _ => [json!(null), json!({}), json!([1])][n.rem_euclid(3) as usize].clone(),
     };
     (prop_oneof![30 => Just(field), 1 => 0..6usize], -40..40i64).prop_map(move |(at, n)| of(at, n))
@@ -35,8 +40,12 @@ fn scalar(field: usize) -> impl Strategy<Value = Value> {
 fn payload() -> impl Strategy<Value = Vec<u8>> {
     let list = |field| collection::vec(scalar(field), 0..4).prop_map(Value::from);
     let member = |field| option::weighted(0.9, prop_oneof![4 => scalar(field), 1 => list(field)]);
-    [0, 1, 2, 3, 4].map(member).prop_map(|values| {
-        let members = KEYS.into_iter().zip(values).filter_map(|(key, value)| Some((key, value?)));
+    [0, 1, 2, 3, 4, 6, 7, 8].map(member).prop_map(|values| {
+        let members = KEYS
+            .into_iter()
+            .chain(RICH_KEYS)
+            .zip(values)
+            .filter_map(|(key, value)| Some((key, value?)));
         Payload { id_text: "", json: &Value::from_iter(members).to_string() }.encode()
     })
 }
@@ -54,7 +63,24 @@ fn filter() -> impl Strategy<Value = Filter> {
             }
         })
     });
-    let tree = leaf.prop_recursive(3, 12, 3, |inner| {
+    let rich = ([6, 7, 7, 8].map(scalar), 0..7usize, 0..9_000_000).prop_map(|(values, shape, radius)| {
+        let [date, from, to, words] = values;
+        match shape {
+            0 => json!({"key": "datetime", "range": {"gte": date}}),
+            1 => json!({"key": "geo", "geo_radius": {"center": from, "radius": radius}}),
+            2 => {
+                // Places on a border are in doubt, so these lie between the places.
+                let [from, to] = [from, to].map(|at| {
+                    let [lat, lon] = ["lat", "lon"].map(|name| at[name].as_f64().map(|it| 0.9 * it + 0.01));
+                    json!({"lat": lat, "lon": lon})
+                });
+                json!({"key": "geo", "geo_bounding_box": {"top_left": from, "bottom_right": to}})
+            }
+            3 => json!({"is_empty": {"key": RICH_KEYS[radius as usize % 3]}}),
+            _ => json!({"key": "text", "match": {(["text", "text_any", "phrase"][shape - 4]): words}}),
+        }
+    });
+    let tree = prop_oneof![leaf, rich].prop_recursive(3, 12, 3, |inner| {
         (collection::vec(inner, 1..4), 0..4usize).prop_map(|(list, shape)| match shape {
             3 => json!({"min_should": {"conditions": list, "min_count": 2}}),
             _ => json!({(["must", "should", "must_not"][shape]): list}),
@@ -96,10 +122,11 @@ proptest! {
     fn columns_agree_with_payloads_through_changes_before_during_and_after_a_build(
         steps in collection::vec((0..6u8, any::<usize>(), payload()), 300..900),
         (begins, ends) in (0..150usize, 150..300usize),
-        filters in collection::vec(filter(), 40),
+        filters in collection::vec(filter(), 80),
     ) {
         let kinds = [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
-        let fields = Fields::from_iter(KEYS.map(String::from).into_iter().zip(kinds));
+        let mut fields = Fields::from_iter(KEYS.map(String::from).into_iter().zip(kinds));
+        fields.extend(RICH_KEYS.map(String::from).into_iter().zip([FieldType::Datetime, FieldType::Geo, FieldType::Text]));
         let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
         let (mut model, mut build) = (BTreeMap::new(), None);
         for (step, (action, which, stored)) in steps.into_iter().enumerate() {

@@ -41,7 +41,11 @@ impl FolderColumn {
 impl From<FieldType> for FolderType {
     fn from(kind: FieldType) -> Self {
         match kind {
-            FieldType::Keyword | FieldType::Uuid => Self::Text,
+            FieldType::Keyword
+            | FieldType::Uuid
+            | FieldType::Datetime
+            | FieldType::Geo
+            | FieldType::Text => Self::Text,
             FieldType::Integer | FieldType::Float => Self::Number,
             FieldType::Bool => Self::Bool,
         }

@@ -51,7 +51,7 @@ fn what_passes_a_limit_or_has_the_wrong_type_is_refused_and_changes_nothing() {
     let cluster = Cluster::up(1);
     let http = cluster.http(0);
     http.create("c", json!({"dim": 1, "fields": {"a..b": "bool"}})).fails(400, "`a..b`");
-    http.create("c", json!({"dim": 1, "fields": {"a": "text"}})).fails(400, "keyword");
+    http.create("c", json!({"dim": 1, "fields": {"a": "prose"}})).fails(400, "keyword");
     http.create("c", json!({"dim": 1, "id_type": "string", "fields": {"a.n": "integer"}})).ok();
     let text = |bytes| json!({"t": "x".repeat(bytes)});
     let upsert = |id: Value, payload: Value| {

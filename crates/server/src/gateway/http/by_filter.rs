@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use trellis_api::{FilterRequest, PointCount, PointPage, ScrollRequest};
+use trellis_api::{FacetReply, FacetRequest, FilterRequest, PointCount, PointPage, ScrollRequest};
 
 use super::json::{Failed, Failures, JsonBody, Name};
 use super::{HttpResult, ServiceState};
@@ -14,7 +14,7 @@ use crate::gateway::call::Call;
 /// No id is in two pages. Every point that matches from the first call to the last is in one.
 #[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "points", params(Name),
     request_body = ScrollRequest,
-    responses((status = OK, description = "Points; integer ids are in ascending order", body = PointPage), Failures))]
+    responses((status = OK, description = "Points, in the order of `order_by`, or else of integer ids", body = PointPage), Failures))]
 pub async fn scroll(
     State(service): ServiceState,
     Extension(call): Extension<Call>,
@@ -36,6 +36,19 @@ pub async fn count(
     JsonBody(request): JsonBody<FilterRequest>,
 ) -> HttpResult<PointCount> {
     Ok(Json(service.count(&call, &name.collection, request).await?))
+}
+
+/// Count the matches that have each value of a field
+#[utoipa::path(post, path = "/v1/collections/{collection}/facet", tag = "points", params(Name),
+    request_body = FacetRequest,
+    responses((status = OK, description = "The commonest values first", body = FacetReply), Failures))]
+pub async fn facet(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+    name: Name,
+    JsonBody(request): JsonBody<FacetRequest>,
+) -> HttpResult<FacetReply> {
+    Ok(Json(service.facet(&call, &name.collection, request).await?))
 }
 
 /// Delete the points that match a filter

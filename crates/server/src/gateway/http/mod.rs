@@ -70,6 +70,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(list_ids))
         .routes(routes!(by_filter::scroll))
         .routes(routes!(by_filter::count))
+        .routes(routes!(by_filter::facet))
         .routes(routes!(by_filter::delete_by_filter))
         .routes(routes!(search))
         .routes(routes!(search_batch))

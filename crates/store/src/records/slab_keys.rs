@@ -1,0 +1,98 @@
+//! The keys that a slab's matches have in one field at one moment, from which facets and orders are made.
+
+use std::collections::BTreeSet;
+
+use trellis_filter::{FieldKeys, Filter, Test};
+use trellis_graph::SlabId;
+use trellis_types::{Address, PointKey};
+
+use super::Records;
+use super::slab_matches::PlaceReader;
+use crate::{BlockCache, Result, SharedIndex, SlotMask};
+
+/// Its records stay readable, whatever the replica does.
+pub struct SlabKeys {
+    slab: SlabId,
+    records: Records,
+    /// One for each distinct key of each match.
+    pub keys: Vec<SlotKey>,
+    /// The vertices that may match, and whose payloads have yet to be read. Their keys mean nothing.
+    unread: Vec<SlotKey>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SlotKey {
+    pub key: u64,
+    /// Where its record is. No other vertex of the slab has the same.
+    pub place: u32,
+    slot: u16,
+}
+
+impl SlabKeys {
+    /// `filter` must include `test`, which is the [field's](FieldKeys::test). `None` if nothing can match.
+    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter, test: &Test) -> Option<Self> {
+        let index = replica.read();
+        let (slab, columns) = (index.graph.slab(id)?, &index.columns);
+        let possible =
+            Some(columns.select(filter, id, slab.slots())).filter(|it| !it.is_empty())?;
+        let (sure, mut live) = (columns.select_surely(filter, id, slab.slots()), SlotMask::EMPTY);
+        let of_slot = |key, slot| SlotKey { key, place: slab.place(slot), slot: slot as u16 };
+        let (mut keys, mut unread) = (Vec::with_capacity(sure.len()), Vec::new());
+        possible.for_each(|slot| match (slab.state(slot).is_live(), sure.contains(slot)) {
+            (true, true) => live.insert(slot),
+            (true, false) => unread.push(of_slot(0, slot)),
+            (false, _) => {}
+        });
+        columns.for_each_key(test, id, &live, |key, slot| keys.push(of_slot(key, slot)));
+        unread.sort_unstable_by_key(|it| std::cmp::Reverse(it.place));
+        Some(Self { slab: id, records: index.records.clone(), keys, unread })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        (self.keys.capacity() + self.unread.capacity()) * size_of::<SlotKey>()
+    }
+
+    pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {
+        let slab = self.slab;
+        if vertices.range(slab.address(0)..).next().is_some_and(|&next| SlabId::of(next).0 == slab)
+        {
+            for list in [&mut self.keys, &mut self.unread] {
+                list.retain(|it| !vertices.contains(&slab.address(it.slot.into())));
+            }
+        }
+    }
+
+    /// Reads the payloads of the vertices that are in doubt, until it `must_pause`. Returns whether none is left.
+    pub fn settle(
+        &mut self,
+        (filter, field): (&Filter, &FieldKeys),
+        cache: &BlockCache,
+        must_pause: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let mut reader = PlaceReader::new(&self.records, cache, self.unread.len());
+        while let Some(vertex) = self.unread.pop() {
+            let values =
+                |id, payload: &[u8]| filter.matches(id, payload).then(|| field.values(payload));
+            let values = reader.read(vertex.place, true, values)?.into_iter().flatten();
+            self.keys.extend(values.map(|(key, _)| SlotKey { key, ..vertex }));
+            if must_pause() {
+                break;
+            }
+        }
+        Ok(self.unread.is_empty())
+    }
+
+    /// Visits some of its keys, each with its point's id, and with its payload if that is wanted.
+    pub fn read(
+        &self,
+        mut keys: Vec<SlotKey>,
+        (cache, with_payloads): (&BlockCache, bool),
+        mut visit: impl FnMut(u64, PointKey, &[u8]),
+    ) -> Result<()> {
+        keys.sort_unstable_by_key(|it| it.place);
+        let mut reader = PlaceReader::new(&self.records, cache, keys.len());
+        keys.iter().try_for_each(|it| {
+            reader.read(it.place, with_payloads, |id, payload| visit(it.key, id, payload))
+        })
+    }
+}

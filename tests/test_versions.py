@@ -1,8 +1,10 @@
 """Versioned writes through the Python client, the command line, exports and backups."""
 
+import json
 import os
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -64,6 +66,21 @@ def test_a_stale_write_is_reported_and_changes_nothing(client: trellis.Client, t
     assert shop.count() == 0 and shop.scroll().ids.tolist() == []
     with pytest.raises(ValueError, match="2 ids and 1 versions"):
         shop.delete([1, 2], versions=[1])
+
+
+def test_a_large_version_is_spelt_as_an_id_is(
+    client: trellis.Client, target: Any, cluster: Cluster
+) -> None:
+    def post(call: str, **body: Any) -> Any:
+        url = f"{cluster.urls[0]}/v1/collections/{target.name}/{call}"
+        with urllib.request.urlopen(url, json.dumps(body).encode()) as reply:
+            return json.load(reply)
+
+    shop, large = client.create(target.name, 2), 2**60 + 1
+    post("upsert", points=[{"id": 1, "vector": [1, 0], "version": str(large)}])
+    assert post("get", ids=[1])["points"][0]["version"] == str(large)
+    assert post("delete", ids=[1], versions=[str(large - 1)])["results"][0]["code"] == "stale"
+    assert shop.get([1]).versions == [large]
 
 
 def test_an_append_skips_stale_rows(

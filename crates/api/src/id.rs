@@ -98,6 +98,44 @@ pub(crate) fn as_text<'de, D: Deserializer<'de>>(id: D) -> Result<Option<String>
     Ok(Option::<Id>::deserialize(id)?.map(|id| id.to_string()))
 }
 
+/// A version, which JSON spells as it does an integer id, so that no parser rounds it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(into = "Id", try_from = "Id")]
+struct Version(u64);
+
+impl From<Version> for Id {
+    fn from(version: Version) -> Self {
+        Self::Integer(version.0)
+    }
+}
+
+impl TryFrom<Id> for Version {
+    type Error = &'static str;
+
+    fn try_from(id: Id) -> Result<Self, Self::Error> {
+        let version = id.key(IdType::Integer).map(|key| Self(key.to_integer()));
+        version.map_err(|_| "a version is an integer from 0 to 2^64 - 1, or a string of its digits")
+    }
+}
+
+/// For a field that is an optional [`Version`].
+pub(crate) mod version {
+    use super::{Deserialize, Deserializer, Serialize, Serializer, Version};
+
+    pub fn serialize<S: Serializer>(version: &Option<u64>, to: S) -> Result<S::Ok, S::Error> {
+        version.map(Version).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+        Ok(Option::<Version>::deserialize(from)?.map(|version| version.0))
+    }
+}
+
+/// Reads a batch of them.
+pub(crate) fn versions<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<u64>, D::Error> {
+    Ok(crate::limits::batch_of(list)?.into_iter().map(|Version(version)| version).collect())
+}
+
 struct IdVisitor;
 
 impl Visitor<'_> for IdVisitor {

@@ -52,7 +52,8 @@ pub struct Point {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
     /// The source's version of the point. A write that is older than what the id has is refused as `stale`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "crate::id::version")]
+    #[schema(value_type = Option<Id>)]
     version: Option<u64>,
 }
 
@@ -65,7 +66,8 @@ pub struct StoredPoint {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
     /// The newest version that has written any of it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "crate::id::version")]
+    #[schema(value_type = Option<Id>)]
     version: Option<u64>,
 }
 
@@ -88,7 +90,8 @@ pub struct PayloadChange {
     id: Id,
     set: Payload,
     /// As a point's, but it counts only for the members that it sets.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "crate::id::version")]
+    #[schema(value_type = Option<Id>)]
     version: Option<u64>,
 }
 

@@ -26,8 +26,8 @@ pub struct DeleteRequest {
     #[serde(deserialize_with = "crate::limits::batch_of")]
     pub ids: Vec<Id>,
     /// Each id's version, which is remembered for a day. It may be left out, or empty.
-    #[schema(max_items = 10_000)]
-    #[serde(default, deserialize_with = "crate::limits::batch_of")]
+    #[schema(max_items = 10_000, value_type = Vec<Id>)]
+    #[serde(default, deserialize_with = "crate::id::versions")]
     pub versions: Vec<u64>,
 }
 

@@ -182,7 +182,8 @@ pub enum Refusal {
     #[error("there is no point with this id; upsert it first")]
     NoSuchPoint,
     #[error(
-        "the merged payload would be larger than 64 KiB; remove members by setting them to null"
+        "the merged payload would be larger than 64 KiB; remove members by setting them to null, \
+         or upsert the point, which also frees the room that its changes' versions take"
     )]
     PayloadTooLarge,
     #[error("the point has changed since it was chosen")]

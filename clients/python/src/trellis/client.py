@@ -155,6 +155,11 @@ class AsyncClient:
         return dict(await self._servers.read("/v1/cluster", self.timeout, None))
 
 
+def version_of(point: dict[str, Any]) -> int | None:
+    """A large one comes as a string of digits."""
+    return int(point["version"]) if "version" in point else None
+
+
 class AsyncCollection:
     def __init__(self, client: AsyncClient, name: str) -> None:
         self.name = name
@@ -282,7 +287,7 @@ class AsyncCollection:
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
             found = await self._ids_of(reply["points"], reply)
             payloads = [point.get("payload") for point in reply["points"]]
-            versions = [point.get("version") for point in reply["points"]]
+            versions = list(map(version_of, reply["points"]))
             return Points(found, vectors, reply.get("partial", False), payloads, None, versions)
 
         # The vectors count as the longest there are, until a reply has shown their length.
@@ -330,7 +335,7 @@ class AsyncCollection:
         if not len(vectors):
             vectors = np.empty((0, (await self.info()).dim), np.float32)
         payloads = [point.get("payload") for point in reply["points"]]
-        versions = [point.get("version") for point in reply["points"]]
+        versions = list(map(version_of, reply["points"]))
         found = await self._ids_of(reply["points"], reply)
         return Points(found, vectors, False, payloads, reply["next"], versions)
 

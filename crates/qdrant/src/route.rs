@@ -102,6 +102,10 @@ impl<'a> Route<'a> {
         }
     }
 
+    pub fn deletes_collection(self) -> bool {
+        matches!(self, Self::Catalog(CatalogCall::Collection(_, CollectionCall::Delete)))
+    }
+
     /// The last part of the path of Trellis's own call whose limits this one has.
     pub fn limited_like(self) -> &'static str {
         match self {

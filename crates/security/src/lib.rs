@@ -27,7 +27,7 @@ pub use crate::authorities::trust_file;
 pub use crate::authority::Authority;
 pub use crate::certificate::{Certificate, PublicKey};
 pub use crate::identity::Identity;
-pub use crate::keys::{Keys, Right};
+pub use crate::keys::{Grant, Key, KeyCounts, Keys, Right};
 pub use crate::pem_file::PemFile;
 
 /// The name in a certificate that marks its holder as a server of the cluster, at any address.

@@ -154,8 +154,8 @@ fn start(
     let own_names =
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];
     let hosts = AllowedHosts::new(&own_names, &config.allow_host);
-    let budget =
-        Budget::new(handle.memory.clone(), keys.as_ref().map_or(0, |keys| keys.tags().count()));
+    let keys = gateway::key_ring::KeyRing::start(keys.zip(config.keys.clone()))?;
+    let budget = Budget::new(handle.memory.clone(), keys.count.clone());
     let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
     let depth = config.read_depth();
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);

@@ -13,12 +13,14 @@ use crate::Handle;
 use crate::admin::aliases::AliasLookups;
 use crate::admin::maps::Maps;
 use crate::admin::rounds::Rounds;
+use crate::gateway::key_ring::KeyRing;
 use crate::reads::paid_reads::UsualPayloads;
 use crate::reports::counts::Metrics;
 use crate::reports::usage::UsageClients;
 
 pub struct Service {
     pub handle: Arc<Handle>,
+    pub keys: Arc<KeyRing>,
     pub metrics: Metrics,
     pub peers: UsageClients,
     pub maps: Maps,
@@ -28,9 +30,10 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(handle: Arc<Handle>) -> Self {
+    pub fn new(handle: Arc<Handle>, keys: Arc<KeyRing>) -> Self {
         Self {
             handle,
+            keys,
             metrics: Metrics::default(),
             peers: UsageClients::default(),
             maps: Maps::default(),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use trellis_security::{Authority, Keys, Right};
+use trellis_security::{Authority, Grant, Keys, Right};
 
 use crate::output::print;
 
@@ -22,8 +22,14 @@ pub struct Certs {
 
 #[derive(clap::Args)]
 pub struct Key {
-    /// read-only or read-write
+    /// read-only, write or admin
     right: Right,
+    /// What logs and metrics call it
+    #[arg(long)]
+    name: Option<String>,
+    /// The only collections that it is for, with commas between; a name may end with *
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    collections: Vec<String>,
     /// The file to add it to, which every server is given as --keys
     #[arg(long)]
     file: PathBuf,
@@ -38,6 +44,9 @@ pub fn certs(Certs { dir, servers, days }: Certs) -> Result<()> {
     print(&format!("{} is every client's --ca.", authority.certificate_path().display()))
 }
 
-pub fn key(Key { right, file }: Key) -> Result<()> {
-    print(&Keys::add(&file, right).with_context(|| format!("cannot add to {}", file.display()))?)
+pub fn key(Key { right, name, collections, file }: Key) -> Result<()> {
+    print(
+        &Keys::add(&file, Grant { right, name, collections })
+            .with_context(|| format!("cannot add to {}", file.display()))?,
+    )
 }

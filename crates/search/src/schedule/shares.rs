@@ -5,6 +5,9 @@
 //! See journal/bug-S8-false-overload.md.
 
 use crate::baton::message::SearchTicket;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 /// The rest of a ticket still has to differ from that of any baton from before a restart.
 const TAG_SHIFT: u32 = 48;
@@ -14,21 +17,39 @@ pub(crate) const NUMBER_MASK: u64 = (1 << TAG_SHIFT) - 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyTag(pub u16);
 
-/// The keys that a server tells apart. With fewer than two there is nothing to share out.
+/// The keys that a server tells apart. With fewer than two there is nothing to share out. Its copies all change
+/// together.
 #[derive(Clone, Default)]
-pub struct KeyTags(Vec<KeyTag>);
+pub struct KeyTags {
+    /// A bit for each possible tag. They are made when first there are two keys.
+    bits: Arc<OnceLock<Box<[AtomicU64]>>>,
+}
 
 impl KeyTags {
     pub fn new(tags: impl IntoIterator<Item = KeyTag>) -> Self {
-        let mut tags = Vec::from_iter(tags);
-        tags.sort();
-        tags.dedup();
-        Self(if tags.len() > 1 { tags } else { Vec::new() })
+        let all = Self::default();
+        all.set(tags);
+        all
+    }
+
+    pub fn set(&self, tags: impl IntoIterator<Item = KeyTag>) {
+        let mut words = vec![0u64; (1 << u16::BITS) / 64];
+        tags.into_iter().for_each(|KeyTag(tag)| words[usize::from(tag / 64)] |= 1 << (tag % 64));
+        if self.is_shared() || words.iter().map(|word| word.count_ones()).sum::<u32>() > 1 {
+            let bits =
+                self.bits.get_or_init(|| words.iter().copied().map(AtomicU64::new).collect());
+            bits.iter().zip(words).for_each(|(shared, word)| shared.store(word, Relaxed));
+        }
+    }
+
+    fn is_shared(&self) -> bool {
+        self.bits.get().is_some()
     }
 
     /// `tag` if it is one of these, and otherwise the default.
     pub fn known(&self, tag: KeyTag) -> KeyTag {
-        if self.0.binary_search(&tag).is_ok() { tag } else { KeyTag::default() }
+        let word = self.bits.get().map_or(0, |bits| bits[usize::from(tag.0 / 64)].load(Relaxed));
+        if word >> (tag.0 % 64) & 1 == 1 { tag } else { KeyTag::default() }
     }
 
     /// Whose search this is. A ticket with no tag has random bits there, which name no known key.
@@ -37,7 +58,7 @@ impl KeyTags {
     }
 
     pub(crate) fn ticket(&self, number: u64, key: KeyTag) -> SearchTicket {
-        if self.0.is_empty() {
+        if !self.is_shared() {
             return SearchTicket(number);
         }
         SearchTicket(u64::from(self.known(key).0) << TAG_SHIFT | number & NUMBER_MASK)

@@ -16,6 +16,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::rounds::Rounds;
 use crate::Handle;
+use crate::gateway::access::check_scope;
 use crate::handle::from_node;
 use crate::service::Service;
 
@@ -45,12 +46,15 @@ impl Service {
     pub async fn aliases(&self) -> Result<AliasList> {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let aliases = metadata.aliases.targets.keys().map(|alias| describe(&metadata, alias));
-        Ok(AliasList { aliases: aliases.collect::<Result<_>>()? })
+        let mut aliases = aliases.collect::<Result<Vec<_>>>()?;
+        aliases.retain(|alias| check_scope(&alias.collection).is_ok());
+        Ok(AliasList { aliases })
     }
 
     pub async fn alias(&self, alias: &str) -> Result<Alias> {
         validate_name(alias)?;
-        describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias)
+        let found = describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias)?;
+        check_scope(&found.collection).map(|()| found)
     }
 
     /// Gives each alias its collection, or with `None` removes it, all at once.
@@ -70,6 +74,10 @@ impl Service {
             .chain(changes.values().flatten())
             .try_for_each(|name| validate_name(name))?;
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
+        // The alias, and the collections that it stands for before and after.
+        let meaning = |name: &String| metadata.meaning_of(name).map(|(_, stored)| &stored.name);
+        let collections = changes.keys().chain(changes.values().flatten()).filter_map(meaning);
+        changes.keys().chain(collections).try_for_each(|name| check_scope(name))?;
         let id_of = |name: String| match metadata.meaning_of(&name) {
             Some((id, _)) => Ok(id),
             None => Err(Error::no_such_collection(&name)),

@@ -19,6 +19,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use crate::gateway::Call;
+use crate::gateway::access::check_scope;
 use crate::gateway::target::note_target;
 use crate::handle::from_node;
 use crate::service::{Service, about};
@@ -48,6 +49,7 @@ impl Service {
         must_be_new: bool,
     ) -> Result<Collection> {
         validate_name(name)?;
+        check_scope(name)?;
         settings.validate()?;
         let (schema, target_recall) = (settings.schema(), settings.target_recall);
         let settings = Settings {
@@ -114,7 +116,10 @@ impl Service {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         let describe = |(id, stored)| self.describe(id, stored, Some(&status));
-        let mut collections: Vec<_> = metadata.published_collections().map(describe).collect();
+        let own = metadata
+            .published_collections()
+            .filter(|(_, stored)| check_scope(&stored.name).is_ok());
+        let mut collections: Vec<_> = own.map(describe).collect();
         collections.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(CollectionList { collections })
     }
@@ -178,6 +183,7 @@ impl Service {
             force,
             client = client.map(tracing::field::display),
             key_number = key.flatten(),
+            key = Call::current_key().map(|key| key.name()),
             "a client asks to delete a collection"
         );
         self.handle.drop_collection(command, force).await.map_err(about(name))?;
@@ -246,6 +252,7 @@ impl Service {
     ) -> Result<(CollectionId, T)> {
         let own_copy = self.handle.metadata()?;
         if let Some((id, stored)) = own_copy.collection_named(name).filter(|_| items > 0)
+            && check_scope(&stored.name).is_ok()
             && let Ok(checked) = check(stored).await
         {
             note_target(id, stored.point_schema.id_type);
@@ -279,6 +286,7 @@ impl Service {
         };
         let found = metadata.meaning_of(name).map(|(id, stored)| (id, stored.clone()));
         let (id, stored) = found.ok_or_else(|| Error::no_such_collection(name))?;
+        check_scope(&stored.name)?;
         note_target(id, stored.point_schema.id_type);
         Ok((id, stored))
     }

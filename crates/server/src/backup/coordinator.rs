@@ -28,6 +28,7 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use super::{Events, while_wanted};
 use crate::Handle;
+use crate::gateway::access::check_key;
 
 /// How many rounds may fail once they have begun to copy.
 const MAX_FAILED_COPIES: usize = 3;
@@ -44,13 +45,15 @@ const PING_TIMEOUT: Duration = Duration::from_secs(15);
 pub async fn run(
     handle: &Handle,
     place: &Place,
-    request: BackupRequest,
+    (request, key): (BackupRequest, Option<std::sync::Arc<trellis_security::Key>>),
     events: &Events<BackupEvent>,
 ) -> Result<()> {
     let name = &request.collection;
     validate_name(name)?;
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
+    // It is filed under `name`, among the backups of whatever else has had that name.
+    [name, &stored.name].into_iter().try_for_each(|name| check_key(key.as_deref(), name))?;
     let repository = place.open(name)?;
     reach(&repository).await?;
     // Until it hears this, the caller may turn to another server.

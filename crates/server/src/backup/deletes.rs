@@ -19,6 +19,7 @@ pub async fn restore(
     let metadata = handle.look_up(Some(&name), LOOKUP_TIMEOUT).await?;
     let (id, stored) =
         metadata.meaning_of(&name).ok_or_else(|| Error::no_such_collection(&name))?;
+    crate::gateway::access::check_scope(&stored.name)?;
     let has_strings = stored.point_schema.id_type == IdType::String;
     let fits = |key: PointKey| key.is_integer() || has_strings && key <= PointKey::LAST;
     if keys.len() != size_of::<u128>() * versions.len() || !unpack_keys(&keys).all(fits) {

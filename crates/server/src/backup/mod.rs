@@ -48,9 +48,14 @@ impl Backup for Backups {
     async fn run(&self, request: Request<BackupRequest>) -> GrpcResult<BoxStream<BackupEvent>> {
         // Only the coordinator knows whether a backup has failed. It goes round a worker that fails, and
         // leaves those that it no longer needs.
-        self.start(&self.coordinators, request.into_inner(), coordinator::run, |error| {
-            tracing::warn!("a backup failed: {error:#}");
-        })
+        self.start(
+            &self.coordinators,
+            (request.into_inner(), crate::gateway::Call::current_key()),
+            coordinator::run,
+            |error| {
+                tracing::warn!("a backup failed: {error:#}");
+            },
+        )
     }
 
     async fn restore_deletes(&self, request: Request<Deletes>) -> GrpcResult<Empty> {

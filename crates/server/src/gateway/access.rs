@@ -6,35 +6,41 @@ use axum::http::{HeaderMap, Method, Request};
 use trellis_api::{CLUSTER_HEADER, Error, ErrorCode, Result};
 use trellis_cluster::ClusterId;
 use trellis_qdrant::Route;
-use trellis_security::{Keys, Right};
+use trellis_security::{Key, Right};
 
+use super::call::Call;
+use super::key_ring::KeyRing;
 use crate::Handle;
 use crate::net::transport::Trust;
 
 /// How far a request's caller is trusted. `connection` is the trust that the TLS handshake
 /// established, which an API key may raise.
-pub fn trust(headers: &HeaderMap, connection: Trust, keys: Option<&Keys>) -> Trust {
-    match (connection, keys) {
-        (Trust::Anonymous, None) => Trust::Writer,
-        (Trust::Anonymous, Some(keys)) => {
-            match bearer(headers).and_then(|key| keys.right_of(key)) {
-                Some(Right::ReadOnly) => Trust::Reader,
-                Some(Right::ReadWrite) => Trust::Writer,
-                None => Trust::Anonymous,
-            }
-        }
+pub fn trust(connection: Trust, keys: &KeyRing, key: Option<&Key>) -> Trust {
+    match (connection, key.map(|key| key.grant.right)) {
+        (Trust::Anonymous, _) if keys.is_empty() => Trust::Admin,
+        (Trust::Anonymous, Some(Right::ReadOnly)) => Trust::Reader,
+        (Trust::Anonymous, Some(Right::Write)) => Trust::Writer,
+        (Trust::Anonymous, Some(Right::ReadWrite | Right::Admin)) => Trust::Admin,
         _ => connection,
     }
 }
 
-/// Which key a request shows, if it shows a known one.
-pub fn key_number(headers: &HeaderMap, keys: Option<&Keys>) -> Option<usize> {
-    keys?.number_of(bearer(headers)?)
-}
-
-/// Fails unless a caller with this trust may make this request.
-pub fn admit<B>(request: &Request<B>, trust: Trust) -> Result<()> {
-    let (code, message) = match (trust, needed(request.method(), request.uri().path())) {
+/// Fails unless a caller with this trust may make this request. A call that needs an admin is logged.
+pub fn admit<B>(request: &Request<B>, trust: Trust, call: &Call) -> Result<()> {
+    let (method, path) = (request.method(), request.uri().path());
+    let (needed, key) = (needed(method, path), call.key());
+    let is_confined = key.is_some_and(|key| !key.is_for_all())
+        && needed >= Trust::Reader
+        && !heeds_scope(method, path);
+    if needed == Trust::Admin && trust >= Trust::Reader {
+        let (client, key) = (call.connection().who().0, key.map(Key::name));
+        let is_allowed = trust >= needed && !is_confined;
+        tracing::info!(%method, path, %client, key, is_allowed, "a call needs an admin");
+    }
+    let (code, message) = match (trust, needed) {
+        _ if is_confined => {
+            (ErrorCode::PermissionDenied, "this call needs an API key that is for every collection")
+        }
         (trust, needed) if trust >= needed => return Ok(()),
         (Trust::Exposed, _) => (ErrorCode::Unauthenticated, "this server needs TLS; use https://"),
         (_, Trust::Peer) => (ErrorCode::PermissionDenied, "only its servers may make this call"),
@@ -42,9 +48,48 @@ pub fn admit<B>(request: &Request<B>, trust: Trust) -> Result<()> {
             ErrorCode::Unauthenticated,
             "the API key is missing or unknown; send `Authorization: Bearer KEY`, or use --api-key",
         ),
-        _ => (ErrorCode::PermissionDenied, "the API key is read-only; use a read-write one"),
+        (Trust::Reader, _) => {
+            (ErrorCode::PermissionDenied, "the API key is read-only; use one with more rights")
+        }
+        _ => (ErrorCode::PermissionDenied, "only an admin's API key may make this call"),
     };
     Err(Error::new(code, message))
+}
+
+/// Fails unless the current call may use the collection that has this as its own name, or an alias of this name.
+pub fn check_scope(name: &str) -> Result<()> {
+    check_key(Call::current().as_ref().and_then(Call::key), name)
+}
+
+/// The same for a call with this key. The error does not say what an alias or an id stood for.
+pub fn check_key(key: Option<&Key>, name: &str) -> Result<()> {
+    match key {
+        Some(key) if key.is_revoked() => {
+            Err(Error::new(ErrorCode::Unauthenticated, "the API key has been changed or removed"))
+        }
+        Some(key) if !key.is_for(name) => {
+            Err(Error::new(ErrorCode::PermissionDenied, "the API key is not for this collection"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a route's handler [checks](check_scope) every collection that it uses or shows. One that is not listed
+/// is closed to a key for only some collections.
+fn heeds_scope(method: &Method, path: &str) -> bool {
+    match path.split('/').skip(1).collect::<Vec<_>>()[..] {
+        ["v1", "collections" | "aliases", ..] | ["v1", "cluster"] => true,
+        [
+            "trellis.v1.Trellis",
+            "CreateCollection" | "GetCollection" | "UpdateCollection" | "DeleteCollection"
+            | "ListCollections" | "SwitchAliases" | "ListAliases" | "Upsert" | "Merge" | "Delete"
+            | "SetPayload" | "Get" | "ListIds" | "Scroll" | "Count" | "Facet" | "DeleteByFilter"
+            | "Search" | "BatchSearch" | "SearchStream" | "GetCluster" | "Check" | "GetRoutes",
+        ] => true,
+        ["trellis.v1.Import", "Run" | "SendRows"]
+        | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => true,
+        _ => Route::of(method.as_str(), path).is_some(),
+    }
 }
 
 /// Fails if the call is meant for another cluster, one of whose servers once had this address. The
@@ -64,7 +109,7 @@ pub fn check_cluster(headers: &HeaderMap, handle: &Handle) -> Result<()> {
     )))
 }
 
-fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     // Qdrant's clients send it this way.
     if let Some(key) = headers.get("api-key") {
         return Some(key.as_bytes());
@@ -78,11 +123,15 @@ pub fn is_read(method: &Method, path: &str) -> bool {
     needed(method, path) <= Trust::Reader
 }
 
-/// The least trust that a call needs. A route that is not listed needs a read-write key, so a new
+/// The least trust that a call needs. A route that is not listed needs an admin's key, so a new
 /// call cannot be left open by mistake.
 fn needed(method: &Method, path: &str) -> Trust {
     if let Some(route) = Route::of(method.as_str(), path) {
-        return if route.changes_nothing() { Trust::Reader } else { Trust::Writer };
+        return match route {
+            _ if route.changes_nothing() => Trust::Reader,
+            _ if route.deletes_collection() => Trust::Admin,
+            _ => Trust::Writer,
+        };
     }
     let is_get = matches!(*method, Method::GET | Method::HEAD);
     match path.split('/').skip(1).collect::<Vec<_>>()[..] {
@@ -107,7 +156,14 @@ fn needed(method: &Method, path: &str) -> Trust {
         | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => Trust::Writer,
         ["trellis.v1.Import" | "trellis.v1.Backup" | "trellis.v1.Recall", ..] => Trust::Peer,
         ["trellis.v1.Trellis", "CountReplicas" | "ScanReplicas"] => Trust::Peer,
-        _ => Trust::Writer,
+        ["v1", "collections", _] if method == Method::DELETE => Trust::Admin,
+        ["v1", "collections" | "aliases", ..] => Trust::Writer,
+        [
+            "trellis.v1.Trellis",
+            "CreateCollection" | "UpdateCollection" | "SwitchAliases" | "Upsert" | "Merge"
+            | "Delete" | "SetPayload" | "DeleteByFilter" | "Check",
+        ] => Trust::Writer,
+        _ => Trust::Admin,
     }
 }
 
@@ -125,7 +181,7 @@ mod tests {
             (Method::POST, "/v1/collections/c/search/../upsert"),
             (Method::POST, "//v1/collections/c/upsert"),
         ] {
-            assert_eq!(needed(&method, path), Trust::Writer, "{method} {path}");
+            assert!(needed(&method, path) >= Trust::Writer, "{method} {path}");
         }
     }
 }

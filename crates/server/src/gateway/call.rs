@@ -10,6 +10,7 @@ use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BY
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::Metadata;
 use trellis_qdrant::Route;
+use trellis_security::Key;
 use trellis_types::{CollectionId, IdType, Moment};
 
 use super::access;
@@ -117,6 +118,7 @@ impl Terms {
 pub struct Call(Arc<CallState>);
 
 struct CallState {
+    key: Option<Arc<Key>>,
     searcher: Searcher,
     is_batch: bool,
     base: Charge,
@@ -138,6 +140,7 @@ impl Call {
         writes: &OpenWrites,
         searcher: Searcher,
         terms: Terms,
+        key: Option<Arc<Key>>,
     ) -> Result<Self> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
@@ -148,6 +151,7 @@ impl Call {
         let write = is_write.then(|| (writes.begin(), arrival()));
         let (data, claim, target) = Default::default();
         Ok(Self(Arc::new(CallState {
+            key,
             searcher,
             is_batch: terms.is_batch,
             base,
@@ -192,6 +196,16 @@ impl Call {
     /// sends this along, since that work goes on if the client hangs up.
     pub fn current() -> Option<Self> {
         CURRENT.try_with(Self::clone).ok()
+    }
+
+    /// The API key that it showed.
+    pub fn key(&self) -> Option<&Key> {
+        self.0.key.as_deref()
+    }
+
+    /// The same, for work that outlasts the call's own task.
+    pub fn current_key() -> Option<Arc<Key>> {
+        Self::current()?.0.key.clone()
     }
 
     pub fn connection(&self) -> &Arc<Connection> {

@@ -1,12 +1,13 @@
 //! The public API. `http`, `grpc`, `stream` and `qdrant` only translate; [`Service`] does the work for all.
 
-mod access;
+pub mod access;
 mod bodies;
 mod browsers;
 pub mod call;
 pub mod connections;
 pub mod grpc;
 mod http;
+pub mod key_ring;
 mod pieces;
 mod qdrant;
 mod stream;
@@ -35,8 +36,6 @@ use tokio::sync::Notify;
 use tokio_util::either::Either;
 use tonic::server::NamedService;
 use trellis_api::Result;
-use trellis_search::{KeyTag, KeyTags};
-use trellis_security::Keys;
 
 use self::bodies::ReplyBody;
 pub use self::browsers::AllowedHosts;
@@ -47,6 +46,7 @@ use self::connections::{
     WINDOW_BYTES, Watched,
 };
 pub use self::grpc::GrpcResult;
+use self::key_ring::KeyRing;
 use crate::Handle;
 use crate::host::clock::now;
 use crate::host::panics::{contain, contained};
@@ -70,10 +70,7 @@ pub struct ApiClient {
 pub struct Api {
     handle: Arc<Handle>,
     routes: TowerToHyperService<Router>,
-    keys: Option<Keys>,
-    pub key_tags: KeyTags,
-    /// Each key's tag, by its number.
-    tags: Vec<KeyTag>,
+    pub keys: Arc<KeyRing>,
     hosts: AllowedHosts,
 }
 
@@ -95,27 +92,21 @@ struct ApiSession {
 impl Api {
     pub fn new(
         handle: Arc<Handle>,
-        keys: Option<Keys>,
+        keys: Arc<KeyRing>,
         hosts: AllowedHosts,
         backups: Option<trellis_backup::Place>,
     ) -> Self {
         let backup = crate::backup::service(handle.clone(), backups);
         let import = crate::import::service(handle.clone());
         let recall = crate::recall::service(handle.clone());
-        let service = Arc::new(Service::new(handle.clone()));
+        let service = Arc::new(Service::new(handle.clone(), keys.clone()));
         let grpc = grpc::server(service.clone());
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&backup), backup)
             .route_service(&grpc_path(&recall), recall)
             .route_service(&grpc_path(&import), import);
-        let tags = Vec::from_iter(keys.iter().flat_map(Keys::tags).map(KeyTag));
-        let key_tags = KeyTags::new(tags.clone());
-        Self { handle, routes: TowerToHyperService::new(routes), keys, key_tags, tags, hosts }
-    }
-
-    pub fn key_count(&self) -> usize {
-        self.tags.len()
+        Self { handle, routes: TowerToHyperService::new(routes), keys, hosts }
     }
 
     /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` and `turnstiles`
@@ -199,18 +190,24 @@ impl ApiSession {
         request: Request<Incoming>,
     ) -> BoxFuture<'static, Result<Response<ReplyBody>>> {
         self.connection.note_request(request.version() == Version::HTTP_2);
-        let trust = access::trust(request.headers(), self.trust, self.api.keys.as_ref());
-        let key = access::key_number(request.headers(), self.api.keys.as_ref());
+        let shown = access::bearer(request.headers());
+        let (key, tag) = shown.and_then(|shown| self.api.keys.find(shown)).unzip();
+        let trust = access::trust(self.trust, &self.api.keys, key.as_deref());
+        key.iter().for_each(|key| _ = key.counts.calls.fetch_add(1, Relaxed));
         if trust >= Trust::Reader && self.connection.is_stranger() {
-            self.connections.recognize(&self.connection, key);
+            self.connections.recognize(&self.connection, key.as_ref().map(|key| key.number));
         }
         let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), trust, is_importing);
-        let tag =
-            key.map_or_else(KeyTag::default, |key| self.api.key_tags.known(self.api.tags[key]));
         let writes = &self.connections.open_writes;
-        let call = match Call::begin(&self.connection, writes, self.searcher.for_key(tag), terms) {
+        let call = match Call::begin(
+            &self.connection,
+            writes,
+            self.searcher.for_key(tag.unwrap_or_default()),
+            terms,
+            key,
+        ) {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };
@@ -249,10 +246,10 @@ impl ApiSession {
         terms: Terms,
     ) -> Result<Request<Body>> {
         let Api { keys, hosts, .. } = &*self.api;
-        access::admit(&request, trust)?;
+        access::admit(&request, trust, call)?;
         // The checks on browsers are needed only without API keys. With keys, a foreign page is
         // refused for not having one.
-        if keys.is_none() {
+        if keys.is_empty() {
             hosts.admit(&request, self.is_tls)?;
         }
         call.admit(terms, &request, || self.api.handle.metadata())?;

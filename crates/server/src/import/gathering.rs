@@ -15,6 +15,7 @@ use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportStart, ImportStep};
 use trellis_api::{CollectionSettings, Error, ErrorCode, ExportRuns, Result, validate_name};
 use trellis_cluster::Settings;
+use trellis_security::Key;
 
 use super::importer::{Events, Importer, out_of_turn};
 use super::orchestrator::orchestrate;
@@ -46,11 +47,17 @@ enum Venue {
 
 impl Gatherings {
     /// Serves one sender's call.
-    pub async fn attend(self, handle: Arc<Handle>, steps: Streaming<ImportStep>, events: Events) {
+    pub async fn attend(
+        self,
+        handle: Arc<Handle>,
+        steps: Streaming<ImportStep>,
+        events: Events,
+        key: Option<Arc<Key>>,
+    ) {
         let (mut importer, gone) = Importer::new(steps, events);
         let mut gone = pin!(gone);
         let venue = tokio::select! {
-            venue = self.venue(&handle, &mut importer) => venue,
+            venue = self.venue(&handle, &mut importer, key.as_deref()) => venue,
             error = &mut gone => Err(error),
         };
         match venue {
@@ -68,8 +75,14 @@ impl Gatherings {
         }
     }
 
-    async fn venue(&self, handle: &Arc<Handle>, importer: &mut Importer) -> Result<Venue> {
+    async fn venue(
+        &self,
+        handle: &Arc<Handle>,
+        importer: &mut Importer,
+        key: Option<&Key>,
+    ) -> Result<Venue> {
         let Step::Start(mut start) = importer.next().await? else { return Err(out_of_turn()) };
+        crate::gateway::access::check_key(key, &start.collection)?;
         let (settings, senders) = (settings_of(&mut start)?, start.senders.max(1));
         if start.sender >= senders || senders > MAX_SENDERS {
             let message = format!("use at most {MAX_SENDERS} senders, and be one of them");

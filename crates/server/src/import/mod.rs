@@ -37,7 +37,8 @@ pub use self::pace::ImportPace;
 use self::worker::Worker;
 pub use self::worker::pool;
 use crate::Handle;
-use crate::gateway::GrpcResult;
+use crate::gateway::access::check_scope;
+use crate::gateway::{Call, GrpcResult};
 
 /// The gRPC service. Make one for a server, and clone it.
 pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {
@@ -64,6 +65,7 @@ impl Import for Imports {
             self.handle.clone(),
             request.into_inner(),
             events,
+            Call::current_key(),
         ));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
@@ -72,6 +74,8 @@ impl Import for Imports {
         let SendRowsRequest { import, round, rows } = request.into_inner();
         let rows = rows.unwrap_or_default();
         rows.verify()?;
+        let metadata = self.handle.metadata()?;
+        check_scope(metadata.collections.get(&CollectionId(import)).map_or("", |it| &it.name))?;
         if rows.has_versions() {
             self.handle.require_newest_format("rows can have versions")?;
         }

@@ -56,6 +56,8 @@ pub enum Trust {
     Anonymous,
     Reader,
     Writer,
+    /// It may also delete collections, and change the cluster.
+    Admin,
     /// A server of this cluster. Without TLS, anyone is taken for one.
     Peer,
 }

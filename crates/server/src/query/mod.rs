@@ -24,6 +24,7 @@ mod target;
 
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -94,7 +95,7 @@ impl Service {
 impl Searches {
     /// Searches of the collection or alias `name`.
     pub fn of(service: &Arc<Service>, call: &Call, name: &str, longest: Duration) -> Self {
-        Self::new(service, call, name, longest, service.known_target(name))
+        Self::new(service, call, name, longest, service.known_target(name, call.key()))
     }
 
     /// Searches of a collection that the caller has found, and will look up again if they fail.
@@ -132,6 +133,7 @@ impl Searches {
     }
 
     pub fn prepare(&self, query: Query) -> Search {
+        self.call.key().iter().for_each(|key| _ = key.counts.searches.fetch_add(1, Relaxed));
         let plan = self.known.as_ref().and_then(|target| Plan::new(&query, target).ok());
         Search { query, plan, charge: self.call.new_charge() }
     }
@@ -211,7 +213,7 @@ impl Searches {
         let lookup = self.lookup.get_or_init(|| {
             let (service, name, longest) = (self.service.clone(), self.name.clone(), self.longest);
             let lookup = async move { service.look_up_target(&name, longest + LOOKUP_SLACK).await };
-            lookup.boxed().shared()
+            self.call.scope(lookup).boxed().shared()
         });
         let target = timeout(self.time_left(query), lookup.clone()).await;
         let count = |error: &_| self.service.count_failed(&self.name, Traffic::Searches, 1, error);

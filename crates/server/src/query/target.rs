@@ -11,9 +11,11 @@ use trellis_api::{Error, ErrorCode, GivenFilter, Result, parse_filter};
 use trellis_cluster::Metadata;
 use trellis_filter::Filter;
 use trellis_search::Answer;
+use trellis_security::Key;
 use trellis_types::{CollectionId, Fields, IdType, Schema};
 use trellis_vector::Space;
 
+use crate::gateway::access::check_key;
 use crate::service::Service;
 
 /// The collection that a search is for.
@@ -70,9 +72,10 @@ impl Target {
 
 impl Service {
     /// What `name` stands for in this server's own copy of the metadata.
-    pub(super) fn known_target(&self, name: &str) -> Option<Arc<Target>> {
+    pub(super) fn known_target(&self, name: &str, key: Option<&Key>) -> Option<Arc<Target>> {
         let metadata = self.handle.metadata().ok()?;
         let (id, collection) = metadata.known_as(name).filter(|(_, found)| found.is_visible())?;
+        check_key(key, &collection.name).ok()?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
         let id_type = collection.point_schema.id_type;
         let source = match metadata.aliases.targets.contains_key(name) {

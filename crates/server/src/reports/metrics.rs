@@ -29,6 +29,7 @@ impl Service {
         register_server(registry, server.as_ref(), &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
+        self.register_keys(registry);
         self.register_times(registry, self.times(call).await.unwrap_or_default());
         // A server that knows no cluster says nothing of it, since a zero would resolve an alert.
         if let Some(mut cluster) = cluster {
@@ -67,6 +68,25 @@ impl Service {
         registry.register("stall_seconds", "Time for which search threads were stalled", stalls);
         registry.register("thread_cpu_seconds", "CPU time by kind of thread", cpu);
         registry.register("thread_runnable_seconds", "Time spent waiting for a core", runnable);
+    }
+
+    fn register_keys(&self, registry: &mut Registry) {
+        let families = [(); 3].map(|()| Family::<[(&str, String); 1], Counter>::default());
+        let keys = self.keys.all();
+        let by_number =
+            std::collections::BTreeMap::from_iter(keys.iter().map(|(key, _)| (key.number, key)));
+        for key in by_number.into_values() {
+            let trellis_security::KeyCounts { calls, searches, writes } = &*key.counts;
+            for (family, count) in families.iter().zip([calls, searches, writes]) {
+                family
+                    .get_or_create(&[("key", key.name())])
+                    .inc_by(count.load(std::sync::atomic::Ordering::Relaxed));
+            }
+        }
+        let [calls, searches, writes] = families;
+        registry.register("key_calls", "Calls, by API key", calls);
+        registry.register("key_searches", "Searches, by API key", searches);
+        registry.register("key_writes", "Items of writes, by API key", writes);
     }
 
     fn register_recall(&self, registry: &mut Registry) {

@@ -72,6 +72,15 @@ impl Service {
         let (servers, warnings): (_, Vec<_>) = join_all(completed).await.into_iter().unzip();
         cluster.servers = servers;
         cluster.warnings.extend(warnings.into_iter().flatten());
+        if let Some(key) = crate::gateway::Call::current_key().filter(|key| !key.is_for_all()) {
+            cluster.warnings.clear();
+            cluster.partitions.retain(|partition| key.is_for(&partition.collection));
+            for ServerStatus { measured_recall, measured_recall_error, .. } in &mut cluster.servers
+            {
+                measured_recall.retain(|name, _| key.is_for(name));
+                measured_recall_error.retain(|name, _| key.is_for(name));
+            }
+        }
         Ok(cluster)
     }
 
@@ -186,7 +195,12 @@ impl Service {
         // Stale metadata is good enough here. Routes are only hints, so those of a dropped
         // collection do no harm.
         let id = match self.handle.metadata()?.meaning_of(&request.collection) {
-            Some((id, stored)) if stored.is_visible() => id,
+            Some((id, stored))
+                if stored.is_visible()
+                    && crate::gateway::access::check_scope(&stored.name).is_ok() =>
+            {
+                id
+            }
             _ => self.look_up_in_service(&request.collection, ROUTES_TIMEOUT).await?.0,
         };
         let loading = || Error::unavailable("this server is still catching up; try another");

@@ -85,7 +85,7 @@ impl Driver {
     ) -> Self {
         Self {
             thread,
-            turnstiles: Turnstiles::new(shared.api.key_count()),
+            turnstiles: Turnstiles::new(shared.api.keys.count.clone()),
             stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
             searcher,

@@ -169,7 +169,7 @@ impl Searchers {
         gate: Arc<WalkGate>,
         read_depth: usize,
     ) -> io::Result<Self> {
-        let (keys, date) = (api.key_tags.clone(), DateWatch::default());
+        let (keys, date) = (api.keys.tags.clone(), DateWatch::default());
         let probes = Arc::new(Probes::new(random_seed()));
         let (threads, drivers) = (handle.threads(), drivers_among(handle.threads()));
         let (pool, api) = (Pool::new(threads - drivers), Arc::new(api));

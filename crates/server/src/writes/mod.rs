@@ -9,6 +9,7 @@ pub mod throttle;
 mod versions;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -238,6 +239,9 @@ impl Service {
             // another server, and the write would not be shed.
             results.iter_mut().for_each(|result| result.reason = Some(OVERLOADED.into()));
         }
+        call.key()
+            .iter()
+            .for_each(|key| _ = key.counts.writes.fetch_add(results.len() as u64, Relaxed));
         self.count_writes(batch.collection, &results);
         Ok(WriteReply { results })
     }

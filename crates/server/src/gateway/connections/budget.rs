@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result};
 
 use super::Connection;
+use crate::gateway::key_ring::KeyCount;
 use crate::host::memory::{Claim, Memory};
 
 /// What a connection may hold without drawing on a pool. A charge that grows by more than this at
@@ -53,8 +54,7 @@ pub enum Side {
 
 pub struct Budget {
     memory: Arc<Memory>,
-    /// How many API keys the server has.
-    keys: usize,
+    keys: KeyCount,
     pools: [MemoryPool; 2],
     /// The allowances that closed connections still hold, for work that has outlived them, by key.
     pub(super) abandoned_bytes: Mutex<FxHashMap<Option<usize>, usize>>,
@@ -80,7 +80,8 @@ enum Ceiling {
 }
 
 impl Budget {
-    pub fn new(memory: Arc<Memory>, keys: usize) -> Self {
+    pub fn new(memory: Arc<Memory>, keys: impl Into<KeyCount>) -> Self {
+        let keys = keys.into();
         let budget =
             Self { memory, keys, pools: Default::default(), abandoned_bytes: Mutex::default() };
         budget.revise();
@@ -109,10 +110,11 @@ impl Budget {
         let (own, reserve) = (used.get(&key).unwrap_or(&0) + bytes, limit / RESERVE_DIVISOR);
         // Keys that flood together each stop at half of what is left, and so leave some for another.
         let holds_little = all + 2 * own <= limit + reserve;
-        let floor = limit / 8 * FLOOR_EIGHTHS / self.keys.max(FEWEST_FLOORS);
+        let keys = self.keys.get();
+        let floor = limit / 8 * FLOOR_EIGHTHS / keys.max(FEWEST_FLOORS);
         let holdings = others.map(|(&other, &held)| (other, held)).chain([(key, own)]);
         let spent: usize = holdings.filter_map(|(key, held)| key.and(Some(held.min(floor)))).sum();
-        let unspent = (self.keys * floor).saturating_sub(spent);
+        let unspent = (keys * floor).saturating_sub(spent);
         let leaves_floors =
             all + unspent <= limit / 4 * (ceiling as usize).max(Ceiling::Small as usize);
         let fits = leaves_floors && (all <= limit / 4 * ceiling as usize || holds_little);

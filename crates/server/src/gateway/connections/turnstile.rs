@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use hyper::rt::Executor;
+use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::Connection;
+use crate::gateway::key_ring::KeyCount;
 
 const TURN: Duration = Duration::from_millis(1);
 /// One poll is charged no more than this, since the thread may have been kept from running.
@@ -24,9 +26,12 @@ const LONGEST_POLL: Duration = Duration::from_millis(4);
 /// How much of its turn a key has had. Its tasks queue for the lock.
 type Spent = Arc<Mutex<Duration>>;
 
-/// One thread's turnstiles, by the numbers of the keys. There are none if there is only one key.
+/// One thread's turnstiles, by the numbers of the keys. None is used while there is only one key.
 #[derive(Clone)]
-pub struct Turnstiles(Arc<[Spent]>);
+pub struct Turnstiles {
+    count: KeyCount,
+    by_key: Arc<parking_lot::Mutex<FxHashMap<usize, Spent>>>,
+}
 
 /// Runs one connection's tasks in the turns of its key, from when it has shown one.
 #[derive(Clone)]
@@ -36,9 +41,12 @@ pub struct Turnstile {
 }
 
 impl Turnstiles {
-    pub fn new(keys: usize) -> Self {
-        let count = if keys > 1 { keys } else { 0 };
-        Self((0..count).map(|_| Spent::default()).collect())
+    pub fn new(keys: impl Into<KeyCount>) -> Self {
+        Self { count: keys.into(), by_key: Arc::default() }
+    }
+
+    fn are_used(&self) -> bool {
+        self.count.get() > 1
     }
 
     pub fn of(self, connection: Arc<Connection>) -> Turnstile {
@@ -52,11 +60,14 @@ impl Turnstile {
     pub async fn run<F: Future + Unpin>(&self, mut task: F) -> F::Output {
         let mut place = pin!(None);
         poll_fn(|context| {
-            let Some(spent) = self.connection.key().and_then(|key| self.keys.0.get(key)) else {
+            let Some(key) =
+                self.connection.key().filter(|_| place.is_some() || self.keys.are_used())
+            else {
                 return task.poll_unpin(context);
             };
             if place.is_none() {
-                place.set(Some(spent.clone().lock_owned()));
+                let spent = self.keys.by_key.lock().entry(key).or_default().clone();
+                place.set(Some(spent.lock_owned()));
             }
             let spent = ready!(place.as_mut().as_pin_mut().expect("it was set").poll(context));
             place.set(None);
@@ -72,7 +83,7 @@ impl Turnstile {
 /// HTTP/2 starts a task for each stream.
 impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Turnstile {
     fn execute(&self, task: F) {
-        if self.keys.0.is_empty() {
+        if !self.keys.are_used() {
             return drop(tokio::spawn(task));
         }
         let (turnstile, task) = (self.clone(), Box::pin(task));

@@ -1,0 +1,146 @@
+"""Keys with a right and some collections, which change while the server runs."""
+
+import json
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+from harness import TRELLIS, Cluster, eventually
+
+POINT = {"points": [{"id": 1, "vector": [1, 0]}]}
+QUERY = {"vector": [1, 0], "deadline_ms": 20_000}
+
+
+class Shop:
+    """A cluster with the collections `own` and `other`, and the alias `own-live` of `other`."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.admin, self.file = cluster, cluster.api_key, cluster.directory / "keys"
+        with cluster.client() as client:
+            for name in ("own", "other"):
+                client.create(name, 2, fields={"n": "integer"}).upsert([1], [[1, 0]])
+            client.set_alias("own-live", "other")
+            self.other_id = client.collection("other").info().id
+
+    def add_key(self, *words: str) -> str:
+        command = [TRELLIS, "key", *words, "--file", self.file]
+        key = subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+        eventually(lambda: self.call(key, "GET", "/v1/collections")[0] == 200)
+        return key
+
+    def call(self, key: str, method: str, path: str, body: Any = None) -> tuple[int, str]:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(
+            self.cluster.urls[0] + path, data, {"api-key": key}, method=method
+        )
+        try:
+            with urllib.request.urlopen(
+                request, context=ssl.create_default_context(cafile=self.cluster.ca)
+            ) as reply:
+                return reply.status, reply.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
+
+    def run(self, key: str, *words: Any) -> subprocess.CompletedProcess[str]:
+        access = ["--url", self.cluster.urls[0], "--ca", self.cluster.ca, "--api-key", key]
+        return subprocess.run(
+            [TRELLIS, *words, *access], check=False, capture_output=True, text=True
+        )
+
+
+@pytest.fixture
+def shop(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Shop]:
+    (tmp_path / "backups").mkdir()
+    monkeypatch.setenv("TRELLIS_BACKUPS", str(tmp_path / "backups"))
+    with Cluster(tmp_path, 1, "--tls") as cluster:
+        yield Shop(cluster)
+
+
+def calls_on(name: str) -> list[tuple[str, str, Any]]:
+    own, qdrant = f"/v1/collections/{name}", f"/collections/{name}"
+    return [
+        ("GET", own, None),
+        ("PATCH", own, {"target_recall": 0.9}),
+        *[("POST", f"{own}/{call}", {}) for call in ("ids", "scroll", "count")],
+        ("POST", f"{own}/check", None),
+        ("POST", f"{own}/facet", {"field": "n"}),
+        ("POST", f"{own}/scroll", {"order_by": "n"}),
+        ("POST", f"{own}/search", QUERY),
+        ("POST", f"{own}/search/batch", {"searches": [QUERY]}),
+        ("POST", f"{own}/upsert", POINT),
+        ("POST", f"{own}/payload", {"points": [{"id": 1, "set": {}}]}),
+        *[("POST", f"{own}/{call}", {"ids": [2]}) for call in ("get", "delete")],
+        ("POST", f"{own}/delete-by-filter", {"filter": {"must": {"has_id": [2]}}}),
+        ("GET", qdrant, None),
+        ("PUT", f"{qdrant}/points", POINT),
+        ("POST", f"{qdrant}/points/query", {"query": [1, 0]}),
+    ]
+
+
+def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) -> None:
+    key = shop.add_key("admin", "--collections=own,own-*")
+    for call in calls_on("own"):
+        assert shop.call(key, *call)[0] == 200, call
+    for name in ("other", "own-live", f"@{shop.other_id}", f"other@{shop.other_id}"):
+        for call in calls_on(name):
+            assert "not for this collection" in shop.call(key, *call)[1], call
+    for call in [
+        ("PUT", "/v1/collections/new", {"dim": 2}),
+        ("DELETE", "/v1/collections/other"),
+        ("DELETE", "/collections/other"),
+        ("PUT", "/v1/aliases/own-next", {"collection": "other"}),
+        ("PUT", "/v1/aliases/own-live", {"collection": "own"}),
+        ("PUT", "/v1/aliases/next", {"collection": "own"}),
+        ("GET", "/v1/aliases/own-live"),
+        ("GET", "/metrics"),
+        ("GET", "/v1/slow-log"),
+        ("POST", "/v1/servers/0/drain"),
+    ]:
+        assert shop.call(key, *call)[0] == 403, call
+    for path in ("/v1/collections", "/collections", "/v1/aliases", "/aliases", "/v1/cluster"):
+        assert "other" in shop.call(shop.admin, "GET", path)[1]
+        status, listing = shop.call(key, "GET", path)
+        assert status == 200 and "other" not in listing, path
+
+    np.save(tmp_path / "rows.npy", np.eye(2))
+    for words, allowed, refused in [
+        (["import", tmp_path / "rows.npy"], "own-2", "new"),
+        (["export", tmp_path / "rows.parquet"], "own", "own-live"),
+        (["backup", "create"], "own", "own-live"),
+    ]:
+        assert shop.run(key, *words, "--collection", allowed).returncode == 0, words
+        assert "not for this collection" in shop.run(key, *words, "--collection", refused).stderr
+    assert shop.call(key, "DELETE", "/v1/collections/own-2")[0] == 200
+
+
+def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) -> None:
+    key, log = shop.add_key("write", "--name=feed"), shop.cluster.directory / "server-0.log"
+    for call in calls_on("other"):
+        assert shop.call(key, *call)[0] == 200, call
+    for call in [
+        ("DELETE", "/v1/collections/own"),
+        ("DELETE", "/collections/own"),
+        ("POST", "/v1/servers/0/drain"),
+        ("PUT", "/v1/cluster/settings", {}),
+    ]:
+        assert shop.call(key, *call)[0] == 403, call
+    assert "only an admin" in shop.run(key, "drain", "0").stderr
+    eventually(lambda: any("drain" in it and "feed" in it for it in log.read_text().splitlines()))
+    assert 'trellis_key_searches_total{key="feed"} 3' in shop.call(key, "GET", "/metrics")[1]
+
+    lines = shop.file.read_text()
+    shop.file.write_text(lines + "write short\n")
+    eventually(lambda: "stay as they were" in log.read_text())
+    assert shop.call(key, "POST", "/v1/collections/own/upsert", POINT)[0] == 200
+    shop.file.write_text(lines.replace(f"write {key}", f"read-only {key}"))
+    eventually(lambda: shop.call(key, "POST", "/v1/collections/own/upsert", POINT)[0] == 403)
+    shop.file.write_text(lines.splitlines()[0])
+    eventually(lambda: shop.call(key, "POST", "/v1/collections/own/search", QUERY)[0] == 401)
+    assert shop.call(shop.admin, "DELETE", "/v1/collections/own")[0] == 200

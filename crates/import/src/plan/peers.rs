@@ -1,17 +1,23 @@
 //! A penalty for each peer that a server must ask to confirm its leases. Every busy server sends each of those a probe every few
-//! milliseconds, and its replies wait for the slowest. journal/standing-replicas.md has what the penalty gains and costs.
+//! milliseconds, and its replies wait for the slowest. journal/fewer-probes.md has what the penalty gains and costs.
 
 use trellis_types::fewest_to_ask;
 
 use super::neighbourhood::WHOLE;
+use super::pairs::MAX_EXEMPT_SERVERS;
 use super::place::{Placement, Schedule};
-
-/// One more peer on every server costs as much CPU as the hand-offs for this share of all neighbourhoods do.
-const PEER_COST: f32 = 0.01;
 
 /// The penalty for one peer of one server, in the units of coverage.
 pub fn cost_of_one(schedule: &Schedule, servers: usize) -> f32 {
-    PEER_COST * WHOLE * schedule.queries as f32 / servers as f32
+    // One more peer on every server is worth the hand-offs for this share of all neighbourhoods.
+    let share = match servers {
+        // There are few peers to ask anyway.
+        ..8 => 0.0,
+        8..=MAX_EXEMPT_SERVERS => 0.02,
+        // The penalty for pairs pulls the same way, and more of both would leave the servers' loads uneven.
+        _ => 0.01,
+    };
+    share * WHOLE * schedule.queries as f32 / servers as f32
 }
 
 /// How many peers a server asks if it has replicas of these partitions.

@@ -127,8 +127,7 @@ pub fn anneal(
         coverage.shift(shares, &[], servers);
     }
 
-    let is_exempt = zones.len() <= super::pairs::MAX_EXEMPT_SERVERS;
-    let peer_cost = if is_exempt { 0.0 } else { peers::cost_of_one(&schedule, zones.len()) };
+    let peer_cost = peers::cost_of_one(&schedule, zones.len());
     let mut pairs = Pairs::of(placement, zones.len());
     for swap in 0..schedule.steps {
         if schedule.adjusts_at(swap) {

@@ -385,3 +385,17 @@ fn standing_read_replicas_border_on_their_servers_partitions_and_stay_where_they
     };
     assert!(others.iter().zip(&readers).map(copied).sum::<usize>() <= 6);
 }
+
+/// Placed for coverage alone, each of ten servers needs about four.
+#[test]
+fn a_server_can_confirm_all_of_its_leases_with_few_peers() {
+    let servers = Vec::from_iter((0..10).map(|id| (ServerId(id), None)));
+    let plan = plan(&servers);
+    let asked = |&(me, _): &(ServerId, _)| {
+        let own = plan.placement.iter().filter(|voters| voters.contains(&me));
+        let rank = |peer: ServerId| peer.0.wrapping_sub(me.0);
+        trellis_types::fewest_to_ask(own.map(|voters| (2, &voters[..])), &[me], rank).len()
+    };
+    let all: usize = servers.iter().map(asked).sum();
+    assert!(all <= 28, "{all}");
+}

@@ -68,6 +68,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [growth.md](growth.md): splitting and merging cells while a collection is in use.
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.
 - [standing-replicas.md](standing-replicas.md): read replicas of bordering partitions, so that more servers make no more hand-offs.
+- [fewer-probes.md](fewer-probes.md): placing replicas so that few peers confirm all of a server's leases, and what a hand-off costs.
 - [hot-regions.md](hot-regions.md): choosing among replicas, and adding read replicas where searches concentrate.
 
 ## Writing

@@ -36,3 +36,16 @@ One router of 5,714 cells, as for 10M stand-in vectors, and 20,000 fresh queries
 
 So a cluster that doubles keeps the hand-offs that it had, and moves no vector. **The price is paid by one that doubles with no memory to spare:** it makes half as many hand-offs again as a fresh import would.
 A read replica needs two voters' answers where a voter needs one, which is why the annealing counts probed peers. A cost of 0.015 left one test's plan with a busiest server of 1.22.
+
+## On real servers
+One core for each server, with [the same method](fewer-probes.md#measured): 3M vectors, one run each, and holds of only 6 s. Ten were placed for few peers, and have the means of two clusters.
+
+| Servers | Copies | Rated | Flat out | Hand-offs | At about the rated load: µs a search | Of that, the control thread | Packets |
+|---|---|---|---|---|---|---|---|
+| 10 | 3 | 11,048 | 21,424 | 0.87 | 754 | 126 | 6.9 |
+| 10 | 4 | 10,150 | 22,947 | 0.48 | 709 | 144 | 7.4 |
+| 20 | 3 | 10,339 | 31,440 | 1.84 | 1,226 | 197 | 15.3 |
+| 20 | 6 | 14,645 | 40,987 | 0.79 | 997 | 218 | 13.7 |
+
+So copies give twenty servers 1.42 times the rated load and 1.30 times the searches flat out. They cost twice the memory, and twice the work of applying each write.
+Ten servers with a fourth copy (`--reach 0.4`) had 7% more searches flat out and a lower p99, but no higher rated load in this one run. So they get none by default.

@@ -8,7 +8,7 @@ Any smaller set of witnesses may be paused along with it, and any larger conditi
 
 **Decision.** The protocol and its model are unchanged. Placement now pays for each peer that a server must ask, so that a few peers are voters in all of its partitions (`import/src/plan/peers.rs`).
 Planner and server choose those peers with one function, which also drops a choice that later ones make needless. In [the model](standing-replicas.md#plans-in-a-model) ten servers then ask 2.2 peers instead of 4.0, for a tenth more hand-offs.
-An existing collection keeps its placement until its replicas move.
+Clusters of under nine servers, which were not measured, are placed as before. An existing collection keeps its placement until its replicas move.
 
 ## Measured
 A quiet 32-core EPYC, 941209c8 without LTO, 3M stand-in vectors as f16, even traffic with writes. Two clusters of ten ran at once, with one core for each server. Each row is one run with holds of 6 s, so **the rated loads are noisy.**

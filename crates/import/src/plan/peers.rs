@@ -12,8 +12,8 @@ pub fn cost_of_one(schedule: &Schedule, servers: usize) -> f32 {
     // One more peer on every server is worth the hand-offs for this share of all neighbourhoods.
     let share = match servers {
         // There are few peers to ask anyway.
-        ..8 => 0.0,
-        8..=MAX_EXEMPT_SERVERS => 0.02,
+        ..9 => 0.0,
+        9..=MAX_EXEMPT_SERVERS => 0.02,
         // The penalty for pairs pulls the same way, and more of both would leave the servers' loads uneven.
         _ => 0.01,
     };

@@ -128,6 +128,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 
 ## Testing and measuring
 - [audit-targets-and-restored-checks.md](audit-targets-and-restored-checks.md): when a missed target fails the audit, what each one was, and what the restored and new checks find.
+- [audit-of-markers-versions-and-speed.md](audit-of-markers-versions-and-speed.md): three ways past the marker, recall on unseen data, and recorded faults.
 - [audit-of-every-part.md](audit-of-every-part.md): the audit of 1ee3939b and e97e8a9e, its misses of time, and a bug that it could not catch.
 - [audit-of-aliases-and-backups.md](audit-of-aliases-and-backups.md): the audit of 435f49a, a fault that killed the wrong servers, and the review of changed tests.
 - [audit-of-format-7.md](audit-of-format-7.md): what the audit could not see, the attempts to break each fix, and the check of every promise.

@@ -65,3 +65,10 @@ They no longer do, and long backlogs are loaded and saved in turn (`node/src/mem
 Test: `a_start_with_less_memory_saves_each_backlog_in_turn_and_does_not_read_the_log_again`.
 
 Under large batches the peak is 144 to 148 MiB: slabs 60, the program's pages 30, the allocator 15, and other heap 33 to 38. Releasing holes at once gave 137, 154 and 155. Also dropping the program's pages gave 135. Neither was kept.
+
+## A full cache left no room for bursts
+
+Two tests of imports peaked at 195 MiB of 192 and 132 of 128, on a busy host. The cache had been filled up to the target, which left only the slack of 16 MiB for whatever was allocated before the memory thread next ran.
+In the first, an import's trials of recall scanned equal rows, on every thread at once, and each scan listed up to 6 MiB of codes that tied.
+
+The cache now leaves another 32 MiB, or half of what is spare. A scan's list takes a third as much, and is withheld from the cache beforehand. **Cost:** that much cache, which matters only to the smallest servers.

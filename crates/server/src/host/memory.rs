@@ -37,6 +37,9 @@ const MAX_ARENA_BYTES: u64 = 96 << 20;
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
+/// The cache also leaves this much free, or half of what is spare. A busy host may put a measurement off
+/// for several periods, and a full cache would then leave only the slack for all that is allocated meanwhile.
+const CACHE_LEAVES_BYTES: u64 = 32 << 20;
 /// Free holes between slabs stay resident, because releasing one would split its huge page. They
 /// may take the budget divided by this, which is about what growing slabs leave behind. But they
 /// may take no more than [`HOLES_PER_SPARE_BYTE`] times the memory that is left for the cache.
@@ -109,7 +112,16 @@ impl Memory {
 
     /// Shrinks the cache now, if it holds more than is spare.
     pub fn fit_cache(&self) {
-        self.cache.set_budget(self.spare_bytes() as usize);
+        self.cache.set_budget(cache_bytes(self.spare_bytes()));
+    }
+
+    /// Withholds `bytes` from the cache during short `work`, which must not panic.
+    pub fn withholding<T>(&self, bytes: u64, work: impl FnOnce() -> T) -> T {
+        self.add_lent(bytes);
+        self.fit_cache();
+        let outcome = work();
+        self.remove_lent(bytes);
+        outcome
     }
 
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
@@ -136,7 +148,7 @@ impl Memory {
         let mut released = Instant::now();
         loop {
             let (began, spare_bytes) = (Instant::now(), self.spare_bytes());
-            self.cache.set_budget(spare_bytes as usize);
+            self.cache.set_budget(cache_bytes(spare_bytes));
             let hole_bytes = self.target_bytes / HOLES_DIVISOR;
             release_holes(hole_bytes.min(HOLES_PER_SPARE_BYTE * spare_bytes) as usize);
             if spare_bytes > 0 {
@@ -190,6 +202,11 @@ impl Drop for MemoryLoan {
         self.memory.remove_lent(self.bytes);
         release_free_pages();
     }
+}
+
+/// How much of the spare memory the cache may fill.
+fn cache_bytes(spare_bytes: u64) -> usize {
+    (spare_bytes - (spare_bytes / 2).min(CACHE_LEAVES_BYTES)) as usize
 }
 
 /// Suits the allocator to a budget. Call this before starting threads.
@@ -262,6 +279,11 @@ mod tests {
             [300, 800, u64::MAX]
         );
         assert_eq!(["4:memory:/small\n0::/", "4:memory:/docker/unmounted"].map(limit), [200, 600]);
+    }
+
+    #[test]
+    fn the_cache_leaves_room_for_what_is_allocated_before_the_next_measurement() {
+        assert_eq!([0, 20, 64, 1000].map(|mib| cache_bytes(mib << 20) >> 20), [0, 10, 32, 968]);
     }
 
     #[test]

@@ -135,6 +135,7 @@ pub async fn serve(
     if queries.len() > 2 * BATCH || !queries.iter().all(is_sound) {
         return Err(Error::invalid("the queries do not fit the collection"));
     }
+    let (memory, bytes) = (handle.memory.clone(), BatchScan::most_bytes(queries.len()) as u64);
     let handle = handle.clone();
     let scan = move || {
         let began = thread_time();
@@ -149,7 +150,9 @@ pub async fn serve(
         outcome.map_err(|error| Error::unavailable(error.to_string()))?;
         Ok(Scanned { nearest: scan.nearest, rows: scan.rows, pause })
     };
-    spawn_blocking(move || contain(scan)).await.map_err(Error::internal)??
+    spawn_blocking(move || memory.withholding(bytes, || contain(scan)))
+        .await
+        .map_err(Error::internal)??
 }
 
 /// This server's replicas of these partitions, and the space of their points, if all hold leases.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
-use trellis_graph::{Slab, SlabId};
+use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
 use trellis_types::PointKey;
 use trellis_vector::{BatchQuery, BatchScorer, Space};
 
@@ -21,6 +21,9 @@ const MOST_RECORDS: usize = 1 << 17;
 const READ_COST: usize = 16;
 /// How many rows ahead a scan prefetches.
 const AHEAD: usize = 32;
+
+/// A code's least score, the query for which it has passed, and its slot.
+type Passed = (f32, u16, u16);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanQuery {
@@ -86,6 +89,11 @@ impl<'a> BatchScan<'a> {
         }
     }
 
+    /// About the most memory that a scan takes, which it does where a slab's codes all tie.
+    pub fn most_bytes(queries: usize) -> usize {
+        2 * queries * SLAB_SLOTS * size_of::<Passed>()
+    }
+
     /// Scans one slab of a replica. It blocks on the disk.
     pub fn scan(&mut self, replica: &SharedIndex, id: SlabId) -> Result<()> {
         let is_it = |slab: &&Arc<Slab>| slab.id() == id;
@@ -100,6 +108,7 @@ impl<'a> BatchScan<'a> {
         // A writer copies a slab that is still shared.
         drop(slab);
         for (least, query, slot) in passed {
+            let (query, slot) = (usize::from(query), usize::from(slot));
             if least <= self.lanes[query].bound && self.nearest[query].is_some() {
                 self.measure(replica, (id, slot), query)?;
             }
@@ -107,8 +116,8 @@ impl<'a> BatchScan<'a> {
         Ok(())
     }
 
-    /// The least score, the query and the slot of each code that passes, best first.
-    fn sieve(&mut self, slab: &Slab, matches: &[Option<SlotMask>]) -> Vec<(f32, usize, usize)> {
+    /// The codes that pass, best first.
+    fn sieve(&mut self, slab: &Slab, matches: &[Option<SlotMask>]) -> Vec<Passed> {
         let mut slots = vec![Vec::new(); slab.anchors().len()];
         for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
             slab.prefetch_row((slot + AHEAD).min(slab.slots() - 1));
@@ -117,7 +126,8 @@ impl<'a> BatchScan<'a> {
         let (batch, mut passed) = ((self.space.scoring(), &self.lanes[..]), Vec::new());
         for (anchor, slots) in slab.anchors().zip(slots) {
             let codes = Vec::from_iter(slots.iter().map(|&slot| slab.code(slot)));
-            let pass = |query, at: usize, least| passed.push((least, query, slots[at]));
+            let pass =
+                |query, at: usize, least| passed.push((least, query as u16, slots[at] as u16));
             let is_wanted = |query: usize, at: usize| {
                 self.nearest[query].is_some()
                     && matches[query].as_ref().is_none_or(|mask| mask.contains(slots[at]))

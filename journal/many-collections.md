@@ -19,6 +19,9 @@ To give every small import one partition was the other option. But a cluster's f
 | Summaries | 10% |
 | Copying the view, readiness, and the like | most of the rest |
 
+**Not applied: resting replicas** ([the patch](many-collections-resting.patch)). A replica that has had no event for 2 s is polled once in 100 ms, unless it asks for an earlier turn, and over 400 partitions are reviewed as seldom as over fifty servers are.
+It passed 32 seeds of the simulator and the write path's tests, and its gain was not measured. But `a_bad_block_in_any_file_of_an_unloadable_survivor_costs_only_its_own_records` then finds that no damaged file costs a record, where it expects one or two to. That was not traced.
+
 **Not built: groups that stop their heartbeats.** Their leases would lapse, and every client and baton goes by who holds one. Leases would have to be renewed for all of a pair's groups at once, by the servers' heartbeat, and each grant's floor and end derived from that.
 That is a new protocol for the model checker, and by the profile it saves under a third. Heartbeats at every third tick would save a fifth, and halve the stall that a lease outlasts.
 

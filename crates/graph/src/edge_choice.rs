@@ -12,8 +12,9 @@ use trellis_vector::{Scoring, prefetch, widest};
 use crate::back_edge::{Newcomer, Points, Slot, Splice};
 use crate::graph::Graph;
 use crate::linking::{LINKING_CANDIDATES, Neighbour, prune};
+use crate::prefetch::FetchedSlabs;
 use crate::radius::Radius;
-use crate::slab::{DEGREE_LIMIT, Slab};
+use crate::slab::{Slab, SlabId};
 
 /// How many candidates travel beside the chosen. A later server's may cover some of those.
 const RESERVES: usize = 9;
@@ -65,21 +66,20 @@ pub struct Linked<'a> {
 
 impl EdgeChoice {
     /// Chooses again, with the `nearby` vertices as further
-    /// candidates. None may have been given before. `graph_of` gives the graph that would have a vertex, if that is here, and `locate`
-    /// is a quicker way to [find](Graph::find) it there.
+    /// candidates. None may have been given before. `graph_of` gives the graph that would have a vertex, if that is here, and `slab_of`
+    /// its slab.
     pub fn revise<'a>(
         &mut self,
         Linked { vertex, point, scoring, goes_on }: Linked,
         nearby: impl IntoIterator<Item = Address>,
         graph_of: impl Fn(Address) -> Option<&'a Graph>,
-        locate: impl Fn(Address) -> Option<(&'a Slab, usize)>,
+        slab_of: impl Fn(Address) -> Option<&'a Slab>,
         points: &mut Points,
     ) {
-        let live = |at| locate(at).filter(|&(slab, index)| slab.state(index).is_live());
-        let mut new = Vec::with_capacity(LINKING_CANDIDATES);
-        new.extend(nearby.into_iter().filter(|&at| at != vertex).filter_map(live));
+        let nearby = locate_all(nearby.into_iter().filter(|&at| at != vertex), &slab_of);
+        let mut new = Vec::with_capacity(nearby.len());
+        new.extend(nearby.into_iter().flatten().filter(is_live));
         let Some((any, _)) = new.first() else { return };
-        prefetch_to_measure(new.iter());
 
         let dim = point.len();
         self.degree = any.max_degree();
@@ -113,14 +113,13 @@ impl EdgeChoice {
         {
             kept.unit = pack(&rows[chosen.position * dim..][..dim], point, offset);
         }
-        self.plan_back_edges((vertex, point), live, &locate, points);
+        self.plan_back_edges((vertex, point), slab_of, points);
     }
 
     fn plan_back_edges<'a>(
         &mut self,
         (vertex, point): (Address, &[f32]),
-        live: impl Fn(Address) -> Option<Slot<'a>>,
-        locate: impl Fn(Address) -> Option<Slot<'a>>,
+        slab_of: impl Fn(Address) -> Option<&'a Slab>,
         points: &mut Points,
     ) {
         let lengths = self.kept.iter().take(self.degree).map(|kept| kept.edge.neighbour.distance);
@@ -131,15 +130,14 @@ impl EdgeChoice {
             .take(self.degree * OFFERED_PERCENT / 100)
             .map(|kept| &mut kept.edge);
         let unplanned = edges.filter(|edge| edge.back_edge.is_none());
+        let live =
+            |at| Some((slab_of(at)?, SlabId::of(at).1)).filter(|it| exists(it) && is_live(it));
         let sources = Vec::from_iter(
             unplanned.filter_map(|edge| Some((live(edge.neighbour.address)?, edge))),
         );
         // The walk has expanded each source, so the rows of its targets are in the cache.
-        let mut targets = Vec::with_capacity(sources.len() * DEGREE_LIMIT);
-        for &((slab, index), _) in &sources {
-            targets.extend(slab.neighbours(index).map(&locate));
-        }
-        prefetch_to_measure(targets.iter().flatten());
+        let targets = sources.iter().flat_map(|&((slab, index), _)| slab.neighbours(index));
+        let targets = locate_all(targets, &slab_of);
         let mut targets = &targets[..];
         for (source @ (slab, index), edge) in sources {
             let own = targets.split_off(..slab.neighbours(index).len()).expect("they were listed");
@@ -159,16 +157,35 @@ impl EdgeChoice {
     }
 }
 
-/// Prefetches the radii and the anchors. The walk has fetched only the rows, and the slabs' cards.
-fn prefetch_to_measure<'s, 'a: 's>(slots: impl Iterator<Item = &'s Slot<'a>>) {
-    let mut fetched = [None; 256];
-    for &(slab, index) in slots {
+fn exists(&(slab, index): &Slot) -> bool {
+    slab.has(index)
+}
+
+fn is_live(&(slab, index): &Slot) -> bool {
+    slab.state(index).is_live()
+}
+
+/// Finds the vertices that are here, and prefetches what measuring them reads. The walk has fetched only
+/// their rows and their slabs' cards, and each loop needs what the one before has fetched.
+fn locate_all<'a>(
+    addresses: impl Iterator<Item = Address>,
+    slab_of: impl Fn(Address) -> Option<&'a Slab>,
+) -> Vec<Option<Slot<'a>>> {
+    let mut slots = Vec::with_capacity(LINKING_CANDIDATES * 4);
+    addresses.for_each(|at| {
+        let slab = slab_of(at).inspect(|slab| slab.prefetch_for_measuring());
+        slots.push(slab.map(|slab| (slab, SlabId::of(at).1)));
+    });
+    let mut fetched = FetchedSlabs::default();
+    for slot in &mut slots {
+        *slot = slot.filter(exists);
+        let Some((slab, index)) = *slot else { continue };
         slab.prefetch_details(index);
-        let id = slab.id();
-        if fetched[id.cell.0 as usize % 256].replace(id) != Some(id) {
+        if fetched.is_new(slab) {
             prefetch(slab.main_anchor());
         }
     }
+    slots
 }
 
 widest! {

@@ -32,7 +32,7 @@ impl Rotation {
             let random =
                 |stream: u64, i: u16| xxh3_64_with_seed(&i.to_le_bytes(), 3 * round + stream);
             let mut order: Vec<u16> = (0..dim as u16).collect();
-            order.sort_by_key(|&i| random(2, i));
+            order.sort_by_cached_key(|&i| random(2, i));
             let factor = |stream, i| if random(stream, i) & 1 == 0 { scale } else { -scale };
             let factors = [0, 1].map(|stream| (0..block).map(|i| factor(stream, i)).collect());
             RotationRound { order, factors }

@@ -17,7 +17,7 @@ pub use self::queue::Graphs;
 use self::queue::RowQueue;
 use self::scorers::Scorers;
 use self::scoring::FineRow;
-use crate::slab::{Row, Slab, SlabId, SlotState, StoredEdges, VertexKey};
+use crate::slab::{Row, Slab, SlabId, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
@@ -150,10 +150,9 @@ impl<'a> Accessor<'a> {
         let step = slabs.clone().map(|slab| slab.slots()).sum::<usize>().div_ceil(ENTRIES);
         let mut first = 0;
         for slab in slabs {
-            let is_dense = slab.counts().free == 0;
             while first < slab.slots() {
                 let mut run = first..slab.slots().min(first + step);
-                let index = run.find(|&index| is_dense || slab.state(index) != SlotState::Free);
+                let index = run.find(|&index| !slab.is_free(index));
                 entries.extend(index.map(|index| slab.id().address(index)));
                 first += step;
             }
@@ -202,8 +201,9 @@ impl<'a> Accessor<'a> {
         edges.into_iter().map(VertexKey::address).collect()
     }
 
+    /// The slab that would have a vertex, if that is here. This reads none of it.
     #[inline]
-    fn slab_of(&self, address: Address) -> Option<&'a Slab> {
+    pub fn slab_of(&self, address: Address) -> Option<&'a Slab> {
         match self.buffers.rows.card(self.graphs, SlabId::of(address).0) {
             Some(card) => card.slab(),
             None => (self.graphs.of)(address.cell)?.slab(SlabId::of(address).0),

@@ -261,6 +261,9 @@ impl Slab {
         position: usize,
     ) -> Option<(Edge, usize)> {
         let edge = self.edge_to(target)?;
+        if usize::from(self.edge_bits) == NARROW_BITS {
+            return Some((edge, self.splice_narrow(index, edge, evicted, position)));
+        }
         let mut edges = self.edges(index);
         if let Some(evicted) = evicted {
             edges.remove(evicted);
@@ -269,6 +272,28 @@ impl Slab {
         edges.insert(position, edge);
         self.set_edges(index, &edges);
         Some((edge, position))
+    }
+
+    /// The same in a list of whole bytes, which need not be decoded.
+    fn splice_narrow(
+        &mut self,
+        index: usize,
+        edge: Edge,
+        evicted: Option<usize>,
+        position: usize,
+    ) -> usize {
+        let (at, bytes) = (self.own_position(index), self.list_bytes());
+        let list = &mut self.lists.as_mut_bytes()[at * bytes..][..bytes];
+        let (degree, edges) = list.split_first_mut().expect("a list has its degree");
+        let (edges, hole) = (edges.as_chunks_mut::<3>().0, evicted.unwrap_or((*degree).into()));
+        *degree += u8::from(evicted.is_none());
+        let position = position.min(usize::from(*degree) - 1);
+        match hole < position {
+            true => edges.copy_within(hole + 1..=position, hole),
+            false => edges.copy_within(position..hole, position + 1),
+        }
+        edges[position].copy_from_slice(&edge.0.to_le_bytes()[..3]);
+        position
     }
 
     /// Removes the edge to `target`, and returns its position.

@@ -276,6 +276,13 @@ impl Slab {
         prefetch(&self.dim);
     }
 
+    /// As [`Self::prefetch_header`], and what finding a radius reads.
+    #[inline]
+    pub(crate) fn prefetch_for_measuring(&self) {
+        self.prefetch_header();
+        prefetch(&self.radii);
+    }
+
     #[inline]
     pub(crate) fn prefetch_for_edges(&self) {
         prefetch(&self.slots);
@@ -383,6 +390,12 @@ impl Slab {
             + allocated(&self.positions)
             + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
         size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest
+    }
+
+    /// Unlike [`Self::state`], this reads no row.
+    #[inline]
+    pub(crate) fn is_free(&self, index: usize) -> bool {
+        self.free.binary_search(&(index as u16)).is_ok()
     }
 
     pub(crate) fn has_free_slot(&self) -> bool {

@@ -106,7 +106,8 @@ impl World {
             let graph_of = |at: Address| is_here(at).then(|| self.graph(at.cell));
             let nearby = found.iter().take(LINKING_CANDIDATES).map(|found| found.1);
             let linked = Linked { vertex: address, point: &point, scoring, goes_on: true };
-            choice.revise(linked, nearby, graph_of, |at| graph_of(at)?.find(at), &mut points);
+            let slab_of = |at| graph_of(at)?.slab(SlabId::of(at).0);
+            choice.revise(linked, nearby, graph_of, slab_of, &mut points);
         }
         let edges = choice.edges();
         lap(&mut self.spent[0]);

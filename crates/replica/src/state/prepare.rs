@@ -23,11 +23,16 @@ impl PartitionState {
             return;
         }
         let Ok(commands) = PartitionCommand::decode_entry(entry) else { return };
-        let (graph, mut changed) = (&self.index.read().graph, Vec::new());
+        let (graph, mut changed, mut seen) = (&self.index.read().graph, Vec::new(), Vec::new());
         for command in &commands {
             match command {
                 PartitionCommand::Connect { vertex, edges } => {
-                    changed.extend(edges.iter().map(|edge| edge.neighbour.address).chain([*vertex]))
+                    changed.push(*vertex);
+                    for edge in edges {
+                        let has_declined = edge.back_edge == Some(None);
+                        if has_declined { &mut seen } else { &mut changed }
+                            .push(edge.neighbour.address);
+                    }
                 }
                 PartitionCommand::AddBackEdges(edges) => {
                     changed.extend(edges.iter().map(|back| back.from))
@@ -44,7 +49,7 @@ impl PartitionState {
                 _ => {}
             }
         }
-        graph.prefetch_to_change(changed);
+        graph.prefetch_to_change(&changed, &seen);
         self.prepared = Some(Prepared(entry.clone(), commands));
     }
 }

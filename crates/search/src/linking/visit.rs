@@ -81,6 +81,7 @@ impl LinkBaton {
 
         walk.begin(vertex, &progress.scores, progress.seen);
         walk.seeds.extend(progress.leads.iter().map(|&(lead, _)| lead).chain([vertex]));
+        access.prefetch_cells(progress.near.iter().map(|near| near.cell));
         for near in &progress.near {
             // No edge leads to a fresh vertex, and few lead from one cluster into the next.
             access.fresh(near.cell, &mut walk.seeds);
@@ -113,7 +114,7 @@ impl LinkBaton {
             linked,
             nearby,
             |at| graph_of(at.cell),
-            |at| access.locate(at),
+            |at| access.slab_of(at),
             points,
         );
         walk.scanned

@@ -154,6 +154,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [writes-under-load.md](writes-under-load.md): linking with less work, a shorter beat, what makes the files grow, and an import that had no edges.
 - [cold-control-thread.md](cold-control-thread.md): whose fault a long hold's bad minutes were, two stalls behind the gate, an arena on huge pages, and other beats.
 - [linking.md](linking.md): a baton of its own for linking, pruning where the candidates are, and back-edges that are planned once.
+- [write-roofline.md](write-roofline.md): an insert's cost by call stack, its floor, and what was and was not worth cutting.
 - [write-cost.md](write-cost.md): where a write's CPU goes, pacing log entries, and sending an intent's message before it settles.
 - [packets.md](packets.md): piggybacking acknowledgements, batching writes into fewer packets, and why batons are not batched.
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more in a larger cluster.
@@ -446,6 +447,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-513-stopped-after-a-full-disk.md](bug-513-stopped-after-a-full-disk.md): a replica stopped just after its full disk had room again.
 - [bug-514-searches-wait-for-each-other.md](bug-514-searches-wait-for-each-other.md): searches with payloads waited for each other.
 - [bug-517-writes-crowd-searches-out.md](bug-517-writes-crowd-searches-out.md): a flood of writes failed searches, and was hardly refused itself.
+- [bug-518-packed-slabs.md](bug-518-packed-slabs.md): slabs stayed packed after deletes, which slowed searches.
 - [bug-601-stale-names.md](bug-601-stale-names.md): A stale name pinned a connection to the wrong server.
 - [bug-602-replicas-hidden-by-a-drain.md](bug-602-replicas-hidden-by-a-drain.md): A rolling restart during a drain left no replica searchable.
 - [bug-603-all-unready-together.md](bug-603-all-unready-together.md): Every server failed `/readyz` at once.

@@ -32,6 +32,13 @@ It gets no grants, and its heartbeats put off no election.
 - Because the signal belongs to the server, a stalled disk is known to all of its groups. Before, each found out at its
   own next write, however long after the grace that came.
 
+## A disk that is steadily slow
+With one disk held to 50 writes a second, a write's p99 went from 0.1 s to 1.5 s, and nothing warned. Few of its waits passed the 100 ms that a sound disk may take, but every write waited for several.
+
+A disk now *drags* if the median of its log's waits, over 32 ticks, is 15 ms more than four times the upper quartile of its group's majority. It is then slow like any other member, and `status` names it.
+That takes 1.6 s, and so does its return. The first rule compared two medians, and a simulated cluster whose disks all turned slow at once then lost a leader, since one median rises a tick before the others.
+The rule is off while the cluster is unsteady. A disk whose log is mostly idle does not drag, so a trickle of writes still waits for it.
+
 ## A disk that stalls while the log is idle
 A write reaches the log only after its directory lookup, so a leader's stalled disk can keep its own log idle. In one simulated run
 that hid the stall for 0.6 s, and the old lease then outlasted the grace.

@@ -39,6 +39,13 @@ A disk now *drags* if the median of its log's waits, over 32 ticks, is 15 ms mor
 That takes 1.6 s, and so does its return. The first rule compared two medians, and a simulated cluster whose disks all turned slow at once then lost a leader, since one median rises a tick before the others.
 The rule is off while the cluster is unsteady. A disk whose log is mostly idle does not drag, so a trickle of writes still waits for it.
 
+Six real servers on eight cores of a busy host took 500 inserts and 250 deletes a second, with one held to 50 writes and 100 reads by the `blkio` cgroup. One run each, of 10 s, from 4 s after the throttling began:
+
+| A write's p50 and p99, ms | Sound disks | One slow disk |
+|---|---|---|
+| 9adb3ad8 | 36, 72 | 309, 572 |
+| With the rule | 33, 73 | 51, 88 |
+
 ## A disk that stalls while the log is idle
 A write reaches the log only after its directory lookup, so a leader's stalled disk can keep its own log idle. In one simulated run
 that hid the stall for 0.6 s, and the old lease then outlasted the grace.

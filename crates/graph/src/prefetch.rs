@@ -55,6 +55,18 @@ impl Graph {
         }
     }
 
+    /// Fetches only what is the vertices' own. A thread that has waited since
+    /// [`Self::prefetch_to_change`] may be on another core.
+    pub fn prefetch_again(&self, vertices: impl Iterator<Item = Address>) {
+        for (id, index) in vertices.map(SlabId::of) {
+            if let Some(slab) = self.slab(id).filter(|slab| index < slab.slots()) {
+                slab.prefetch_row(index);
+                slab.prefetch_edges(index);
+                slab.prefetch_details(index);
+            }
+        }
+    }
+
     pub fn prefetch_for_insert(&self, cell: CellId) {
         let slabs = self.slabs(cell);
         if let Some(slab) = slabs.iter().find(|slab| slab.has_free_slot()).or(slabs.last()) {

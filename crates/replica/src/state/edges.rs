@@ -32,6 +32,7 @@ impl PartitionState {
     /// Gives a vertex its edges. It is then no longer fresh, so scans will not find it, and it gets
     /// its edges from within the partition at once.
     pub(super) fn connect(&mut self, vertex: Address, mut edges: Vec<LinkCandidate>) {
+        self.index.write().graph.prefetch_again(edges.iter().map(|edge| edge.neighbour.address));
         let radius = Radius::of(edges.iter().map(|edge| edge.neighbour.distance));
         if self.set_edges(vertex, &mut edges, radius) {
             let graph = &mut self.index.write().graph;
@@ -44,6 +45,7 @@ impl PartitionState {
     }
 
     pub(super) fn add_back_edges(&mut self, mut edges: Vec<BackEdge>) {
+        self.index.write().graph.prefetch_again(edges.iter().map(|back| back.from));
         let index = self.index.read();
         edges.retain(|back| self.admits(&index.graph, back.to.address, back.epoch));
         drop(index);

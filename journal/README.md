@@ -9,6 +9,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
 
 ## Searching
+- [fields-facets-and-orders.md](fields-facets-and-orders.md): dates, places and words in columns, facets and orders as scans, and pages at an offset.
+- [scoped-keys.md](scoped-keys.md): API keys with a right and some collections, which follow their file.
 - [versions.md](versions.md): versioned writes, with a stamp for each path and a grave for each delete.
 - [query-pipeline.md](query-pipeline.md): one way from any protocol's search to its hits, with one charge of memory and one kind of grouping.
 - [paging.md](paging.md): why later pages repeated hits and groups, and what stops that.

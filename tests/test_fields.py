@@ -118,10 +118,14 @@ def test_facets_and_orders_are_exact(shop: trellis.Collection, cluster: Cluster)
 def test_points_that_move_meanwhile_count_and_come_once(shop: trellis.Collection) -> None:
     def overwrite() -> None:
         chance, vectors = random.Random(1), np.random.default_rng(2)
+        version = 0
+        # With versions, the client sends again a write that a busy host has not confirmed in time.
         while not is_over.is_set():
-            ids = chance.sample(range(ROWS), 40)
-            shop.upsert(ids, vectors.normal(size=(40, 8)), map(listing, ids))
-            shop.set_payload(ids[:10], [{"seen": True}] * 10)
+            ids, version = chance.sample(range(ROWS), 40), version + 1
+            shop.upsert(
+                ids, vectors.normal(size=(40, 8)), map(listing, ids), versions=[version] * 40
+            )
+            shop.set_payload(ids[:10], [{"seen": True}] * 10, versions=[version] * 10)
 
     is_over, writer = threading.Event(), threading.Thread(target=overwrite)
     brands = Counter(listing(id)["brand"] for id in range(ROWS))

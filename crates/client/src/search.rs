@@ -200,8 +200,11 @@ impl ClientSearch<'_> {
             // work. Another server would do no better.
             Answered(Ok(reply)) if reply.missing_partitions.is_empty() => (Ok(reply), false),
             Answered(result) => {
-                let is_first = self.tried.len() == 1;
-                (result, is_first && self.client.hedger.lock().try_hedge(Diagnosis::Slow))
+                let mut hedger = self.client.hedger.lock();
+                if result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+                    hedger.record_refusal();
+                }
+                (result, self.tried.len() == 1 && hedger.try_hedge(Diagnosis::Slow))
             }
         };
         let hits = |result: &Result<SearchReply>| result.as_ref().ok().map(|r| r.hits.len());

@@ -33,6 +33,11 @@ impl Hedger {
         self.debt = self.debt.saturating_sub(1);
     }
 
+    /// Counts a request that a server has refused for overload. If over a tenth are, none is hedged.
+    pub fn record_refusal(&mut self) {
+        self.debt = (self.debt + REQUESTS_PER_HEDGE / 2).min(self.burst * REQUESTS_PER_HEDGE);
+    }
+
     /// Whether to hedge an overdue request. If so, the hedge has been paid for.
     pub fn try_hedge(&mut self, diagnosis: Diagnosis) -> bool {
         let burst = match diagnosis {
@@ -60,6 +65,22 @@ mod tests {
         assert_eq!(hedges(&mut hedger, Diagnosis::Slow), 24);
         (0..400).for_each(|_| hedger.record_request());
         assert_eq!(hedges(&mut hedger, Diagnosis::Slow), 20);
+    }
+
+    #[test]
+    fn few_refusals_are_retried_and_many_are_not() {
+        let retried = |one_in: u32| {
+            let mut hedger = Hedger::new(2);
+            let is_retried = |&n: &u32| {
+                hedger.record_request();
+                n % one_in == 0 && {
+                    hedger.record_refusal();
+                    hedger.try_hedge(Diagnosis::Slow)
+                }
+            };
+            (0..10_000).filter(is_retried).count()
+        };
+        assert_eq!([50, 5].map(retried), [200, 1]);
     }
 
     #[test]

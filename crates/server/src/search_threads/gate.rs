@@ -4,7 +4,8 @@
 //! The control thread closes the gate at the first change of a turn, so it waits for running walks
 //! once a turn and not for every change. Unlike a plain lock, the gate never stays closed for long.
 //! It reopens if a running walk is slow to end, as when its thread has been descheduled, and at
-//! intervals during a long backlog of changes.
+//! intervals during a long backlog of changes. Walks that are known to be slow are waited for before it
+//! closes at all, so quick ones never stand still for them.
 
 use std::mem::take;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -38,6 +39,8 @@ struct GateState {
     waiting: usize,
     /// The linking walks that wait too.
     unhurried: usize,
+    /// The running walks that are long, or on a thread that often has no core.
+    slow_walks: usize,
     /// The running walks, counted in two groups. New walks join `walks[shift]`. When the gate
     /// reopens behind stragglers, `shift` flips, so that the control thread can wait for the
     /// stragglers alone.
@@ -66,6 +69,7 @@ impl GateState {
 pub struct Pass<'a> {
     gate: &'a WalkGate,
     shift: usize,
+    is_slow: bool,
     /// How long the gate kept this walk out, and the control thread's longest activity meanwhile.
     pub waited: Duration,
     pub waited_for: &'static str,
@@ -77,15 +81,28 @@ impl WalkGate {
     /// were checked, even if the thread is descheduled. A thread that already has a pass must not
     /// ask for another.
     pub fn enter(&self) -> Pass<'_> {
+        self.enter_counted(false, |state| &mut state.waiting)
+    }
+
+    /// As [`Self::enter`], for a slice that may take milliseconds.
+    pub fn enter_slowly(&self) -> Pass<'_> {
+        self.enter_counted(true, |state| &mut state.waiting)
+    }
+
+    fn enter_counted(&self, is_slow: bool, waiters: fn(&mut GateState) -> &mut usize) -> Pass<'_> {
+        let is_shut = |state: &mut GateState| {
+            state.closed_since.is_some() || is_slow && state.is_control_waiting
+        };
         let mut state = self.lock();
         let kept_out_since = state.closed_since.map(|_| Instant::now());
-        state.waiting += 1;
-        state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
-        state.waiting -= 1;
+        *waiters(&mut state) += 1;
+        state = self.opened.wait_while(state, is_shut).expect(SOUND);
+        *waiters(&mut state) -= 1;
         let shift = state.shift;
         state.walks[shift] += 1;
+        state.slow_walks += usize::from(is_slow);
         let waited = kept_out_since.map_or(Duration::ZERO, |since| since.elapsed());
-        Pass { gate: self, shift, waited, waited_for: state.last_closed_for }
+        Pass { gate: self, shift, is_slow, waited, waited_for: state.last_closed_for }
     }
 
     /// Enters unless that would mean waiting.
@@ -93,7 +110,7 @@ impl WalkGate {
         let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none())?;
         let shift = state.shift;
         state.walks[shift] += 1;
-        Some(Pass { gate: self, shift, waited: Duration::ZERO, waited_for: "" })
+        Some(Pass { gate: self, shift, is_slow: false, waited: Duration::ZERO, waited_for: "" })
     }
 
     fn admit(&self, mut state: MutexGuard<GateState>) {
@@ -129,6 +146,7 @@ impl Gate for WalkGate {
         let mut patience = PATIENCE;
         let asked = Instant::now();
         state.is_control_waiting = true;
+        state = self.emptied.wait_while(state, |state| state.slow_walks > 0).expect(SOUND);
         let activity = state.activity;
         loop {
             let shift = state.shift;
@@ -155,12 +173,7 @@ impl Gate for WalkGate {
 
     fn walk(&self, walk: &mut dyn FnMut()) {
         // Nobody waits for this walk, so it is no reason to pause a run of changes.
-        let mut state = self.lock();
-        state.unhurried += 1;
-        state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
-        state.unhurried -= 1;
-        drop(state);
-        let _pass = self.enter();
+        let _pass = self.enter_counted(true, |state| &mut state.unhurried);
         walk()
     }
 
@@ -182,7 +195,9 @@ impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.lock();
         state.walks[self.shift] -= 1;
-        let is_awaited = state.is_control_waiting && state.walks[self.shift] == 0;
+        state.slow_walks -= usize::from(self.is_slow);
+        let is_last = state.walks[self.shift] == 0 || self.is_slow && state.slow_walks == 0;
+        let is_awaited = state.is_control_waiting && is_last;
         drop(state);
         if is_awaited {
             self.gate.emptied.notify_one();
@@ -215,6 +230,29 @@ mod tests {
             drop(straggler);
         });
         assert!(changed.load(SeqCst));
+    }
+
+    #[test]
+    fn a_slow_walk_keeps_no_quick_one_out_and_no_other_slow_one_overtakes_the_change() {
+        let (gate, changed) = (WalkGate::default(), AtomicBool::new(false));
+        scope(|scope| {
+            let slow = gate.enter_slowly();
+            scope.spawn(|| {
+                gate.close();
+                changed.store(true, SeqCst);
+                gate.open();
+            });
+            while !gate.lock().is_control_waiting {
+                yield_now();
+            }
+            assert!(gate.try_enter().is_some() && gate.lock().shift == 0, "it has closed");
+            scope.spawn(|| gate.walk(&mut || assert!(changed.load(SeqCst))));
+            while gate.lock().unhurried == 0 {
+                yield_now();
+            }
+            assert!(!changed.load(SeqCst));
+            drop(slow);
+        });
     }
 
     #[test]

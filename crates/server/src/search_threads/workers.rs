@@ -45,7 +45,8 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
             let (_, server) = handle.identity().expect("only a member has an engine");
             Walker::new(server, Some(handle.memory.cache.clone()))
         });
-        let returned = run(job, walker, &view, shared.gate.enter());
+        let pass = if is_long { shared.gate.enter_slowly() } else { shared.gate.enter() };
+        let returned = run(job, walker, &view, pass);
         let [began, ended] = returned.job.times();
         shared.workers_busy_nanos.fetch_add((ended - began).as_nanos() as u64, Relaxed);
         // A driver stops only with the process.

@@ -53,6 +53,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [fixed-costs.md](fixed-costs.md): messages, wake-ups and the event loop around a walk.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
 - [near-saturation.md](near-saturation.md): what sets the p99 near saturation, and why the gate is still there.
+- [threads-at-the-limit.md](threads-at-the-limit.md): layouts of threads and cores gain a tenth at most, since a host's idle third is mostly not there to be had.
 - [waits-in-series.md](waits-in-series.md): what a search waits for, cores for each server, polling drivers, and a gate for each replica, which lost.
 - [patience.md](patience.md): what a search costs around its walk, and how long it waits to share that.
 - [client-batches.md](client-batches.md): when a busy client lets searches linger, what the generator costs, and the batch call.

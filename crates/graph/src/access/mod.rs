@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Estimates, RoundedQuery, Scoring, dot, prefetch, prefetch_beyond};
+use trellis_vector::{Estimates, RoundedQuery, Scoring, dot, prefetch};
 
 pub use self::queue::Graphs;
 use self::queue::RowQueue;
@@ -21,8 +21,6 @@ use crate::slab::{Row, Slab, SlabId, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
-/// A table of owners that is no longer than this is not worth prefetching from.
-const CACHED_OWNERS_BYTES: usize = 4096;
 
 /// What [`Accessor::score`] found, in no particular order.
 #[derive(Clone, Debug, Default)]
@@ -34,7 +32,7 @@ pub struct Scored {
     pub elsewhere: Vec<u32>,
     /// The vertices that scored within reach, whether or not they passed the cut, and how many of them are
     /// tombstones. They are three times as many as pass, so no more than this is kept of them.
-    pub reachable: Vec<(VertexKey, f32)>,
+    pub reachable: (Vec<VertexKey>, Vec<f32>),
     pub reachable_tombstones: usize,
     /// How many codes were scored.
     pub codes: usize,
@@ -183,14 +181,7 @@ impl<'a> Accessor<'a> {
         lists.iter().for_each(StoredEdges::prefetch_entries);
         edges.clear();
         ends.clear();
-        for list in &lists {
-            list.append_targets(edges);
-            ends.push(edges.len() as u32);
-        }
-        let owners = self.graphs.owners;
-        if size_of_val(owners) > CACHED_OWNERS_BYTES {
-            edges.iter().for_each(|key| prefetch_beyond(owners, key.slab().cell.0 as usize));
-        }
+        StoredEdges::append_all(&lists, edges, ends);
         self.buffers.lists = lists;
     }
 

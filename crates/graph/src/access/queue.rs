@@ -1,12 +1,13 @@
 //! Finds the cards and the rows of a batch of vertices, as bare addresses. With slices and their bounds
 //! checks, that took twice as many instructions.
 //!
-//! A row is four dependent loads away: its cell's owner, that graph's index, the card, and the row. Each
-//! is prefetched for the whole batch, in a loop of its own. A prefetch that misses the TLB holds up all that
+//! A row is four dependent loads away: its cell's owner, that graph's index, the card, and the row. The
+//! last two are prefetched for the whole batch, in a loop of its own. A prefetch that misses the TLB holds up all that
 //! follows it, so only those that are a few instructions apart overlap.
 
 #![allow(unsafe_code)]
 
+use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ptr::{null, with_exposed_provenance};
@@ -60,7 +61,7 @@ impl Partition {
     }
 }
 
-/// A vertex that is here. Until its card is known, this has its partition's first card and its cell's ends.
+/// A vertex that is here.
 #[derive(Clone, Copy)]
 struct Queued {
     key: VertexKey,
@@ -156,12 +157,6 @@ impl<'a> RowQueue<'a> {
         self.len = 0;
         let here = self.divide(graphs, batch, elsewhere);
         let (queued, row_bytes) = (&mut self.queued[..here], self.row_bytes);
-        let card_bytes = self.card_bytes;
-        queued.iter().for_each(|one| prefetch_line(one.row.cast()));
-        for one in &mut *queued {
-            // SAFETY: `divide` has left a partition's first card here, and ends in its index.
-            one.card = unsafe { card_at(one.card, one.row.cast(), one.key.slab(), card_bytes) };
-        }
         for one in &*queued {
             prefetch_line(one.card.cast());
             prefetch_line(one.card.wrapping_byte_add(row_bytes).cast());
@@ -169,7 +164,7 @@ impl<'a> RowQueue<'a> {
         let (mut at, mut len) = (0, here);
         loop {
             let is_odd = |one: &mut Queued| {
-                // SAFETY: the loop above has found the card.
+                // SAFETY: `divide` has found the card.
                 let (rows, slots) = unsafe { Card::at(one.card) }.rows();
                 one.row = with_exposed_provenance(rows + one.key.index() * row_bytes);
                 one.key.index() >= slots
@@ -210,7 +205,7 @@ impl<'a> RowQueue<'a> {
         let (mut done, mut here) = (0, 0);
         loop {
             let (queued, others) = (&mut self.queued[here..], elsewhere.spare_capacity_mut());
-            let known = (graphs.owners, &self.partitions[..]);
+            let known = (graphs.owners, &self.partitions[..], self.card_bytes);
             let (end, more) = divide_known((batch, done), known, queued, others);
             // SAFETY: so many more have been written.
             unsafe { elsewhere.set_len(elsewhere.len() + more) };
@@ -261,7 +256,7 @@ impl<'a> RowQueue<'a> {
 #[inline(never)]
 fn divide_known(
     (batch, first): (&[VertexKey], usize),
-    (owners, partitions): (&[u32], &[Partition]),
+    (owners, partitions, card_bytes): (&[u32], &[Partition], usize),
     queued: &mut [Queued],
     others: &mut [MaybeUninit<u32>],
 ) -> (usize, usize) {
@@ -272,10 +267,12 @@ fn divide_known(
         && let Some(partition @ Partition { here: 0.., .. }) = partitions.get(owner as usize)
     {
         // Which list it is in is too random for the branch predictor, so it is written to both.
-        // SAFETY: only one of the two advances, by one, and each has room for the rest of the batch.
+        // SAFETY: only one of the two advances, by one, and each has room for the rest of the batch. The ends
+        // are those of the partition's cards.
         unsafe {
-            *next =
-                Queued { key, card: partition.lines, row: partition.ends(key.slab().cell).cast() };
+            let ends = partition.ends(key.slab().cell);
+            ((*next).key, (*next).card) =
+                (key, card_at(partition.lines, ends, key.slab(), card_bytes));
             others.get_unchecked_mut(count).write(at as u32);
             next = next.byte_add(partition.here as usize);
         }
@@ -299,7 +296,7 @@ unsafe fn card_at(
     let [start, end] = unsafe { &*ends };
     let position = usize::from(*start) + id.number as usize;
     let own = first.wrapping_byte_add(position * card_bytes);
-    if position < usize::from(*end) { own } else { Card::BLANK }
+    select_unpredictable(position < usize::from(*end), own, Card::BLANK)
 }
 
 #[inline(always)]

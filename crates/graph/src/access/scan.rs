@@ -1,40 +1,28 @@
 //! Scoring a whole slab, or chosen slots of one. A scan prepares the query for the exact anchor, so its
 //! estimates may differ a little from those of a batch.
 
-use trellis_vector::{Cut, Estimates, prefetch_all, prefetch_beyond, set_bits};
+use trellis_vector::{Cut, Estimates, prefetch_all, set_bits};
 
 use super::{Accessor, Buffers, Hit};
 use crate::slab::{Row, Slab, SlabId};
 
 const RUN: usize = Estimates::RUN;
-/// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
-const AHEAD_BYTES: usize = 4096;
 
 impl<'a> Accessor<'a> {
     /// Scores a whole slab, and appends the live vertices for which `score - z * sigma < below`.
     /// Returns how many slots it read.
     pub fn scan(&mut self, id: SlabId, below: f32, z: f32, hits: &mut Vec<Hit>) -> usize {
         let Some((number, slab)) = self.open(id) else { return 0 };
-        if slab.rows_in_order().is_empty() || slab.has_clumps() {
-            self.buffers.indexes.clear();
-            self.buffers.indexes.extend(0..slab.slots() as u16);
-            return self.scan_indexes(number, slab, Cut::on_floor(below, z), hits);
-        }
-        let (scorers, estimates) = (&self.buffers.scorers, &mut *self.scratch.estimates);
-        for (first, rows) in
-            (0..).step_by(RUN).zip(slab.rows_in_order().chunks(RUN * Row::bytes(slab.dim())))
-        {
-            let count = RUN.min(slab.slots() - first);
-            let rows = move |first: usize, bytes: usize| {
-                let start = first * bytes;
-                let lines = 0..Estimates::GROUP * bytes / 64;
-                lines.for_each(|line| prefetch_beyond(rows, start + AHEAD_BYTES + 64 * line));
-                let last = rows.len().checked_sub(bytes).expect("a row");
-                move |nth: usize| (number, &rows[last.min(start + nth * bytes)..])
-            };
-            scorers.set.estimate(count, rows, Cut::on_floor(below, z), estimates);
+        let (cut, estimates) = (Cut::on_floor(below, z), &mut *self.scratch.estimates);
+        let in_order = if slab.has_clumps() { &[] } else { slab.rows_in_order() };
+        let runs = in_order.chunks_exact(RUN * Row::bytes(slab.dim()));
+        self.buffers.indexes.clear();
+        self.buffers.indexes.extend((RUN * runs.len()) as u16..slab.slots() as u16);
+        for (first, rows) in (0..).step_by(RUN).zip(runs) {
+            self.buffers.scorers.set.estimate_in_order(number, rows, cut, estimates);
             append_live(slab, estimates, |at| first + at, hits);
         }
+        self.scan_indexes(number, slab, cut, hits);
         slab.slots()
     }
 

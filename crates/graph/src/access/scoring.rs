@@ -5,7 +5,6 @@
 
 use std::mem::take;
 
-use arrayvec::ArrayVec;
 use trellis_types::Address;
 use trellis_vector::{Cut, Estimates, set_bits};
 
@@ -39,7 +38,8 @@ impl Accessor<'_> {
     /// As [`Self::score_targets`], and also gives the vertices that score under `reach`.
     pub fn score_within(&mut self, batch: &[VertexKey], cut: Cut, reach: f32, scored: &mut Scored) {
         (self.scratch.estimates.reach, scored.reachable_tombstones) = (reach, 0);
-        scored.reachable.clear();
+        scored.reachable.0.clear();
+        scored.reachable.1.clear();
         scored.live.clear();
         scored.tombstones.clear();
         let Buffers { rows, cardless, .. } = &mut self.buffers;
@@ -111,19 +111,19 @@ impl Scored {
         estimates: &Estimates,
         vertex: impl Fn(usize) -> (VertexKey, Row<'a>),
     ) {
-        // Pushing each might call the allocator, which would keep the loop's values out of registers.
-        let mut run = ArrayVec::<_, { Estimates::RUN }>::new();
-        for (at, score) in estimates.within_reach() {
-            let (key, row) = vertex(at);
-            if !row.state().is_live() {
-                if row.state() == SlotState::Free {
-                    continue;
-                }
-                self.reachable_tombstones += 1;
+        let mut reached = estimates.reached;
+        for at in set_bits(reached & estimates.dead) {
+            match vertex(at).1.state() {
+                SlotState::Free => reached ^= 1 << at,
+                _ => self.reachable_tombstones += 1,
             }
-            run.push((key, score));
         }
-        self.reachable.extend_from_slice(&run);
+        // With a known length, no push checks for room.
+        self.reachable.extend((0..reached.count_ones()).map(move |_| {
+            let at = reached.trailing_zeros() as usize % Estimates::RUN;
+            reached &= reached.wrapping_sub(1);
+            (vertex(at).0, estimates.scores[at])
+        }));
     }
 
     #[inline(always)]

@@ -5,14 +5,14 @@ use trellis_types::CellId;
 
 use super::SlabId;
 
-const CELL_BITS: u32 = 24;
+pub(super) const CELL_BITS: u32 = 24;
 /// Marks an entry whose other bits are a position in a list of *wide* ids.
 const WIDE: u32 = 1 << 31;
 
 /// A slab's number and its cell. Only a cell of over half a million vertices, or a collection of thirty
 /// billion, has ids that are too wide for that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Entry(u32);
+pub(super) struct Entry(pub u32);
 
 impl Entry {
     /// The entry for an id, unless that is wide and not listed.
@@ -39,12 +39,7 @@ impl Entry {
     }
 
     #[inline]
-    pub fn are_narrow<const N: usize>(entries: &[Self; N]) -> bool {
-        entries.iter().fold(0, |bits, entry| bits | entry.0) < WIDE
-    }
-
-    #[inline]
-    pub fn narrow_id(self) -> SlabId {
+    fn narrow_id(self) -> SlabId {
         SlabId { cell: CellId(self.0 % (1 << CELL_BITS)), number: self.0 >> CELL_BITS }
     }
 

@@ -2,6 +2,9 @@
 //! few other slabs: the slab lists those once, in its dictionary, and an edge names an entry. Each
 //! time that a dictionary doubles beyond 4,096 entries, the slab's edges grow by one bit.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+
 use arrayvec::ArrayVec;
 use trellis_types::Address;
 use trellis_vector::{prefetch, prefetch_beyond};
@@ -111,8 +114,8 @@ impl StoredEdges<'_> {
 
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(self.list);
-        prefetch_beyond(self.dictionary, 0);
+        prefetch_beyond(self.list, 0);
+        prefetch_beyond(self.list, self.list.len() - 1);
     }
 
     #[inline]
@@ -124,26 +127,17 @@ impl StoredEdges<'_> {
         }
     }
 
+    /// Appends the targets of each list, and to `ends` how many there then are.
     #[inline]
-    pub fn append_targets(self, targets: &mut Vec<VertexKey>) {
-        // A whole number of SIMD registers.
-        const LANES: usize = LINE_EDGES.next_multiple_of(4);
-        let Some(line) = self.line() else { return self.append_each(targets) };
-        let (mut entries, mut edges) = ([Entry::default(); LANES], [0; LANES]);
-        for at in 0..LINE_EDGES {
-            let edge = Edge::read(line, NARROW_BITS, at);
-            (entries[at], edges[at]) = (self.dictionary[edge.entry()], edge.0);
+    pub fn append_all(lists: &[Self], targets: &mut Vec<VertexKey>, ends: &mut Vec<u32>) {
+        #[cfg(target_arch = "x86_64")]
+        if avx2::append_all(lists, targets, ends) {
+            return;
         }
-        if !Entry::are_narrow(&entries) {
-            return self.append_each(targets);
+        for list in lists {
+            list.append_each(targets);
+            ends.push(targets.len() as u32);
         }
-        let mut keys = [VertexKey(0); LANES];
-        for at in 0..LANES {
-            keys[at] = VertexKey::new(entries[at].narrow_id(), edges[at] as usize);
-        }
-        let known = targets.len();
-        targets.extend_from_slice(&keys);
-        targets.truncate(known + usize::from(line[0]));
     }
 
     fn append_each(self, targets: &mut Vec<VertexKey>) {

@@ -7,7 +7,7 @@ use super::{INDEX_BITS, SlabId};
 const INDEX_AT: u32 = u64::BITS - INDEX_BITS;
 
 /// A slab's id, with an index in the top bits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, zerocopy::FromBytes)]
 pub struct VertexKey(pub u64);
 
 impl VertexKey {
@@ -38,14 +38,16 @@ impl VertexKey {
 
     #[inline]
     pub fn address(self) -> Address {
-        self.slab().address(self.index())
+        Address {
+            cell: CellId(self.0 as u32),
+            slot: ((self.0 >> 32) as u32).rotate_left(INDEX_BITS),
+        }
     }
 }
 
 impl From<Address> for VertexKey {
     #[inline]
     fn from(address: Address) -> Self {
-        let (slab, index) = SlabId::of(address);
-        Self::new(slab, index)
+        Self(u64::from(address.slot.rotate_right(INDEX_BITS)) << 32 | u64::from(address.cell.0))
     }
 }

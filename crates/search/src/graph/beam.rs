@@ -112,7 +112,7 @@ impl Beam {
     #[inline]
     pub fn admit(&mut self, hit: Hit, may_be_result: bool, reach: f32) {
         if hit.score < reach {
-            self.open(&[(hit.address.into(), hit.score)]);
+            self.open(&[hit.address.into()], &[hit.score]);
         }
         if may_be_result {
             self.contend(&[hit]);
@@ -121,13 +121,14 @@ impl Beam {
 
     /// Takes vertices into the frontier.
     #[inline]
-    pub fn open(&mut self, scored: &[(VertexKey, f32)]) {
+    pub fn open(&mut self, keys: &[VertexKey], scores: &[f32]) {
         let known = self.admitted.len();
-        self.admitted.extend(scored.iter().map(|&(key, _)| key));
+        self.admitted.extend_from_slice(keys);
+        self.frontier.truncate(known);
+        self.frontier.extend_from_slice(scores);
         // Whole registers are searched faster than a few scores at the end.
         let padded = self.admitted.len().next_multiple_of(FRONTIER_GRAIN);
         self.frontier.resize(padded, f32::INFINITY);
-        self.frontier[known..].iter_mut().zip(scored).for_each(|(to, from)| *to = from.1);
     }
 
     /// Has vertices ranked by the next [`Self::merge`].

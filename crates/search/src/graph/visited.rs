@@ -27,6 +27,8 @@ pub(crate) struct Visited {
     words: Vec<u32>,
     /// By word, how many edges have led to a vertex again. That only tunes the walk, so it may wrap.
     repeats: Vec<u8>,
+    /// Turns a hash into the number of its word.
+    shift: u32,
     met: Met,
     run: Box<Run>,
     // These are only buffers.
@@ -64,11 +66,9 @@ impl Visited {
         let (run, met, mut ends) = (&mut *self.run, &mut self.met.all, ends.iter_mut().peekable());
         let known = met.len();
         for (first, own) in (0..).step_by(RUN).zip(edges.chunks(RUN)) {
-            probe_all(own, run);
+            probe_all(own, self.shift, run);
             if self.words.len() > CACHED_WORDS {
-                for at in
-                    run.words[..own.len()].iter().map(|&at| at as usize & (self.words.len() - 1))
-                {
+                for at in run.words[..own.len()].iter().map(|&at| at as usize) {
                     prefetch_beyond(&self.words, at);
                     prefetch_beyond(&self.repeats, at);
                 }
@@ -111,8 +111,7 @@ impl Visited {
     #[inline]
     pub fn insert(&mut self, vertex: Address) -> bool {
         self.make_room(1);
-        let [at, bits] = probe(vertex.into());
-        let at = at as usize & (self.words.len() - 1);
+        let (at, bits) = ((hash(vertex) >> self.shift) as usize, bits_of(hash(vertex)));
         let is_new = self.words[at] & bits != bits || !self.met.has(vertex);
         self.words[at] |= bits;
         self.met.all.extend(is_new.then_some(VertexKey::from(vertex)));
@@ -122,15 +121,14 @@ impl Visited {
     /// About how many edges have led to a vertex that has been met, counting at least one.
     #[inline]
     pub fn sightings(&self, vertex: Address) -> u8 {
-        self.repeats[probe(vertex.into())[0] as usize & (self.words.len() - 1)].saturating_add(1)
+        self.repeats[(hash(vertex) >> self.shift) as usize].saturating_add(1)
     }
 
     fn mark_all(&mut self, keys: &[VertexKey], repeats: &[u8]) {
-        let mask = self.words.len() - 1;
         for (keys, repeats) in keys.chunks(RUN).zip(repeats.chunks(RUN)) {
-            probe_all(keys, &mut self.run);
+            probe_all(keys, self.shift, &mut self.run);
             for ((&word, &bits), &own) in self.run.words.iter().zip(&self.run.bits).zip(repeats) {
-                let at = word as usize & mask;
+                let at = word as usize;
                 self.words[at] |= bits;
                 self.repeats[at] = self.repeats[at].max(own);
             }
@@ -149,10 +147,11 @@ impl Visited {
         let (keys, mut repeats) = (take(&mut self.met.all), take(&mut self.added.1));
         repeats.clear();
         for keys in keys.chunks(RUN) {
-            probe_all(keys, &mut self.run);
-            let (own, mask) = (&self.run.words[..keys.len()], self.repeats.len() - 1);
-            repeats.extend(own.iter().map(|&word| self.repeats[word as usize & mask]));
+            probe_all(keys, self.shift, &mut self.run);
+            repeats
+                .extend(self.run.words[..keys.len()].iter().map(|&at| self.repeats[at as usize]));
         }
+        self.shift = u32::BITS - words.ilog2();
         self.words.clear();
         self.words.resize(words, 0);
         self.repeats.clear();
@@ -231,28 +230,32 @@ fn sift(edges: &[VertexKey], run: &mut Run, words: &mut [u32], repeats: &mut [u8
     count.into()
 }
 
-/// A vertex's word, before it is cut to the filter's size, and its four bits there.
+/// A vertex's hash, whose high bits choose its word.
 #[inline(always)]
-fn probe(VertexKey(key): VertexKey) -> [u32; 2] {
-    let mixed =
-        (key as u32).wrapping_mul(0x9e37_79b9).wrapping_add(((key >> 32) as u32).rotate_left(12));
-    let first = (mixed ^ mixed >> 16).wrapping_mul(0x85eb_ca6b);
-    let word = first ^ first >> 15;
-    let second = word.wrapping_mul(0xc2b2_ae35);
-    let bit = |shift: u32| 1 << (second >> shift & 31);
-    [word, bit(12) | bit(17) | bit(22) | bit(27)]
+fn hash(Address { cell, slot }: Address) -> u32 {
+    cell.0.wrapping_mul(0x85eb_ca6b).wrapping_add(slot).wrapping_mul(0x9e37_79b9)
+}
+
+/// The four bits of a hash in its word.
+#[inline(always)]
+fn bits_of(hash: u32) -> u32 {
+    let mixed = (hash ^ hash >> 15).wrapping_mul(0xc2b2_ae35);
+    let bit = |shift: u32| 1 << (mixed >> shift & 31);
+    bit(12) | bit(17) | bit(22) | bit(27)
 }
 
 widest! {
-    fn probe_all(keys: &[VertexKey], run: &mut Run) {
+    fn probe_all(keys: &[VertexKey], shift: u32, run: &mut Run) {
         const LANES: usize = 16;
-        // The last register overlaps the one before, which is quicker than a scalar loop for the rest.
-        let last = keys.len().saturating_sub(LANES);
-        for first in (0..keys.len()).step_by(LANES).map(|first| first.min(last)) {
-            let (words, bits) = (&mut run.words[first..][..LANES], &mut run.bits[first..][..LANES]);
-            match keys[first..].first_chunk::<LANES>() {
-                Some(keys) => (0..LANES).for_each(|at| [words[at], bits[at]] = probe(keys[at])),
-                None => (0..keys.len()).for_each(|at| [words[at], bits[at]] = probe(keys[at])),
+        let (whole, rest) = keys.as_chunks::<LANES>();
+        let mut padded = [VertexKey(0); LANES];
+        padded[..rest.len()].copy_from_slice(rest);
+        let each = run.words.as_chunks_mut::<LANES>().0.iter_mut().zip(run.bits.as_chunks_mut::<LANES>().0);
+        for (keys, (words, bits)) in whole.iter().chain([&padded]).zip(each) {
+            // Otherwise the keys' width would halve that of the registers for all that follows.
+            let hashes = std::hint::black_box(std::array::from_fn::<_, LANES, _>(|at| hash(keys[at].address())));
+            for at in 0..LANES {
+                (words[at], bits[at]) = (hashes[at] >> (shift % 32), bits_of(hashes[at]));
             }
         }
     }

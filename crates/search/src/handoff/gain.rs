@@ -89,7 +89,7 @@ pub(crate) fn estimate(
     let walk = &mut baton.progress.walk;
     let WalkState { best, candidates, expanded, cells, searched, gains, .. } = walk;
     let cuts = KEPT_SCALES.map(|kept| last + kept * scale);
-    let cut = |candidate: &Candidate| cuts[usize::from(candidate.sightings > 1)];
+    let cut = move |candidate: &Candidate| cuts[usize::from(candidate.sightings > 1)];
     let sighted = |candidate: Candidate| Candidate {
         sightings: visited.sightings(candidate.address).max(1),
         ..candidate
@@ -101,8 +101,10 @@ pub(crate) fn estimate(
 
     centroids.clear();
     centroids.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
+    let centroids: &mut [_; CELLS_REMEMBERED] = centroids.first_chunk_mut().expect("just filled");
     cells.near.iter().for_each(|near| centroids[line(near.cell)] = (near.cell, near.score));
-    let is_known = |cell: CellId| (cell.0 as usize) < layout.router.cell_count();
+    let cell_count = layout.router.cell_count();
+    let is_known = move |cell: CellId| (cell.0 as usize) < cell_count;
     let centroid = |cached: &mut (CellId, f32), cell| {
         if cached.0 != cell || cached.1.is_nan() {
             *cached = (cell, scoring.score(point, layout.router.centroid(cell)));
@@ -115,13 +117,16 @@ pub(crate) fn estimate(
     let usual = cells.home_score + FORGIVEN * excess.sum::<f32>() / FEWEST_JUDGED as f32;
     // In few dimensions, centroids differ by far more than the scores of neighbours do.
     let weight = CENTROID_WEIGHT * (scale / cells.spread).min(1.0);
-    let whole_penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
-    let penalty =
-        |centroid_score| rung.centroid_weight * whole_penalty(centroid_score).min(f32::MAX);
+    let (share, positive) = (rung.centroid_weight, |x: f32| if x > 0.0 { x } else { 0.0 });
+    let whole_penalty = move |centroid_score: f32| weight * positive(centroid_score - usual);
+    let penalty = move |centroid_score| {
+        let whole = whole_penalty(centroid_score);
+        share * if whole < f32::MAX { whole } else { f32::MAX }
+    };
 
     // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
     let beyond_near = cells.home_score + cells.spread;
-    let least_penalty = |centroids: &[(CellId, f32)], own: CellId| {
+    let least_penalty = move |centroids: &[(CellId, f32); CELLS_REMEMBERED], own: CellId| {
         let (cell, score) = centroids[line(own)];
         penalty(select_unpredictable(cell == own, score, beyond_near))
     };
@@ -136,8 +141,9 @@ pub(crate) fn estimate(
             prefetch(layout.router.centroid(cell));
         }
     }
-    keep(remote, |mut new| {
-        new.score += penalty(centroid(&mut centroids[line(new.address.cell)], new.address.cell));
+    keep(remote, |Candidate { address, score, sightings }| {
+        let score = score + penalty(centroid(&mut centroids[line(address.cell)], address.cell));
+        let new = Candidate { address, score, sightings };
         (new, new.score <= cut(&new))
     });
     candidates.append(remote);
@@ -147,7 +153,7 @@ pub(crate) fn estimate(
     // A long walk has shown that its results are hard to find.
     let per_vote =
         for_thinness * (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
-    let vote = |score: f32, decay: f32| fading(((last - score) / (decay * scale)).min(0.0));
+    let vote = move |score: f32, decay: f32| fading(-positive((score - last) / (decay * scale)));
     let is_lost =
         |cell| !lost.is_empty() && layout.partition_of(cell).is_some_and(|id| lost.contains(&id));
     let for_width = (BASE_SLACK / rung.slack).min(1.0).powi(VOTES_BY_SLACK);
@@ -164,8 +170,11 @@ pub(crate) fn estimate(
         let Some(&position) = layout.cells.get(address.cell.0 as usize) else { continue };
         if let Some(votes) = votes.get_mut(position as usize) {
             voted.extend((*votes == 0.0).then_some(position as usize));
-            *votes +=
-                votes_in(address.cell, score) * f32::from(sightings.min(MOST_SIGHTINGS).pow(2));
+            let each = match lost.is_empty() {
+                true => rung.votes * vote(score, VOTE_DECAY),
+                false => votes_in(address.cell, score),
+            };
+            *votes += each * f32::from(sightings.min(MOST_SIGHTINGS)).powi(2);
         }
     }
     // A candidate in a searched partition has no vote. It stays in the baton, so that a later holder

@@ -5,7 +5,7 @@
 
 #![allow(unsafe_code)]
 
-use super::{HEAD_BYTES, Instructions, Kernel, TOGETHER};
+use super::{HEAD_BYTES, Instructions, Kernel, TOGETHER, unrolled};
 
 /// A row, and its rounded anchor.
 type Anchored<'a> = (&'a [u8], &'a [u8]);
@@ -14,24 +14,29 @@ type Anchored<'a> = (&'a [u8], &'a [u8]);
 pub(crate) type Products = [[i32; TOGETHER]; 3];
 
 impl Kernel {
-    /// No byte of a rounded point may be -128.
+    /// `row` is asked once for each of [`TOGETHER`] rows. No byte of a rounded point may be -128.
     #[inline(always)]
-    pub fn cross(self, query: &[u8], rows: [Anchored; TOGETHER]) -> Products {
+    pub fn cross<'a>(self, query: &[u8], mut row: impl FnMut(usize) -> Anchored<'a>) -> Products {
         let row_bytes = HEAD_BYTES + self.bytes;
         assert!(query.len() == 2 * row_bytes);
-        for (row, anchor) in rows {
-            assert!(row.len() == row_bytes && anchor.len() == 2 * row_bytes);
-        }
+        let rows = std::convert::identity(
+            #[inline(always)]
+            move |nth| {
+                let (row, anchor) = row(nth);
+                assert!(row.len() == row_bytes && anchor.len() == 2 * row_bytes);
+                (row, anchor)
+            },
+        );
         match self.instructions {
             // SAFETY: the CPU has the instructions, and the lengths have been checked.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { x86::avx2(query, rows, row_bytes) },
             // SAFETY: the CPU has the instructions, and the lengths have been checked.
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => unsafe { x86::avx512(query, rows, row_bytes) },
+            Instructions::Avx512 => unsafe { x86::avx512(query, unrolled(rows), row_bytes) },
             #[cfg(target_arch = "aarch64")]
-            Instructions::Neon => portable(query, rows),
-            Instructions::Portable => portable(query, rows),
+            Instructions::Neon => portable(query, unrolled(rows)),
+            Instructions::Portable => portable(query, unrolled(rows)),
         }
     }
 }
@@ -115,15 +120,20 @@ mod x86 {
     }
 
     #[inline(always)]
-    pub unsafe fn avx2(query: &[u8], rows: [Anchored; TOGETHER], row_bytes: usize) -> Products {
+    pub unsafe fn avx2<'a>(
+        query: &[u8],
+        mut row: impl FnMut(usize) -> Anchored<'a>,
+        row_bytes: usize,
+    ) -> Products {
         // SAFETY: nothing is loaded through a pointer, except by the function that has the same conditions.
         unsafe {
             // Each round halves the number of registers, and the number of lanes that hold each sum.
             let mut fours = [[_mm256_setzero_si256(); 3]; 2];
-            for (four, rows) in fours.iter_mut().zip(rows.as_chunks::<4>().0) {
+            for (half, four) in fours.iter_mut().enumerate() {
                 let mut twos = [*four; 2];
-                for (two, &[a, b]) in twos.iter_mut().zip(rows.as_chunks().0) {
-                    let (a, b) = (one_avx2(query, a, row_bytes), one_avx2(query, b, row_bytes));
+                for (pair, two) in twos.iter_mut().enumerate() {
+                    let a = one_avx2(query, row(4 * half + 2 * pair), row_bytes);
+                    let b = one_avx2(query, row(4 * half + 2 * pair + 1), row_bytes);
                     for (sum, (a, b)) in two.iter_mut().zip(a.into_iter().zip(b)) {
                         *sum = _mm256_add_epi32(
                             _mm256_unpacklo_epi32(a, b),
@@ -217,11 +227,11 @@ mod tests {
         let all: [_; TOGETHER] = from_fn(|seed| (row(seed), point(seed)));
         let (query, rows) = (point(99), from_fn(|nth| (&all[nth].0[..], &all[nth].1[..])));
         let expected = portable(&query, rows);
-        with_kernel(bytes, |best| assert_eq!(best.cross(&query, rows), expected));
+        with_kernel(bytes, |best| assert_eq!(best.cross(&query, |nth| rows[nth]), expected));
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             let kernel = Kernel { instructions: Instructions::Avx2, bytes };
-            assert_eq!(kernel.cross(&query, rows), expected);
+            assert_eq!(kernel.cross(&query, |nth| rows[nth]), expected);
         }
     }
 

@@ -24,7 +24,7 @@ use crate::table::round_to_weights;
 
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
-const SCAN_AHEAD_BYTES: usize = 2048;
+const SCAN_AHEAD_BYTES: usize = 4096;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.

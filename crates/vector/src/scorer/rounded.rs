@@ -13,7 +13,7 @@ use super::set::{CacheLine, Cut, Estimates};
 use super::sigma::QuickSigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::Scoring;
-use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, unrolled, with_kernel};
+use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, with_kernel};
 use crate::table::round_to_weights;
 
 /// The rounding may be this share of a code's error, which then grows by a sixth.
@@ -101,7 +101,8 @@ impl RoundedQuery {
         out: &mut Estimates,
     ) -> u64 {
         assert!((1..=Estimates::RUN).contains(&count));
-        let (mut bits, mut scored) = ([0; 2], 0);
+        let mut unscored = 0;
+        out.begin_run();
         // A closure that is not inlined would be compiled without the kernel's CPU features.
         with_kernel(
             self.bytes.len() / 2,
@@ -112,17 +113,21 @@ impl RoundedQuery {
                     (&self.lines.as_bytes()[..2 * bytes], count.min(Estimates::RUN));
                 for batch in 0..count.div_ceil(TOGETHER) {
                     let row = rows(batch * TOGETHER, bytes);
-                    let anchored = unrolled(
+                    let (codes, anchors): (&mut [_; TOGETHER], &mut [_; TOGETHER]) = (
+                        &mut out.codes.as_chunks_mut().0[batch],
+                        &mut out.anchors.as_chunks_mut().0[batch],
+                    );
+                    let products = kernel.cross(
+                        query,
                         #[inline(always)]
                         |nth| {
-                            let (at, (row, anchor)) = (batch * TOGETHER + nth, row(nth));
-                            let (row, anchor) = (&row[..bytes], &anchor[..2 * bytes]);
-                            out.codes[at].copy_from_slice(&row[..HEAD_BYTES]);
-                            out.anchors[at].copy_from_slice(&anchor[..HEAD_BYTES]);
-                            (row, anchor)
+                            let (row, anchor) = row(nth);
+                            codes[nth].copy_from_slice(&row[..HEAD_BYTES]);
+                            anchors[nth].copy_from_slice(&anchor[..HEAD_BYTES]);
+                            (&row[..bytes], &anchor[..2 * bytes])
                         },
                     );
-                    for (sums, own) in out.sums.iter_mut().zip(kernel.cross(query, anchored)) {
+                    for (sums, own) in out.sums.iter_mut().zip(products) {
                         sums.as_chunks_mut().0[batch] = own;
                     }
                 }
@@ -137,15 +142,13 @@ impl RoundedQuery {
                         Scoring::L2 => self.finish_lanes(Scoring::L2, &codes, &anchors, &sums),
                         Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, &sums),
                     };
-                    let own = out.set_group(kernel, group, (scores, sigmas), cut);
-                    bits = [bits[0] | own[0], bits[1] | own[1]];
-                    scored |= u64::from(kernel.below(excess, 0.0)) << (group * LANES);
+                    let (used, scored) = (Estimates::used(count, group), kernel.below(excess, 0.0));
+                    out.set_group(kernel, (group, &codes, used & scored), (scores, sigmas), cut);
+                    unscored |= u64::from(used & !scored) << (group * LANES);
                 }
             },
         );
-        let all = u64::MAX >> (Estimates::RUN - count);
-        (out.passed, out.reached) = (bits[0] & scored & all, bits[1] & scored & all);
-        !scored & all
+        unscored
     }
 
     /// The scores, their sigmas, and a number for each that is negative if the score is valid.

@@ -7,11 +7,12 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
 use super::at_once::prepare_l2;
 use super::sigma::QuickSigma;
-use super::{AnchorTerms, Scorer};
+use super::{AnchorTerms, SCAN_AHEAD_BYTES, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
 use crate::kernel::{HEAD_BYTES, Kernel, LANES, TOGETHER, unrolled, with_kernel};
 use crate::select::set_bits;
+use crate::simd::prefetch_beyond;
 
 /// How many bytes of a row come before its code. They are the caller's.
 pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
@@ -46,12 +47,14 @@ pub struct Estimates {
     pub(super) codes: [[u8; HEAD_BYTES]; Self::RUN],
     pub(super) anchors: [[u8; HEAD_BYTES]; Self::RUN],
     pub(super) sums: [[i32; Self::RUN]; 3],
-    scores: [f32; Self::RUN],
+    pub scores: [f32; Self::RUN],
     sigmas: [f32; Self::RUN],
     pub(super) passed: u64,
     /// Rows that score under this are *within reach*, whether or not they pass the cut.
     pub reach: f32,
-    pub(super) reached: u64,
+    pub reached: u64,
+    /// The rows that are not live: the low two bits of their fifth byte are alike.
+    pub dead: u64,
 }
 
 impl Default for Estimates {
@@ -75,30 +78,37 @@ impl Estimates {
         }
     }
 
-    /// Stores a group's scores and sigmas. Returns the bits of those that pass, and of those within reach.
+    #[inline(always)]
+    pub(super) fn begin_run(&mut self) {
+        (self.passed, self.reached, self.dead) = (0, 0, 0);
+    }
+
+    /// Stores a group's scores and sigmas, and the bits of those that are `valid`. `codes` are its heads.
     #[inline(always)]
     pub(super) fn set_group(
         &mut self,
         kernel: Kernel,
-        group: usize,
+        (group, codes, valid): (usize, &[[u32; LANES]; 4], u16),
         (scores, sigmas): ([f32; LANES], [f32; LANES]),
         cut: Cut,
-    ) -> [u64; 2] {
+    ) {
         self.scores.as_chunks_mut().0[group] = scores;
         self.sigmas.as_chunks_mut().0[group] = sigmas;
-        let mut floors = scores;
-        for (floor, sigma) in floors.iter_mut().zip(sigmas) {
-            *floor -= cut.sigmas * sigma;
+        let (mut floors, mut lives) = (scores, [0.0; LANES]);
+        for at in 0..LANES {
+            floors[at] -= cut.sigmas * sigmas[at];
+            lives[at] = (codes[1][at].wrapping_add(1) & 2) as i32 as f32;
         }
-        let bits = kernel.below(scores, cut.score) | kernel.below(floors, cut.floor);
-        let reached = kernel.below(scores, self.reach);
-        [u64::from(bits) << (group * LANES), u64::from(reached) << (group * LANES)]
+        let placed = |bits: u16| u64::from(bits & valid) << (group * LANES);
+        self.passed |= placed(kernel.below(scores, cut.score) | kernel.below(floors, cut.floor));
+        self.reached |= placed(kernel.below(scores, self.reach));
+        self.dead |= placed(kernel.below(lives, 1.0));
     }
 
-    /// The position and the score of each row that is within reach.
-    #[inline]
-    pub fn within_reach(&self) -> impl Iterator<Item = (usize, f32)> {
-        set_bits(self.reached).map(|at| (at, self.scores[at]))
+    /// The lanes of a group that a run of `count` rows fills.
+    #[inline(always)]
+    pub(super) fn used(count: usize, group: usize) -> u16 {
+        (u64::MAX >> (Self::RUN - count) >> (group * LANES)) as u16
     }
 
     /// The position, score and sigma of each row that passed the cut.
@@ -193,7 +203,7 @@ impl ScorerSet {
                     );
                     out.sums[0].as_chunks_mut().0[batch] = kernel.weigh(pairs);
                 }
-                let mut bits = [0; 2];
+                out.begin_run();
                 // A group's square roots take a hundred cycles, which overlap only in a loop apart.
                 for group in 0..count.div_ceil(LANES) {
                     let codes = kernel.transpose(&out.codes.as_chunks().0[group]);
@@ -203,11 +213,57 @@ impl ScorerSet {
                         Scoring::L2 => self.finish_lanes(Scoring::L2, &codes, &anchors, sums),
                         Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, sums),
                     };
-                    let own = out.set_group(kernel, group, both, cut);
-                    bits = [bits[0] | own[0], bits[1] | own[1]];
+                    out.set_group(
+                        kernel,
+                        (group, &codes, Estimates::used(count, group)),
+                        both,
+                        cut,
+                    );
                 }
-                let all = u64::MAX >> (Estimates::RUN - count);
-                (out.passed, out.reached) = (bits[0] & all, bits[1] & all);
+            },
+        );
+    }
+
+    /// As [`Self::estimate`], for a whole run of rows that lie end to end and have one scorer. Its weights and
+    /// terms then stay in registers.
+    pub fn estimate_in_order(&self, number: u32, rows: &[u8], cut: Cut, out: &mut Estimates) {
+        let block = self.blocks[number as usize * self.block_lines..].as_bytes();
+        let (terms, weights) = block.split_first_chunk::<HEAD_BYTES>().expect("a scorer");
+        let weights = <[i8]>::ref_from_bytes(weights).expect("any bytes");
+        let (terms, scoring): ([u32; 4], _) = (transmute!(*terms), self.any.scoring);
+        with_kernel(
+            self.any.weights.len() / 2,
+            #[inline(always)]
+            move |kernel| {
+                let (bytes, weights) =
+                    (HEAD_BYTES + kernel.bytes(), &weights[..2 * kernel.bytes()]);
+                let (rows, mut sums) = (&rows[..Estimates::RUN * bytes], [0; Estimates::RUN]);
+                for (sums, rows) in
+                    sums.as_chunks_mut().0.iter_mut().zip(rows.chunks_exact(TOGETHER * bytes))
+                {
+                    for line in 0..TOGETHER * bytes / size_of::<CacheLine>() {
+                        prefetch_beyond(rows, SCAN_AHEAD_BYTES + line * size_of::<CacheLine>());
+                    }
+                    *sums = kernel.weigh(unrolled(
+                        #[inline(always)]
+                        |nth| (&rows[nth * bytes..][HEAD_BYTES..bytes], weights),
+                    ));
+                }
+                let anchors =
+                    [[terms[0]; LANES], [terms[1]; LANES], [terms[2]; LANES], [terms[3]; LANES]];
+                out.begin_run();
+                for (group, rows) in rows.chunks_exact(LANES * bytes).enumerate() {
+                    let mut heads = [[0; HEAD_BYTES]; LANES];
+                    for (nth, head) in heads.iter_mut().enumerate() {
+                        head.copy_from_slice(&rows[nth * bytes..][..HEAD_BYTES]);
+                    }
+                    let (codes, sums) = (kernel.transpose(&heads), &sums.as_chunks().0[group]);
+                    let both = match scoring {
+                        Scoring::L2 => self.finish_lanes(Scoring::L2, &codes, &anchors, sums),
+                        Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, sums),
+                    };
+                    out.set_group(kernel, (group, &codes, u16::MAX), both, cut);
+                }
             },
         );
     }

@@ -156,9 +156,10 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
         let keys = Vec::from_iter(all.iter().map(|&address| address.into()));
         accessor.score_within(&keys, Cut::on_floor(f32::NEG_INFINITY, 0.0), cut.score, &mut scored);
         let mut under = live.iter().chain(&tombstones);
-        assert!(under.all(|hit| scored.reachable.contains(&(hit.address.into(), hit.score))));
+        let reachable = Vec::from_iter(scored.reachable.0.iter().zip(&scored.reachable.1));
+        assert!(under.all(|hit| reachable.contains(&(&hit.address.into(), &hit.score))));
         assert_eq!(
-            (scored.live.len(), scored.reachable.len(), scored.reachable_tombstones),
+            (scored.live.len(), reachable.len(), scored.reachable_tombstones),
             (0, live.len() + tombstones.len(), tombstones.len())
         );
     });

@@ -124,6 +124,12 @@ impl Visited {
         self.repeats[(hash(vertex) >> self.shift) as usize].saturating_add(1)
     }
 
+    /// One over that.
+    #[inline]
+    pub fn rarity(&self, vertex: Address) -> f32 {
+        1.0 / (f32::from(self.repeats[(hash(vertex) >> self.shift) as usize]) + 1.0)
+    }
+
     fn mark_all(&mut self, keys: &[VertexKey], repeats: &[u8]) {
         for (keys, repeats) in keys.chunks(RUN).zip(repeats.chunks(RUN)) {
             probe_all(keys, self.shift, &mut self.run);

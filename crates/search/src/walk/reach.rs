@@ -131,10 +131,10 @@ impl Walk<'_, '_> {
     /// One over the harmonic mean of the best vertices' sightings.
     pub(super) fn rarity(&self) -> f32 {
         let best = &self.notes.beam.best;
-        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
+        let step = (best.len() / SAMPLED).max(1);
+        let sample = (0..best.len().div_ceil(step)).map(|nth| best[nth * step].address);
         let count = sample.len() as f32;
-        let sightings = sample.map(|found| self.notes.visited.sightings(found.address).max(1));
-        (sightings.map(|each| 1.0 / f32::from(each)).sum::<f32>() / count).min(1.0)
+        (sample.map(|vertex| self.notes.visited.rarity(vertex)).sum::<f32>() / count).min(1.0)
     }
 
     /// In few dimensions, few vertices are within the slack, so few edges vouch for any result. Such a walk

@@ -82,3 +82,38 @@ fn keys(line: &[u8; LINE_BYTES], dictionary: &[Entry]) -> Option<[VertexKey; 24]
     };
     Some(transmute!([join(0), join(1), join(2)]))
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_types::CellId;
+
+    use super::*;
+    use crate::slab::SlabId;
+    use crate::slab::edges::write_list;
+
+    #[test]
+    fn every_kernel_gives_the_targets_that_reading_each_edge_does() {
+        let mut wide_ids = Vec::new();
+        let id = |nth: u32| SlabId { cell: CellId(nth * 0x0f_f00f), number: nth * 37 % 128 };
+        let dictionary = Vec::from_iter((0..18).map(|nth| Entry::new(id(nth), &mut wide_ids)));
+        assert_eq!(wide_ids.len(), 1);
+        let mut lines = [[0; LINE_BYTES]; 5];
+        for (line, (degree, entries)) in
+            lines.iter_mut().zip([(21, 17), (0, 1), (9, 17), (21, 18), (20, 5)])
+        {
+            let edge = |at: usize| Edge::new(at * 7 % entries, 4095 - 193 * at);
+            write_list(line, NARROW_BITS, &Vec::from_iter((0..degree).map(edge)));
+        }
+        let (dictionary, wide_ids) = (&dictionary[..], &wide_ids);
+        let lists = lines.each_ref().map(|list| StoredEdges {
+            list,
+            bits: NARROW_BITS,
+            dictionary,
+            wide_ids,
+        });
+        let (mut targets, mut ends, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+        StoredEdges::append_all(&lists, &mut targets, &mut ends);
+        lists.iter().for_each(|list| list.append_each(&mut expected));
+        assert_eq!((targets, ends), (expected, vec![21, 21, 30, 51, 71]));
+    }
+}

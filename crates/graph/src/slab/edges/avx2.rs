@@ -54,12 +54,13 @@ fn keys(line: &[u8; LINE_BYTES], dictionary: &[Entry]) -> Option<[VertexKey; 24]
     if _mm256_movemask_epi8(_mm256_cmpgt_epi32(limit, greatest)) != -1 {
         return None;
     }
-    let entry = |at: usize| match at < LINE_EDGES {
-        // SAFETY: every edge's entry has just been found to be in the dictionary.
-        true => {
-            unsafe { dictionary.get_unchecked(Edge::read(line, NARROW_BITS, at).entry()) }.0 as i32
+    let entry = |at: usize| {
+        if at >= LINE_EDGES {
+            return 0;
         }
-        false => 0,
+        // SAFETY: every edge's entry has just been found to be in the dictionary.
+        let entry = unsafe { dictionary.get_unchecked(Edge::read(line, NARROW_BITS, at).entry()) };
+        entry.0 as i32
     };
     let quad = |at: usize| _mm_setr_epi32(entry(at), entry(at + 1), entry(at + 2), entry(at + 3));
     let entries = [

@@ -38,6 +38,8 @@ and now only the listed vertices are watched. A whole pass comes after writes to
 
 Applying also splices a list's bytes in place, and prefetches each slab once. No gain from those could be told from the noise. None of the changes alters an edge, so the graph is what it was.
 
+The three rows add up to about 70 µs, or a tenth. The whole was not compared on a quiet host, and the five minutes at 25,000 inserts a second were not run again.
+
 ## Less linking costs more than it saves
 The `hard` example upserted 200,000 stand-in vectors into ten servers' partitions, deleted the first half, and searched at rung 0. Each line is one run.
 

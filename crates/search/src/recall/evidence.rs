@@ -168,7 +168,9 @@ impl Evidence {
             return unrefuted.into_iter().fold(Rung::USUAL, Rung::max);
         }
         let under = |share| bins.iter().filter(|bin| bin.trials * allowed < share).count();
-        let mut rung = match (under(RARE), under(COMMON)) {
+        // A search for one result has no others to make up for its miss.
+        let rare = if kind.k == 1 { COMMON } else { RARE };
+        let mut rung = match (under(rare), under(COMMON)) {
             (STRANGE_BINS.., _) => Rung::FALLBACK,
             (_, 1..) => self.floor(kind, allowed).raised(ABOVE_FLOOR).max(Rung::TRIGGERED),
             _ => self.floor(kind, allowed),

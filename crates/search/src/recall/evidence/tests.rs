@@ -144,3 +144,11 @@ fn a_search_with_an_uncommon_bin_is_two_rungs_above_the_floor() {
     };
     assert_eq!([0, 50].map(rung_beside), [[0, 3], [4, 6]]);
 }
+
+#[test]
+fn two_uncommon_bins_make_only_a_search_for_one_result_fall_back() {
+    let kinds = [SearchKind::of(1, false), TEN];
+    let tried = |signs, count| kinds.map(|kind| (count, Trial { kind, ..trial(signs, 0.0, 0) }));
+    let evidence = after(&[tried(COMMON, 4000), tried(unlike(2), 60)].concat());
+    assert_eq!(kinds.map(|kind| evidence.rung(kind, &unlike(2), 0.95).index()), [7, 3]);
+}

@@ -96,3 +96,21 @@ Ten servers on 32 cores of an AMD EPYC, with 10M rows as f16 and skewed traffic,
 Straight after the import, at 25,000 a second, 91% of 1,500 searches ended at rung 1, 1% at 2, 6% at 3 and 1.6% higher. At 28,000 the machine was 38% idle, and each server's driver 98% busy, polling included.
 
 A fixed rung 0 would cost 15% less than the earned ones. So little more is to be had from the choice of rungs.
+
+## The hard suite
+
+`cargo run --release -p trellis-search --example hard` now has each collection earn its evidence, and searches every kind at its earned rung, as a vanishing share of a busy cluster's stream.
+At e147f527 it got through 158 rows of 17 cases in the time that it had, with 400 queries each, at k of 1, 10 and 100. At 10 and 100 the least recall was 0.980. At k = 1, six rows had over 0.5% of searches under a half.
+
+One of those was under the target: `hybrid-catalogue`'s `brand-elsewhere`, at 0.945. All 1,500 of its queries give 0.961, and 0.954, 0.971 and 1.0 at rungs 6, 7 and 8. So for one result, two bins of under 90 trials mean rung 7 again, which gives 0.966.
+The fallback's own stopping rule limits that kind.
+
+On five real servers of a quiet host, `weighted-homes` had at least 0.997, but 21 of 1,500 `sliders` searches were still partial. The cause is unknown. The saturated runs' tables were lost, and one row of `translated-topics` failed one of the tool's limits.
+
+## Not done
+
+- **Three sets at 3M rows** did not finish in time, so the floor is unmeasured there.
+- **Real text.** `python -m hard run --set prose` has 2.9M windows of documentation under potion-base-8M, and a tenth of them. Only the tenth was measured, by replay: 0.994, 0.992 and 0.990 for texts, phrases and words.
+  Its floor is rung 0, but 45% of ordinary searches are triggered, two thirds of those by diffuse cells. They make the cost four times the stand-in's.
+- **Wider linking.** [wide-linking.patch](wide-linking.patch) has each builder link four cells both as usual and four times as widely, and go on widely if the usual way misses 5% of the nearest. It compiles, and has never been run.
+- **Unpinned shadow searches stay,** since servers of format 8 send them during an upgrade.

@@ -28,3 +28,11 @@ The case was not run again on real servers.
 **Cost.** Where most disks usually take over some tens of milliseconds, writes wait for longer before a hung disk is done without, by up to 1.7 s. A slow link is found less readily there too, and a partition that can elect nobody refuses writes later.
 
 **What is left.** Leaders can still be deposed in the first two seconds of slowness. A candidate's time-out does not grow with its disk's waits, so an election can take several terms.
+
+## A wider window on slow disks
+
+The test of 8,000 upserts failed again at 76d1d379, with 215 refused for overload after 21.5 s. We did not find the commit that changed its schedule: it had never had a margin.
+A gateway lets a leader hold 128 of its writes, so on slow disks the window sets the rate, and not the CPU. It is now 256 while most of a partition's disks are slow. Sound disks keep 128, so their bursts are no larger.
+
+Seed 1 then saves all 8,000 in 8.3 s. Of seeds 1 to 12, eleven save all in 7 to 17 s, and seed 9 still has 151 refused after 22.8 s.
+Since 12,000 upserts now fit, `what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority` sends 30,000, and asserts that some did not.

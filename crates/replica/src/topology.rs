@@ -110,11 +110,17 @@ impl TopologyCache {
     pub fn watch_elections(&mut self, now: Moment) {
         let overdue = self.electing_since.iter().filter(|&(_, &at)| now >= at + LONGEST_ELECTION);
         let is_excused = |id: &PartitionId| {
-            let slow = self.live_replicas(*id).filter(|s| self.topology.disk_slow.contains(s));
-            slow.count() >= self.majority(*id)
+            self.has_slow_disks(*id)
                 && now < self.electing_since[id] + SLOW_ELECTION_FACTOR * LONGEST_ELECTION
         };
         (self.electing_slowly, self.stranded) = overdue.map(|(&id, _)| id).partition(is_excused);
+    }
+
+    /// Whether the disks of a majority of `partition`'s replicas have lately been slow.
+    pub fn has_slow_disks(&self, partition: PartitionId) -> bool {
+        let slow = &self.topology.disk_slow;
+        let replicas = || self.live_replicas(partition).filter(|server| slow.contains(server));
+        !slow.is_empty() && replicas().count() >= self.majority(partition)
     }
 
     pub fn set_busy(&mut self, partition: PartitionId, until: Moment) {

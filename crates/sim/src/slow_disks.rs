@@ -52,7 +52,7 @@ fn what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority() {
         world.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(200));
         let dim = world.scenario.schema.dim;
         let upsert = |id: u64| Write::upsert(id.into(), vec![1.0 + (id % 100) as f32; dim]);
-        let writes = Operation::Write((1_000_000..1_012_000).map(upsert).collect());
+        let writes = Operation::Write((1_000_000..1_030_000).map(upsert).collect());
         let request = Request::Operate(world.workload.collection, writes, Duration::from_secs(25));
         let reply = world.ask(0, request);
         let Ok(Reply::Operated(WritePathReply::Written(items))) = reply else {
@@ -60,5 +60,6 @@ fn what_a_large_write_has_no_time_for_is_not_blamed_on_a_majority() {
         };
         let fair = [WriteOutcome::Saved, WriteOutcome::Refused(Refusal::Overloaded)];
         assert_eq!(items.iter().find(|item| !fair.contains(&item.outcome)), None, "seed {seed}");
+        assert!(items.iter().any(|item| item.outcome == fair[1]), "all fit, in seed {seed}");
     });
 }

@@ -19,6 +19,8 @@ use crate::window::{Charge, SharedWindows};
 
 /// How many requests one directory's leader may hold from this gateway.
 const WINDOW: usize = 128;
+/// The same where its disks are slow. One sync saves the whole window, so a wider one makes up for the wait.
+const WINDOW_ON_SLOW_DISKS: usize = 2 * WINDOW;
 /// How many bytes of vectors it may hold. This is a part of its server's window, so that one
 /// directory that is held up leaves room for the others.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -68,7 +70,7 @@ impl DirectoryQueue {
     /// A key with nothing in the window always may, however full the windows are, so that no
     /// directory starves. But it has only one list outstanding, because a page costs the leader as
     /// much as thousands of gets, on the thread that also looks up the ids of writes.
-    fn next_flow(&self, windows: &SharedWindows) -> Option<Flow> {
+    fn next_flow(&self, window: usize, windows: &SharedWindows) -> Option<Flow> {
         if self.waiting.is_empty() {
             return None;
         }
@@ -79,7 +81,7 @@ impl DirectoryQueue {
             let is_listing = matches!(flow, Flow::Lists(_)) && own().any(|held| held.0 == flow);
             own().next().is_none()
                 || !is_listing
-                    && has_room(self.window.len(), WINDOW, |much| own().count() >= much)
+                    && has_room(self.window.len(), window, |much| own().count() >= much)
                     && has_room(bytes, WINDOW_BYTES, |much| much <= own().map(bytes_of).sum())
                     && self.leader.is_some_and(|leader| windows.has_room(leader, flow.key()))
         };
@@ -152,9 +154,11 @@ impl Gateway {
 
     fn drain_queue(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
         self.queues.of(partition).follow_leader(cx.topology.leader(partition));
+        let window =
+            if cx.topology.has_slow_disks(partition) { WINDOW_ON_SLOW_DISKS } else { WINDOW };
         for _ in 0..most {
             let queue = self.queues.of(partition);
-            let Some(flow) = queue.next_flow(&self.windows) else { return };
+            let Some(flow) = queue.next_flow(window, &self.windows) else { return };
             if !cx.due(queue.paused_until) {
                 return;
             }

@@ -49,3 +49,20 @@ One core for each server, with [the same method](fewer-probes.md#measured): 3M v
 
 So copies give twenty servers 1.42 times the rated load and 1.30 times the searches flat out. They cost twice the memory, and twice the work of applying each write.
 Ten servers with a fourth copy (`--reach 0.4`) had 7% more searches flat out and a lower p99, but no higher rated load in this one run. So they get none by default.
+
+## The ratio at 76d1d379
+A quiet 32-core EPYC without AVX-512, a build without LTO, 10M stand-in vectors and default settings. The sizes ran alternately, with one core for each server. Twenty had 120 read replicas.
+
+    scripts/scaling --seed 603117 --seconds 20 --probe-seconds 3 --warm-up 1
+
+| Round | Rated: the two tens | Twenty | Ratio to their mean | To the better ten | Flat out: the two tens | Twenty | Ratio |
+|---|---|---|---|---|---|---|---|
+| 1 | 7,264; 10,181 | 14,480 | 1.66 | 1.42 | 20,225; 21,337 | 39,628 | 1.91 |
+| 2 | 8,460; 10,560 | 18,864 | 1.98 | 1.79 | 19,754; 23,267 | 41,392 | 1.92 |
+| 3 | 9,763; 10,056 | not run, for lack of time | | | 21,419; 22,114 | | |
+
+Recall was 0.984 to 0.985 on ten, and 0.987 to 0.989 on twenty. Hand-offs at the rated load were 0.48 to 0.51, and 0.52 to 0.53. So they no longer grow with the cluster.
+
+**This does not yet show 1.7.** There are only two rounds of twenty, which differ by 30%, and holds lasted 20 s and not 60. One of the two tens was much slower in both, for a reason that we did not find, and that flatters the ratio.
+Short probes often passed at rates whose holds then failed. Without copies there is only the run at 3M above: 0.94 rated and 1.47 flat out, against ten that were placed for few peers.
+A search with its writes still costs about a sixth more on twenty, at 851 µs against about 730. At 3M the control thread was the largest part of that gap, so applying writes on read replicas is the next thing to make cheaper.

@@ -73,3 +73,16 @@ Five servers on eight busy cores, 2M, rung 1, no writes, by `perf`:
 
 No function outside the walk has over 1%, apart from the kernel's sends. A search causes 3 TCP segments flat out, and 7 to 11 with writes below the limit. Fewer hand-offs and probes are the way to fewer.
 Refusing a search before it is decoded was not built: all of a stream's decoding and starting is 2%.
+
+## Faults and overload at ded8efdd
+Six servers and the generator had 18 cores of an EPYC with AVX-512, whose other cores were busy. The build was a release, with 2M × 96 as f16 and skewed traffic. Each figure is one run of `scripts/outage`, in windows of 10 s.
+`trellis bench rated` found 16,577 a second with holds of 10 s. That probably understates it, since the slow searches of its last hold came from a late generator. So the cases were also run at a load that the cluster cannot hold steadily.
+
+| Case | At 13,200 a second: failed; p99, ms | At 22,400 a second |
+|---|---|---|
+| No fault | 0; 6.1 | 0.096%; 29.6 |
+| A server is killed, and comes back | at most 0.001%; 7.0, 8.0 | at most 0.021%; 16.4, 26.7 |
+| It is frozen, and wakes | 0; 8.1, 8.4 | 0.26%, 0.44%; 36.4, 37.4 |
+
+Offered 33,100 a second, it answered 31,300 to 33,100 in full. Offered 56,000, it answered 26,700 to 29,400, so overload still costs about a sixth.
+At 19,600 a second with ten times the usual writes, 4.0% of searches failed while 77% of the writes were refused.

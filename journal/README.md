@@ -6,6 +6,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, which says how the parts fit t
 
 A figure here was measured when its decision was made, often on a busy machine, and may be out of date. For the performance
 of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d7f54cc.md](runs-to-d7f54cc.md) has every run up to that release.
+- [runs-of-b01cb7d9.md](runs-of-b01cb7d9.md): the rated load against 5b5237a6, three runs each.
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
 
 ## Searching

@@ -483,6 +483,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-635-reply-to-the-old-boot.md](bug-635-reply-to-the-old-boot.md): the first write through a restarted server could end as unknown.
 - [bug-636-restarted-servers-are-shunned.md](bug-636-restarted-servers-are-shunned.md): a server that had just restarted was taken for too slow.
 - [bug-655-volume-mounted-again.md](bug-655-volume-mounted-again.md): a volume that was mounted again was taken for a stand-in of its own stand-in.
+- [bug-660-create-answers-with-an-old-id.md](bug-660-create-answers-with-an-old-id.md): open. A create that waits through an outage names an earlier collection.
 - [bug-637-edge-to-a-free-slot.md](bug-637-edge-to-a-free-slot.md): the simulator took a slot for free that a dead leader had just reused.
 - [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter held up drains.
 - [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization held up drains.

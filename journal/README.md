@@ -484,6 +484,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-636-restarted-servers-are-shunned.md](bug-636-restarted-servers-are-shunned.md): a server that had just restarted was taken for too slow.
 - [bug-655-volume-mounted-again.md](bug-655-volume-mounted-again.md): a volume that was mounted again was taken for a stand-in of its own stand-in.
 - [bug-660-create-answers-with-an-old-id.md](bug-660-create-answers-with-an-old-id.md): open. A create that waits through an outage names an earlier collection.
+- [bug-438-backups-logs-and-aliases.md](bug-438-backups-logs-and-aliases.md): see [bug-437-438-backups-logs-and-aliases.md](bug-437-438-backups-logs-and-aliases.md).
+- [bug-634-nginx.md](bug-634-nginx.md): see [bug-353-634-nginx.md](bug-353-634-nginx.md).
+- [bug-515-imports-empty-the-cache.md](bug-515-imports-empty-the-cache.md): see [imports-beside-searches.md](imports-beside-searches.md).
 - [bug-637-edge-to-a-free-slot.md](bug-637-edge-to-a-free-slot.md): the simulator took a slot for free that a dead leader had just reused.
 - [bug-631-full-voter-holds-drains.md](bug-631-full-voter-holds-drains.md): a full voter held up drains.
 - [bug-632-full-bystander-holds-drains.md](bug-632-full-bystander-holds-drains.md): a server that is full at finalization held up drains.

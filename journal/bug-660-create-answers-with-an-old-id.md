@@ -1,18 +1,25 @@
-# Bug 660: a create is acknowledged with the id of an earlier collection
+# Bug 660: a create was acknowledged with the id of an earlier collection
 
-**Open, and not traced.** It appears to break promise 14. The checker reported no lost write, but it stops at its first breach.
+**Found by** seed 60000499 at ded8efdd. A create that waited through an outage was answered with collection 9, an import that had been given up, while the name meant collection 17. That breaks promise 14.
 
-**Found by** seed 60000499 at ded8efdd: `cargo run -p trellis-sim -- 60000499 --log info`. It was the only failure in twelve minutes of seeds from 60000000 on eight cores. That run was stopped before it printed how many had passed.
+**Cause.** The server had [gone back to a snapshot with its memory](bug-120-snapshot-with-memory.md), which was taken in the instant after it started. A server notices a revert because the clocks that it trusts jump,
+and this one trusted none yet. An echo of a heartbeat that it never sent would have given it away too, but it had restarted since, so its peers echoed a later boot.
+It therefore went on with the same boot id, drew the same tickets, and was given the remembered outcome of another command.
 
-**How it shows.** There are five servers.
+The window is not only an instant: it lasts for as long as a restarted or woken server hears nobody. And tickets have siblings, which come from the same id: the numbers of writes, lookups and envelopes.
+A write that the snapshot held could also have been sent a second time.
 
-| Time, s | Event |
+**The fix.** A boot that is waiting for its witnesses begins a *run* when it first trusts a clock. The run's id mixes in the heartbeats that it has heard, so it differs between two runs from one snapshot.
+The server then does what it does on waking: it gives up the changes that it holds, and draws new numbers. Passes name the run, so peers drop whatever they were holding back from before it.
+
+**Cost.** A write or a change that reaches a restarted server before its first round trip to a peer ends unknown or refused. Such a server is not ready yet.
+
+## What failed
+
+| Option | Outcome |
 |---|---|
-| 7.66 | Servers begin to use collection 9, under the name in question. No client ever drops it, so it is probably an import that was given up. |
-| 11.37 | A drop of the name finds no such collection. |
-| 11.80 | Servers begin to use collection 17, for an import under the same name. |
-| 13.16 | A create of the name is sent to server 0. The cluster then has an outage, until 18.5 s. |
-| 19.170 | That create is answered as done, with **collection 9**. |
-| 19.172 | The import is answered as done, with collection 17. Creates through another server answer 17 too. |
+| Add the time to each ticket | Not built. It mends this case alone, and would still send a held write twice. |
+| A whole new boot at the first trust | Not built. Peers would see two boots for each start, and the witnesses would be asked twice. |
+| Let the run's id replace the boot id everywhere outside Raft | Eleven simulator tests failed, with every search partial. The boot id also names the clock by which leases end. |
 
-**Lead.** Server 0 had restarted at 10.5 s, and was using collection 17 by 12.8 s. The create may have been given the reply to another command, or one from an older state of the metadata. Whether 5b5237a6 does the same is not known.
+**Test.** `two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ`. The seed passes too.

@@ -10,6 +10,9 @@
 //! the other server's. If it has no such peer, it wakes. The addressee holds a packet with a stale pass back
 //! until it is shown a fresh one, which a server that has gone back never does.
 //!
+//! A boot that trusts no clock yet has nothing to notice a jump by, so any number of runs can go on from a snapshot
+//! of it. They are told apart by what they first hear. Passes name the **run**, so nothing that was prepared earlier counts.
+//!
 //! journal/bug-120-snapshot-with-memory.md has the argument.
 
 mod held;
@@ -39,6 +42,7 @@ const SENT_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// Shows how lately the sender of a message was sure that it had not gone back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
+    /// The sender's [run](Continuity::run_of).
     pub(crate) sender: BootId,
     /// The last of the addressee's heartbeats that the sender trusts.
     pub(crate) reading: Option<Stamp>,
@@ -61,6 +65,8 @@ pub(crate) struct Continuity {
     last_event: Moment,
     /// A hash of the heartbeats that were heard, which differs between two runs from one snapshot.
     entropy: u64,
+    /// The entropy when this boot, as it waited for its witnesses, first trusted a clock. Otherwise zero.
+    first_heard: u64,
     /// The peers that are to be sent a heartbeat, and to answer it at once.
     pub asked: BTreeSet<ServerId>,
     pub must_wake: bool,
@@ -80,7 +86,16 @@ impl Continuity {
         self.must_wake |= has_jumped && self.trusts_any();
     }
 
-    fn trusts_any(&self) -> bool {
+    /// Tells this run from any other that went on from a snapshot of a boot that trusted no clock.
+    pub fn begin_run(&mut self) {
+        self.first_heard = self.entropy;
+    }
+
+    pub fn run_of(&self, boot: BootId) -> BootId {
+        BootId(boot.0 ^ self.first_heard)
+    }
+
+    pub fn trusts_any(&self) -> bool {
         self.links.values().any(|link| link.trusted.is_some())
     }
 
@@ -153,7 +168,7 @@ impl Continuity {
 
     pub fn pass_for(&self, to: ServerId, me: BootId) -> Pass {
         let trusted = self.links.get(&to).and_then(|link| link.trusted);
-        Pass { sender: me, reading: trusted.map(|clock| clock.reading) }
+        Pass { sender: self.run_of(me), reading: trusted.map(|clock| clock.reading) }
     }
 
     /// Notes a peer's pass, and says whether it is fresh. The peer is sent a heartbeat every `period`.

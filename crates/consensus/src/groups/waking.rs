@@ -13,8 +13,14 @@ use crate::wire::ServerHeartbeat;
 use crate::witness::BootId;
 
 impl Groups {
+    /// Changes with the [boot id](Self::boot_id), and when a boot is first able to notice that it has gone back.
+    /// The host draws its numbers for requests from it.
+    pub fn run_id(&self) -> u64 {
+        self.continuity.run_of(self.boot_id).0
+    }
+
     /// What the host must send with a message that would do harm if this server had gone back to a snapshot.
-    /// If [`boot_id`](Self::boot_id) changes, the host must send nothing of that kind that it had prepared.
+    /// If [`run_id`](Self::run_id) changes, the host must send nothing of that kind that it had prepared.
     pub fn pass_for(&self, to: ServerId) -> Option<Pass> {
         (self.format >= FormatVersion::EVIDENCE).then(|| self.continuity.pass_for(to, self.boot_id))
     }
@@ -47,7 +53,12 @@ impl Groups {
     }
 
     pub(super) fn follow_clock(&mut self, from: ServerId, beat: &ServerHeartbeat, now: Moment) {
+        let could_notice = self.continuity.trusts_any();
         let trusted = self.continuity.hear(from, beat, self.boot_id, now);
+        // A server that is admitted before it trusts a clock has a group's only vote, and its writes must go on.
+        if !could_notice && !trusted.is_empty() && !self.is_admitted() {
+            self.continuity.begin_run();
+        }
         let owed = trusted.into_iter().chain(beat.wants_answer.then_some(from));
         owed.for_each(|server| self.peers.heartbeat_soon(server));
     }

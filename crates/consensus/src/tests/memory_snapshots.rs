@@ -224,3 +224,33 @@ fn a_machine_that_goes_back_amid_random_faults_never_loses_a_write() {
         trial.recover();
     }
 }
+
+/// Its peers have heard a later boot since, so no echo gives it away. The host draws its numbers for requests from this id.
+#[test]
+fn two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ() {
+    let [mut cluster, snapshot] = [(); 2].map(|()| {
+        let mut cluster = at_rest(5, None, 1);
+        cluster.kill(0);
+        cluster.start(0);
+        cluster
+    });
+    let name = |cluster: &Cluster| {
+        let pass = cluster.groups(0).pass_for(ServerId(1)).unwrap();
+        (cluster.groups(0).run_id(), pass.sender)
+    };
+    let unheard = name(&cluster);
+    cluster.run_for(SPAN);
+    let first = name(&cluster);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.run_for(SPAN);
+    cluster.revert(0, snapshot, Revert::WithClock);
+    cluster.wait_until("it trusts a clock", |c| {
+        c.groups(0).pass_for(ServerId(1)).unwrap().reading.is_some()
+    });
+    let second = name(&cluster);
+    for (a, b) in [(unheard, first), (unheard, second), (first, second)] {
+        assert!(a.0 != b.0 && a.1 != b.1, "{a:?} and {b:?}");
+    }
+    wait_until_rebuilt(&mut cluster);
+}

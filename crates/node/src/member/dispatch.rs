@@ -174,6 +174,7 @@ impl Member {
         match message {
             Message::Consensus(packet) => {
                 cx.groups.handle_packet(from, packet, cx.now);
+                self.follow_boot();
                 self.release_changes(from)
             }
             // A write that arrived twice could undo a later one. All else may safely be repeated.

@@ -2,7 +2,8 @@
 //!
 //! The snapshot may hold writes that the server went on to send, and that later ones have replaced. It also holds
 //! the next numbers for requests, which have since been used. So changes carry a [`Pass`], as Raft's packets do. A
-//! server that finds that it may have gone back gives up those that it holds, and takes new numbers.
+//! server that finds that it may have gone back gives up those that it holds, and takes new numbers. So does
+//! one that has just started, when it first hears a peer, since it could not have noticed until then.
 
 use trellis_consensus::{HeldBack, Pass};
 use trellis_types::ServerId;
@@ -11,13 +12,13 @@ use super::{Member, MemberContext};
 use crate::wire::{Change, Message, MetadataMessage};
 
 pub struct Passes {
-    boot_id: u64,
+    run_id: u64,
     held: HeldBack<Change>,
 }
 
 impl Passes {
     pub fn new(cx: &MemberContext) -> Self {
-        Self { boot_id: cx.groups.boot_id(), held: HeldBack::default() }
+        Self { run_id: cx.groups.run_id(), held: HeldBack::default() }
     }
 }
 
@@ -56,12 +57,12 @@ impl Member {
         self.handle_message(from, message, true);
     }
 
-    /// Call this before any of Raft's outputs is carried out.
+    /// Call this after each of Raft's packets, and before any of its outputs is carried out.
     pub(super) fn follow_boot(&mut self) {
-        let (cx, boot_id) = (&mut self.cx, self.passes.boot_id);
-        if boot_id != cx.groups.boot_id() {
+        let (cx, run_id) = (&mut self.cx, self.passes.run_id);
+        if run_id != cx.groups.run_id() {
             self.passes = Passes::new(cx);
-            let seed = self.passes.boot_id;
+            let seed = self.passes.run_id;
             cx.messenger.begin_boot(seed);
             cx.partitions.begin_boot(seed);
             self.changes.begin_boot(cx, seed);

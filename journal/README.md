@@ -115,6 +115,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers still serve, and making a 404 linearizable.
+- [qdrant-grpc.md](qdrant-grpc.md): serving Qdrant's gRPC API by rewriting its requests.
 - [qdrant-api.md](qdrant-api.md): serving Qdrant's REST API, what its clients showed, and listing every match of a filter.
 - [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
 
@@ -509,4 +510,5 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [leads-on-operations.md](leads-on-operations.md): what became of the suspicions about the chart, the unit and recoveries.
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
+- [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

@@ -2,13 +2,24 @@
 
 import signal
 import ssl
+from functools import partial
 
 import httpx
 import pytest
 from qdrant_client import QdrantClient, models
 from qdrant_client.common.version_check import get_server_version
-from qdrant_client.http.exceptions import UnexpectedResponse
-from shop import FILTERS, IDS, OTHER, QUERY, assert_same, points
+from shop import (
+    FILTERS,
+    IDS,
+    OTHER,
+    PROTOCOLS,
+    QUERY,
+    as_sent,
+    assert_same,
+    connect,
+    points,
+    refusal_of,
+)
 
 from harness import Cluster, random_vectors
 
@@ -17,11 +28,22 @@ pytestmark = pytest.mark.filterwarnings(
 )
 
 
+@pytest.fixture(scope="module", params=PROTOCOLS)
+def protocol(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, protocol):
+    with Cluster(tmp_path_factory.mktemp(protocol), 3) as cluster:
+        yield cluster
+
+
 class Both:
     """Makes each call of the cluster and of the local mode, and compares the replies."""
 
-    def __init__(self, url, name, distance):
-        self.name, self.remote = name, QdrantClient(url=url, timeout=60)
+    def __init__(self, url, protocol, name, distance):
+        self.name, self.protocol, self.remote = name, protocol, connect(url, protocol)
         self.clients = [self.remote, QdrantClient(":memory:")]
         self.same("create_collection", models.VectorParams(size=8, distance=distance))
         self.change("upsert", [models.PointStruct(**point) for point in points()])
@@ -31,7 +53,7 @@ class Both:
 
     def same(self, call, *args, **kwargs):
         found, expected = self.each(call, *args, **kwargs)
-        assert_same(found, expected)
+        assert_same(*as_sent([found, expected], self.protocol))
         return found
 
     def change(self, call, *args, **kwargs):
@@ -45,12 +67,13 @@ class Both:
             page, offset = client.scroll(self.name, offset=offset, **options)
             return page + ([] if offset is None else scroll(client, offset))
 
-        assert_same(*(sorted(scroll(one), key=lambda point: str(point.id)) for one in self.clients))
+        both = [sorted(scroll(one), key=lambda point: str(point.id)) for one in self.clients]
+        assert_same(*as_sent(both, self.protocol))
 
 
 @pytest.mark.parametrize("distance", ["Cosine", "Euclid", "Dot"])
-def test_every_kind_of_query(cluster, distance):
-    both = Both(cluster.urls[0], distance, distance)
+def test_every_kind_of_query(cluster, protocol, distance):
+    both = Both(cluster.urls[0], protocol, distance, distance)
     hits = both.same("query_points", QUERY, with_vectors=True).points
     both.same("query_points", QUERY, score_threshold=(hits[4].score + hits[5].score) / 2)
     both.same("query_points", QUERY, limit=5, offset=7, with_payload=False, using="")
@@ -66,8 +89,8 @@ def test_every_kind_of_query(cluster, distance):
     both.same("query_points_groups", "maker.name", QUERY, limit=8, group_size=2)
 
 
-def test_filters_with_and_without_indexes(cluster):
-    both = Both(cluster.urls[1], "filters", "Euclid")
+def test_filters_with_and_without_indexes(cluster, protocol):
+    both = Both(cluster.urls[1], protocol, "filters", "Euclid")
     declared = {"price": "float", "tags": "keyword", "stock": "bool", "sizes[].eu": "integer"}
     for indexes in [{}, declared]:
         for field, schema in indexes.items():
@@ -81,8 +104,8 @@ def test_filters_with_and_without_indexes(cluster):
     assert (info.points_count, set(info.payload_schema)) == (300, {"price", "tags", "stock"})
 
 
-def test_a_collection_is_migrated_out_of_trellis(cluster):
-    both, copy = Both(cluster.urls[0], "migrated", "Dot"), QdrantClient(":memory:")
+def test_a_collection_is_migrated_out_of_trellis(cluster, protocol):
+    both, copy = Both(cluster.urls[0], protocol, "migrated", "Dot"), QdrantClient(":memory:")
     both.remote.migrate(copy, ["migrated"])
     assert copy.count("migrated").count == len(IDS)
     config = both.remote.get_collection("migrated").config
@@ -90,8 +113,8 @@ def test_a_collection_is_migrated_out_of_trellis(cluster):
     assert config.optimizer_config.vacuum_min_vector_number >= 100
 
 
-def test_every_kind_of_write(cluster):
-    both = Both(cluster.urls[2], "writes", "Cosine")
+def test_every_kind_of_write(cluster, protocol):
+    both = Both(cluster.urls[2], protocol, "writes", "Cosine")
     first, second = map(models.Filter.model_validate, FILTERS[:2])
     ids = [2**64 - 1, IDS[-1].replace("-", "")]
     both.change("upsert", models.Batch(ids=ids, vectors=[QUERY, OTHER], payloads=[{"a": 1}, {}]))
@@ -115,8 +138,8 @@ def test_every_kind_of_write(cluster):
     both.same("query_points", offset=3, limit=5)
 
 
-def test_collections_and_aliases(cluster):
-    both = Both(cluster.urls[0], "blue", "Dot")
+def test_collections_and_aliases(cluster, protocol):
+    both = Both(cluster.urls[0], protocol, "blue", "Dot")
     for actions in [
         [models.CreateAliasOperation(create_alias={"collection_name": "blue", "alias_name": "a"})],
         [models.RenameAliasOperation(rename_alias={"old_alias_name": "a", "new_alias_name": "b"})],
@@ -132,8 +155,8 @@ def test_collections_and_aliases(cluster):
     assert get_server_version(cluster.urls[0], agent, None, 60) == both.remote.info().version
 
 
-def test_what_is_not_supported_says_so_and_changes_nothing(cluster):
-    both = Both(cluster.urls[0], "refusals", "Euclid")
+def test_what_is_not_supported_says_so_and_changes_nothing(cluster, protocol):
+    both = Both(cluster.urls[0], protocol, "refusals", "Euclid")
     client, params = both.remote, models.VectorParams(size=8, distance="Dot")
     sparse = models.SparseVector(indices=[1], values=[1.0])
     for call in [
@@ -152,10 +175,8 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster):
         lambda c: client.set_payload(c, {"price": None}, [1]),
         lambda c: client.set_payload(c, {"name": "x"}, [1], key="maker"),
     ]:
-        with pytest.raises(UnexpectedResponse) as refusal:
-            call("refusals")
-        assert refusal.value.status_code == 400
-        assert "not supported" in refusal.value.structured()["status"]["error"]
+        status, message = refusal_of(partial(call, "refusals"))
+        assert status == 400 and "not supported" in message
     for status, call in [
         (404, lambda: client.set_payload("refusals", {"a": 1}, [1, 12345])),
         (400, lambda: client.facet("refusals", "seller")),
@@ -165,8 +186,7 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster):
         (400, lambda: client.upsert("refusals", [models.PointStruct(id=7, vector=[1.0])])),
         (409, lambda: client.create_collection("refusals", params)),
     ]:
-        with pytest.raises(UnexpectedResponse, match=f"Response: {status}"):
-            call()
+        assert refusal_of(call)[0] == status
     both.scroll_all(limit=1000, with_vectors=True)
 
 
@@ -181,9 +201,9 @@ def test_a_key_is_taken_from_qdrants_header(secured):
     assert status("GET", "/collections", "another") == 401
 
 
-def test_a_partial_reply_and_an_unsaved_write_are_errors(tmp_path):
+def test_a_partial_reply_and_an_unsaved_write_are_errors(tmp_path, protocol):
     with Cluster(tmp_path, 3) as cluster:
-        client = Both(cluster.urls[0], "c", "Euclid").remote
+        client = Both(cluster.urls[0], protocol, "c", "Euclid").remote
         cluster.signal(1, signal.SIGKILL)
         cluster.signal(2, signal.SIGKILL)
         for call in [
@@ -191,5 +211,4 @@ def test_a_partial_reply_and_an_unsaved_write_are_errors(tmp_path):
             lambda: client.query_points("c", QUERY),
             lambda: client.count("c", models.Filter.model_validate(FILTERS[0])),
         ]:
-            with pytest.raises(UnexpectedResponse, match="Response: 50[34]"):
-                call()
+            assert refusal_of(call)[0] in (503, 504)

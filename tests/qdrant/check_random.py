@@ -7,12 +7,13 @@ import json
 import os
 import uuid
 
+import grpc
 import pytest
 from pydantic_core import to_jsonable_python
 from qdrant_client import QdrantClient, models
 from qdrant_client.http.exceptions import UnexpectedResponse
 from random_calls import DIM, IDS, RandomCalls
-from shop import assert_same
+from shop import PROTOCOLS, as_sent, assert_same, connect, status_and_message
 
 ROUNDS, READS_PER_ROUND = 25, 12
 
@@ -41,9 +42,12 @@ def scroll(remote, name, offset=None, **options):
 
 @pytest.mark.filterwarnings("ignore:Local mode")
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", "3"))))
-def test_random_calls(cluster, seed):
-    calls, name = RandomCalls(seed), f"random-{seed}"
-    remote, local = QdrantClient(url=cluster.urls[seed % 3], timeout=60), QdrantClient(":memory:")
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+def test_random_calls(cluster, seed, protocol):
+    calls, name = RandomCalls(seed), f"{protocol}-{seed}"
+    if protocol == "grpc":
+        calls.integers = [number for number in calls.integers if number < 2**63]
+    remote, local = connect(cluster.urls[seed % 3], protocol), QdrantClient(":memory:")
 
     def compare(method, options):
         try:
@@ -51,16 +55,17 @@ def test_random_calls(cluster, seed):
                 found = scroll(remote, name, **options)
             else:
                 found = getattr(remote, method)(name, **options)
-        except UnexpectedResponse as refusal:
-            assert refusal.status_code == 400, (method, options)
-            if b"a write needs" not in refusal.content:
+        except (UnexpectedResponse, grpc.RpcError) as refusal:
+            status, message = status_and_message(refusal)
+            assert status == 400, (method, options)
+            if "a write needs" not in message:
                 with pytest.raises(ValueError):
                     getattr(local, method)(name, **options)
             return None
         expected = getattr(local, method)(name, **options)
         if not isinstance(found, models.UpdateResult):
             try:
-                assert_same(*with_exact_payloads(to_jsonable_python([found, expected])))
+                assert_same(*with_exact_payloads(as_sent([found, expected], protocol)))
             except AssertionError as difference:
                 raise AssertionError(
                     f"{method} {to_jsonable_python(options, exclude_none=True)}"

@@ -23,6 +23,8 @@ Call = tuple[str, dict[str, Any]]
 
 
 class RandomCalls(random.Random):
+    integers = INTEGERS
+
     def some(self, make: Callable[[], Any], least: int = 0, most: int = 3) -> list[Any]:
         return [make() for _ in range(self.randint(least, most))]
 
@@ -44,7 +46,7 @@ class RandomCalls(random.Random):
                 lambda: self.some(lambda: self.value(depth - 1)),
             )
         return self.choice(
-            self.choice([WORDS, INTEGERS, ["x", 1], [*FRACTIONS, True, False], [None]])
+            self.choice([WORDS, self.integers, ["x", 1], [*FRACTIONS, True, False], [None]])
         )
 
     def payload(self, depth: int = 2) -> dict[str, Any]:
@@ -58,7 +60,7 @@ class RandomCalls(random.Random):
         return ".".join(self.some(step, 1, 2))
 
     def match(self) -> dict[str, Any]:
-        kind = self.choice([WORDS, INTEGERS])
+        kind = self.choice([WORDS, self.integers])
         rule = self.choice(["text", "text_any", "phrase", "prefix", "substring"])
         return self.one_of(
             lambda: {"value": self.choice(self.choice([kind, ["x", 1, True]]))},

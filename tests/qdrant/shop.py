@@ -1,10 +1,16 @@
 """The points that the checks of Qdrant's clients share, and how they compare replies."""
 
 import uuid
+from collections.abc import Callable
+from typing import Any
+from urllib.parse import urlsplit
 
+import grpc
 import numpy as np
 import pytest
 from pydantic_core import to_jsonable_python
+from qdrant_client import QdrantClient
+from qdrant_client.http.exceptions import UnexpectedResponse
 
 from harness import random_vectors
 
@@ -53,6 +59,16 @@ FILTERS = [
     {"must": [matches("title", phrase="rain coat")]},
 ]
 
+PROTOCOLS = ["rest", "grpc"]
+STATUSES = {
+    "INVALID_ARGUMENT": 400,
+    "UNIMPLEMENTED": 400,
+    "NOT_FOUND": 404,
+    "ALREADY_EXISTS": 409,
+    "UNAVAILABLE": 503,
+    "DEADLINE_EXCEEDED": 504,
+}
+
 
 def plain(value):
     """A reply as JSON, without what is null, and the versions that Trellis does not show."""
@@ -71,3 +87,29 @@ def assert_same(found, expected):
         return pytest.approx(value, abs=1e-5) if isinstance(value, float) else value
 
     assert plain(found) == roughly(plain(expected)), f"\n{plain(found)}\n{plain(expected)}"
+
+
+def as_sent(value: Any, protocol: str) -> Any:
+    """Protobuf cannot tell an empty payload from none."""
+    value = to_jsonable_python(value)
+    if isinstance(value, dict) and protocol == "grpc":
+        return {k: as_sent(v, protocol) for k, v in value.items() if k != "payload" or v}
+    return [as_sent(one, protocol) for one in value] if isinstance(value, list) else value
+
+
+def connect(url: str, protocol: str, **options: Any) -> QdrantClient:
+    port, is_grpc = urlsplit(url).port, protocol == "grpc"
+    return QdrantClient(url=url, grpc_port=port, prefer_grpc=is_grpc, timeout=60, **options)
+
+
+def refusal_of(call: Callable[[], object]) -> tuple[int, str]:
+    """The message of a call that fails, and its status as REST would give it."""
+    with pytest.raises((UnexpectedResponse, grpc.RpcError)) as refusal:
+        call()
+    return status_and_message(refusal.value)
+
+
+def status_and_message(error: UnexpectedResponse | grpc.RpcError) -> tuple[int, str]:
+    if isinstance(error, UnexpectedResponse):
+        return error.status_code, error.structured()["status"]["error"]
+    return STATUSES[error.code().name], error.details()

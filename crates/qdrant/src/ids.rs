@@ -21,7 +21,7 @@ const EXACTLY: &str = "exactly:";
 /// An unsigned integer or a UUID, which one collection may mix, or any string that Trellis's own API wrote.
 #[derive(Clone, Deserialize)]
 #[serde(transparent)]
-pub struct PointId(Id);
+pub struct PointId(pub(crate) Id);
 
 /// Those other spellings of UUIDs that are the ids of points.
 #[derive(Clone, Default)]

@@ -1,9 +1,11 @@
-//! The part of Qdrant's REST API that Trellis can honour. It is written from that API's public description.
+//! The part of Qdrant's API that Trellis can honour. It is written from that API's public description.
 //!
 //! This crate only translates. A server finds a request's [`Route`], and decodes it into a [`CatalogRequest`]
 //! or a [`PointRequest`]. Those are answered through Trellis's own calls, which it supplies as a [`Catalog`] and
 //! a [`Backend`]. Qdrant's API cannot mark a reply as partial or
 //! a write as unknown, so those are errors here. So is every option whose meaning Trellis lacks.
+//!
+//! A [`grpc`] request is first rewritten as the REST request that means the same.
 
 mod aliases;
 mod backend;
@@ -11,6 +13,7 @@ mod by_field;
 mod collections;
 mod filter;
 mod groups;
+pub mod grpc;
 mod ids;
 mod pages;
 mod query;
@@ -55,12 +58,19 @@ pub enum Answer {
 /// The body of `GET /`, if a request with these headers wants it. Clients warn unless the version is next to
 /// their own, so they are told the nearest that this crate follows.
 pub fn version(user_agent: &str, accept: &str) -> Option<Value> {
-    let own =
-        ["python-client/1.", "qdrant-js/1."].iter().find_map(|name| user_agent.strip_prefix(name));
+    let clients = [
+        "python-client/1.",
+        "qdrant-js/1.",
+        "go-client/1.",
+        "go-client/v1.",
+        "java-client/1.",
+        "rust-client/1.",
+    ];
+    let own = clients.iter().find_map(|name| user_agent.strip_prefix(name));
     let minor = own.and_then(|rest| rest.split('.').next()?.parse().ok()).unwrap_or(u32::MAX);
     let version = format!("1.{}.0", minor.clamp(MINOR_VERSIONS.0, MINOR_VERSIONS.1));
     (own.is_some() || accept.starts_with("application/json"))
-        .then(|| json!({"title": "Trellis, with part of Qdrant's REST API", "version": version}))
+        .then(|| json!({"title": "Trellis, with part of Qdrant's API", "version": version}))
 }
 
 pub fn success(result: Answer, seconds: f64) -> impl Serialize {

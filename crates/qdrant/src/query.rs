@@ -13,7 +13,7 @@ use crate::ids::PointId;
 use crate::reads::DEFAULT_LIMIT;
 use crate::route::Form;
 use crate::selection::{WithPayload, WithVector, selection};
-use crate::values::{List, Unsupported, by_first_byte};
+use crate::values::{Floats, List, Unsupported, by_first_byte};
 use crate::{Answer, Backend, Points, scores, unsupported};
 
 /// How many searches of one request run at once.
@@ -106,7 +106,7 @@ impl<'de> Deserialize<'de> for Example {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let expected = "anything but a dense vector or a point's id is not supported";
         by_first_byte(deserializer, expected, |first, raw| match first {
-            b'[' => Vec::deserialize(raw).map(Self::Vector),
+            b'[' => Floats::deserialize(raw).map(|it| Self::Vector(it.0)),
             _ => PointId::deserialize(raw).map(Self::Stored),
         })
     }

@@ -22,18 +22,18 @@ pub const DEFAULT_LIMIT: usize = 10;
 /// A point in a reply.
 #[derive(Serialize)]
 pub struct Shown {
-    id: PointId,
+    pub(crate) id: PointId,
     /// Clients insist on one for each hit. Trellis does not show its own, so it is zero.
     #[serde(skip_serializing_if = "Option::is_none")]
-    version: Option<u8>,
+    pub(crate) version: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    score: Option<f32>,
+    pub(crate) score: Option<f32>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    payload: Option<JsonText<String>>,
+    pub(crate) payload: Option<JsonText<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    vector: Option<Vec<f32>>,
+    pub(crate) vector: Option<Vec<f32>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    order_value: Option<Box<Value>>,
+    pub(crate) order_value: Option<Box<Value>>,
 }
 
 impl Shown {

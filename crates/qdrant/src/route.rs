@@ -2,8 +2,10 @@
 
 use trellis_api::{Error, Result, limits};
 
+use crate::grpc;
+
 /// The time that a call has if it gives no `timeout`.
-const DEFAULT_TIMEOUT_S: u32 = 60;
+const DEFAULT_TIMEOUT_S: u64 = 60;
 
 /// A call of Qdrant's API, supported or not.
 #[derive(Clone, Copy)]
@@ -66,8 +68,11 @@ pub enum WriteKind {
 }
 
 impl<'a> Route<'a> {
-    /// `None` if the path is not of Qdrant's API.
+    /// `None` if the path is not of Qdrant's API. A gRPC call has its names in its body, so they are empty here.
     pub fn of(method: &str, path: &'a str) -> Option<Self> {
+        if path.starts_with(grpc::PATH_PREFIX) {
+            return grpc::route(path, "", "").filter(|_| method == "POST");
+        }
         let mut parts = path.trim_end_matches('/').split('/').skip(1);
         let root = parts.next()?;
         let others = ["aliases", "cluster", "snapshots", "telemetry", "issues", "quotas", "locks"];
@@ -168,11 +173,15 @@ fn point_call<'a>(method: &str, path: &[&'a str]) -> Option<PointCall<'a>> {
 /// Reads `timeout` from what follows the `?` of a URL. The other parameters ask for guarantees that Trellis always gives.
 pub fn deadline_ms(query: &str) -> Result<u32> {
     let given = query.split('&').find_map(|pair| pair.strip_prefix("timeout="));
-    let seconds = given.map_or(Some(DEFAULT_TIMEOUT_S), |text| text.parse().ok());
-    let seconds = seconds.filter(|&seconds| seconds > 0);
-    let seconds =
-        seconds.ok_or_else(|| Error::invalid("give `timeout` in whole seconds, from 1"))?;
-    Ok(seconds.saturating_mul(1000).min(*limits::DEADLINE_MS.end()))
+    timeout_ms(given.map(|text| text.parse().unwrap_or(0)))
+}
+
+/// The time that a call has, given its `timeout` in seconds.
+pub fn timeout_ms(seconds: Option<u64>) -> Result<u32> {
+    match seconds.unwrap_or(DEFAULT_TIMEOUT_S) {
+        0 => Err(Error::invalid("give `timeout` in whole seconds, from 1")),
+        seconds => Ok(seconds.saturating_mul(1000).min((*limits::DEADLINE_MS.end()).into()) as u32),
+    }
 }
 
 #[cfg(test)]

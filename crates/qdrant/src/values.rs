@@ -3,11 +3,13 @@
 use std::fmt::{self, Formatter};
 use std::marker::PhantomData;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use trellis_api::{Error, Result, limits};
+use trellis_api::{Error, Result, limits, unpack_vector};
 
 /// A list of a bounded length, which is usually what Trellis takes in one call.
 pub struct List<T, const MOST: usize = { limits::MAX_BATCH }>(pub Vec<T>);
@@ -15,6 +17,52 @@ pub struct List<T, const MOST: usize = { limits::MAX_BATCH }>(pub Vec<T>);
 impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for List<T, MOST> {
     fn deserialize<D: Deserializer<'de>>(list: D) -> Result<Self, D::Error> {
         limits::bounded_list(list, MOST, |_| {}).map(Self)
+    }
+}
+
+/// Marks the first and only item of a list as all of its floats, little-endian and in Base64. A gRPC request's
+/// are passed on so, since printing and parsing 1,536 of them would add two thirds to the cost of a search.
+const PACKED: &str = "\"packed:";
+
+/// A list of floats, which may be [packed](PACKED).
+#[derive(Clone)]
+pub struct Floats(pub Vec<f32>);
+
+impl Floats {
+    pub fn write_packed(bytes: &[u8], json: &mut Vec<u8>) {
+        let start = json.len() + PACKED.len();
+        json.extend(PACKED.as_bytes());
+        json.resize(start + bytes.len().div_ceil(3) * 4, 0);
+        STANDARD.encode_slice(bytes, &mut json[start..]).expect("there is room");
+        json.push(b'"');
+    }
+}
+
+impl<'de> Deserialize<'de> for Floats {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Floats {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("a list of numbers")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        let Some(first) = list.next_element::<&RawValue>()? else { return Ok(self) };
+        if let Some(packed) = first.get().strip_prefix(PACKED) {
+            let bytes = STANDARD.decode(packed.trim_end_matches('"')).map_err(de::Error::custom)?;
+            return unpack_vector(&bytes).map(Self).map_err(de::Error::custom);
+        }
+        self.0.push(f32::deserialize(first).map_err(de::Error::custom)?);
+        while let Some(next) = list.next_element()? {
+            self.0.push(next);
+        }
+        self.0.shrink_to_fit();
+        Ok(self)
     }
 }
 

@@ -12,7 +12,7 @@ use crate::filter::FilterJson;
 use crate::ids::PointId;
 use crate::route::WriteKind;
 use crate::scores::as_stored;
-use crate::values::{Checked, List, Unnamed, Unsupported};
+use crate::values::{Checked, Floats, List, Unnamed, Unsupported};
 use crate::{Backend, JsonBody, PayloadEdit, Points, UpdateMode, unsupported};
 
 type Json = Box<RawValue>;
@@ -50,7 +50,7 @@ struct Upsert {
 struct NewPoint {
     id: PointId,
     #[serde(alias = "vectors")]
-    vector: Unnamed<Box<[f32]>>,
+    vector: Unnamed<Floats>,
     payload: Option<Json>,
 }
 
@@ -58,7 +58,7 @@ struct NewPoint {
 #[serde(deny_unknown_fields)]
 struct Columns {
     ids: List<PointId>,
-    vectors: Unnamed<List<Box<[f32]>>>,
+    vectors: Unnamed<List<Floats>>,
     payloads: Option<List<Option<Json>>>,
 }
 
@@ -145,12 +145,12 @@ impl<B: Backend> Points<'_, B> {
             return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
         }
         let (target, spellings) = (self.target, self.spellings(&ids).await?);
-        let point = |((id, vector), payload): ((PointId, Box<[f32]>), Option<Json>)| {
+        let point = |((id, Floats(vector)), payload): ((PointId, Floats), Option<Json>)| {
             let payload = payload.map(|json| Box::<str>::from(json).into());
             // Rounding a very short or long vector to 16 bits would lose its direction.
             let vector = match target.datatype {
-                Datatype::F16 => as_stored(target.metric, vector.into()),
-                _ => vector.into(),
+                Datatype::F16 => as_stored(target.metric, vector),
+                _ => vector,
             };
             Ok(Point { payload, ..Point::new(id.to_new(&spellings)?, vector) })
         };

@@ -40,6 +40,9 @@ pub struct Config {
     /// The host:port for HTTP, gRPC and other servers [default: 127.0.0.1:7700]
     #[arg(long, env = "TRELLIS_LISTEN", value_name = "ADDR")]
     pub listen: Option<String>,
+    /// Further ports on that host for clients, such as Qdrant's usual 6333,6334
+    #[arg(long, env = "TRELLIS_EXTRA_PORTS", value_name = "PORTS", value_delimiter = ',')]
+    pub extra_ports: Vec<u16>,
     /// The host:port that others use to reach it, if that is not --listen
     #[arg(long, env = "TRELLIS_ADVERTISE", value_name = "ADDR")]
     pub advertise: Option<String>,

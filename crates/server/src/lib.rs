@@ -78,6 +78,7 @@ pub fn serve(config: Config, build: &str) -> anyhow::Result<()> {
 async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let mut stop_signals = signals::listen()?;
     let listener = listener::bind(config.listen()).await?;
+    let extra = listener::bind_beside(&listener, &config.extra_ports)?;
     let (handle, budget, stopped) = start(&config, build, &listener)?;
     let memory_mib = handle.server.memory_bytes >> 20;
     let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
@@ -91,7 +92,8 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
 
     let connections = Connections::new(permits, config.tls.is_some(), budget);
     tokio::spawn(connections.clone().keep_time());
-    for listener in Listener::all(listener, config.tls.is_some()) {
+    let ports = [listener].into_iter().chain(extra);
+    for listener in ports.flat_map(|port| Listener::all(port, config.tls.is_some())) {
         tokio::spawn(listener::accept_all(listener, handle.clone(), connections.clone()));
     }
     let memory = handle.memory.clone();

@@ -139,7 +139,7 @@ fn needed(method: &Method, path: &str) -> Trust {
         // server's id and readiness, and its cluster's id.
         ["healthz" | "readyz"] => Trust::Exposed,
         // These static files are the same in every cluster, so they need no key.
-        ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
+        ["" | "openapi.json"] | ["page", _] | ["qdrant.Qdrant", "HealthCheck"] => Trust::Anonymous,
         ["metrics"]
         | ["v1", "collections", _, "search" | "get" | "ids" | "scroll" | "count" | "facet"] => {
             Trust::Reader

@@ -73,7 +73,8 @@ async fn read_whole(
     max_bytes: usize,
 ) -> Result<Bytes> {
     // The path decides, because the gRPC services decode a body whatever its `Content-Type`.
-    let is_grpc = head.uri.path().starts_with("/trellis.v1.");
+    let is_own_grpc = head.uri.path().starts_with("/trellis.v1.");
+    let is_grpc = is_own_grpc || head.uri.path().starts_with(trellis_qdrant::grpc::PATH_PREFIX);
     let max_bytes = max_bytes + if is_grpc { GRPC_PREFIX_BYTES } else { 0 };
     // An HTTP/2 request never waits for memory. Its unread bytes would use up the flow-control
     // window that all streams of the connection share.
@@ -116,7 +117,7 @@ async fn read_whole(
         bytes.extend_from_slice(&chunk);
     }
     drop(transfer);
-    if is_grpc {
+    if is_own_grpc {
         // The decoder would go on to a second message, whose fields have not been counted.
         if grpc_length(&bytes).is_some_and(|length| length < bytes.len()) {
             return Err(Error::invalid("this call takes one message"));

@@ -10,6 +10,7 @@ mod http;
 pub mod key_ring;
 mod pieces;
 mod qdrant;
+mod qdrant_grpc;
 mod stream;
 pub mod target;
 

@@ -69,11 +69,32 @@ pub async fn serve(
     query: &str,
     body: Bytes,
 ) -> Response {
-    let (began, body) = (Instant::now(), RequestBody::new(call, body));
-    let ends_at = match trellis_qdrant::deadline_ms(query) {
-        Ok(deadline_ms) => began + Duration::from_millis(deadline_ms.into()),
-        Err(error) => return refuse(error),
+    let print = |result, seconds, bytes| {
+        // A buffer that grew would be held twice while it moved.
+        let mut json = Vec::with_capacity(bytes);
+        let printed = serde_json::to_writer(&mut json, &trellis_qdrant::success(result, seconds));
+        printed.map(|()| json).map_err(Error::internal)
     };
+    let json = async {
+        let time = (Instant::now(), trellis_qdrant::deadline_ms(query)?);
+        answer(service, call, route, time, body, print).await
+    };
+    json.await
+        .map_or_else(refuse, |json| ([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+/// Makes a call whose request is JSON. `encode` makes the reply of its result, the seconds that it took, and
+/// the bytes that the reply is likely to take.
+pub async fn answer(
+    service: &Arc<Service>,
+    call: &Call,
+    route: Route<'_>,
+    (began, deadline_ms): (Instant, u32),
+    body: Bytes,
+    encode: impl FnOnce(Answer, f64, usize) -> Result<Vec<u8>> + Send + 'static,
+) -> Result<Vec<u8>> {
+    let (body, ends_at) =
+        (RequestBody::new(call, body), began + Duration::from_millis(deadline_ms.into()));
     let points = Mutex::new(ReplyMemory::of(call));
     let own = OwnCalls { service, call, ends_at, has_counted_failure: false.into(), points };
     let answer = timeout_at((ends_at + GRACE).into(), async {
@@ -84,31 +105,21 @@ pub async fn serve(
             }
         }
     });
-    let result = match answer.await.unwrap_or_else(|_| Err(trellis_qdrant::late())) {
-        Ok(result) => trellis_qdrant::success(result, began.elapsed().as_secs_f64()),
-        Err(error) => {
-            own.count_failure(route, &error);
-            return refuse(error);
-        }
-    };
+    let result = answer.await.unwrap_or_else(|_| Err(trellis_qdrant::late()));
+    let result = result.inspect_err(|error| own.count_failure(route, error))?;
+    let seconds = began.elapsed().as_secs_f64();
     drop(body);
     let points = own.points.into_inner();
     let bytes = points.bytes();
-    if route.changes_nothing()
-        && let Err(error) = points.leave_with(call, REPLY_PATIENCE).await
-    {
-        return refuse(error);
+    if route.changes_nothing() {
+        points.leave_with(call, REPLY_PATIENCE).await?;
     }
-    let is_small = bytes <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
-    let print = move || {
-        // A buffer that grew would be held twice while it moved.
-        let mut json = Vec::with_capacity(bytes);
-        match serde_json::to_writer(&mut json, &result) {
-            Ok(()) => ([(CONTENT_TYPE, "application/json")], json).into_response(),
-            Err(error) => refuse(Error::internal(error)),
-        }
-    };
-    if is_small { print() } else { call.offload(print).await.unwrap_or_else(refuse) }
+    let encode = move || encode(result, seconds, bytes);
+    if bytes <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS {
+        encode()
+    } else {
+        call.offload(encode).await?
+    }
 }
 
 pub fn refuse(error: Error) -> Response {

@@ -34,6 +34,17 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     })
 }
 
+/// Listens on further ports of the same address, so that they are no more exposed than the first.
+pub fn bind_beside(first: &TcpListener, ports: &[u16]) -> anyhow::Result<Vec<TcpListener>> {
+    let bind = |&port: &u16| {
+        let mut address = first.local_addr()?;
+        address.set_port(port);
+        let advice = || format!("cannot listen on {address}; free it, or change --extra-ports");
+        listen(address, false).with_context(advice)
+    };
+    ports.iter().map(bind).collect()
+}
+
 pub fn listen(address: SocketAddr, shares_port: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

@@ -32,7 +32,7 @@ use utoipa_axum::routes;
 use self::json::{Deletion, Failed, Failures, JsonBody, Name, Since};
 use super::call::Call;
 use super::pieces::{self, MAX_INLINE_FLOATS, MAX_WHOLE_FLOATS};
-use super::qdrant;
+use super::{qdrant, qdrant_grpc};
 use crate::service::Service;
 
 type ServiceState = State<Arc<Service>>;
@@ -379,12 +379,15 @@ async fn other_route(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let body = to_bytes(body, usize::MAX).await.expect("its connection has read it whole");
+    if uri.path().starts_with(trellis_qdrant::grpc::PATH_PREFIX) && method == Method::POST {
+        return qdrant_grpc::serve(&service, &call, (uri.path(), &headers), body).await;
+    }
     if is_grpc(&headers) {
         return tonic::Status::unimplemented(format!("there is no call {:.200}", uri.path()))
             .into_http();
     }
     if let Some(route) = Route::of(method.as_str(), uri.path()) {
-        let body = to_bytes(body, usize::MAX).await.expect("its connection has read it whole");
         return qdrant::serve(&service, &call, route, uri.query().unwrap_or(""), body).await;
     }
     let message = format!("there is no route {:.200}; /openapi.json lists them", uri.path());

@@ -1,0 +1,163 @@
+//! Writes an answer as protobuf. Points are written directly, and payloads and all else from their JSON.
+//!
+//! Each function returns `None` if its value does not fit the message.
+
+use prost::encoding::{WireType, double, encode_key, encode_varint, float, string, uint64};
+use trellis_api::Id;
+use trellis_types::json_text;
+
+use super::rules::{Role, Shape};
+use super::schema::{Field, Kind, Message};
+use crate::Answer;
+use crate::ids::PointId;
+use crate::reads::Shown;
+
+type Out = Vec<u8>;
+
+pub fn write(out: &mut Out, reply: &Message, answer: &Answer, seconds: f64) -> Option<()> {
+    double::encode(reply.field("time")?.number, &seconds, out);
+    result(out, reply, answer)
+}
+
+/// Writes the fields of a message that has the answer as its `result`, or else is the answer.
+fn result(out: &mut Out, message: &Message, answer: &Answer) -> Option<()> {
+    let Some(to) = message.field("result") else {
+        let Answer::Plain(json) = answer else { return None };
+        return object(out, message, &json.to_string());
+    };
+    match answer {
+        Answer::Plain(json) => field(out, to, &json.to_string()),
+        Answer::Points(points) | Answer::Found { points } => each_point(out, to, points),
+        Answer::Page { points, next_page_offset } => {
+            if let Some(next) = next_page_offset {
+                id(out, message.field("next_page_offset")?, next)?;
+            }
+            each_point(out, to, points)
+        }
+        Answer::Each(all) => {
+            all.iter().try_for_each(|one| nested(out, to, |out, inner| result(out, inner, one)))
+        }
+        Answer::Groups { groups } => nested(out, to, |out, inner| {
+            groups.iter().try_for_each(|one| group(out, inner.field("groups")?, one))
+        }),
+        Answer::Point(_) | Answer::Group { .. } => None,
+    }
+}
+
+fn group(out: &mut Out, to: &Field, group: &Answer) -> Option<()> {
+    let Answer::Group { id, hits } = group else { return None };
+    nested(out, to, |out, message| {
+        field(out, message.field("id")?, &id.to_string())?;
+        each_point(out, message.field("hits")?, hits)
+    })
+}
+
+fn each_point(out: &mut Out, to: &Field, points: &[Shown]) -> Option<()> {
+    points.iter().try_for_each(|one| nested(out, to, |out, message| point(out, message, one)))
+}
+
+fn point(out: &mut Out, message: &Message, point: &Shown) -> Option<()> {
+    id(out, message.field("id")?, &point.id)?;
+    if let Some(score) = &point.score {
+        float::encode(message.field("score")?.number, score, out);
+    }
+    if let Some(payload) = &point.payload {
+        field(out, message.field("payload")?, &payload.0)?;
+    }
+    if let Some(vector) = &point.vector {
+        nested(out, message.field("vectors")?, |out, all| {
+            dense(out, all.field("vector")?, vector)
+        })?;
+    }
+    match &point.order_value {
+        Some(value) => field(out, message.field("order_value")?, &value.to_string()),
+        None => Some(()),
+    }
+}
+
+fn dense(out: &mut Out, to: &Field, vector: &[f32]) -> Option<()> {
+    nested(out, to, |out, any| {
+        nested(out, any.field("dense")?, |out, dense| {
+            dense.field("data").map(|data| float::encode_packed(data.number, vector, out))
+        })
+    })
+}
+
+fn id(out: &mut Out, to: &Field, PointId(id): &PointId) -> Option<()> {
+    nested(out, to, |out, message| match id {
+        Id::Integer(id) => message.field("num").map(|to| uint64::encode(to.number, id, out)),
+        Id::String(id) => message.field("uuid").map(|to| string::encode(to.number, id, out)),
+    })
+}
+
+/// Writes a field that is a message, whose own fields `fill` writes.
+fn nested(
+    out: &mut Out,
+    to: &Field,
+    fill: impl FnOnce(&mut Out, &Message) -> Option<()>,
+) -> Option<()> {
+    let message = to.message()?;
+    encode_key(to.number, WireType::LengthDelimited, out);
+    let start = out.len();
+    fill(out, message)?;
+    let (end, length) = (out.len(), out.len() - start);
+    encode_varint(length as u64, out);
+    let length_bytes = out.len() - end;
+    out[start..].rotate_right(length_bytes);
+    Some(())
+}
+
+fn field(out: &mut Out, to: &Field, json: &str) -> Option<()> {
+    if to.entry().is_some() {
+        json_text::members(json)?.into_iter().try_for_each(|(name, member)| {
+            nested(out, to, |out, entry| {
+                string::encode(entry.field("key")?.number, &name, out);
+                value(out, entry.field("value")?, member)
+            })
+        })
+    } else if to.is_repeated {
+        json_text::items(json)?.into_iter().try_for_each(|item| value(out, to, item))
+    } else {
+        value(out, to, json)
+    }
+}
+
+fn value(out: &mut Out, to: &Field, json: &str) -> Option<()> {
+    let varint = match &to.kind {
+        Kind::Message(_) => return nested(out, to, |out, message| object(out, message, json)),
+        Kind::Float => return json.parse().ok().map(|it| float::encode(to.number, &it, out)),
+        Kind::Double => return json.parse().ok().map(|it| double::encode(to.number, &it, out)),
+        Kind::String if json.starts_with('"') => {
+            return serde_json::from_str(json).ok().map(|it| string::encode(to.number, &it, out));
+        }
+        Kind::String => return None,
+        Kind::Signed => json.parse::<i64>().ok()? as u64,
+        Kind::Unsigned => json.parse().ok()?,
+        Kind::Bool => json.parse::<bool>().ok()?.into(),
+        Kind::Enum(values) => values.iter().find(|it| it.1 == json)?.0,
+    };
+    uint64::encode(to.number, &varint, out);
+    Some(())
+}
+
+/// Writes the fields of a message.
+fn object(out: &mut Out, message: &Message, json: &str) -> Option<()> {
+    if message.shape == Shape::Bare {
+        // The first field that fits is meant, but a whole number is an integer if it can be.
+        let (start, is_double) = (out.len(), |it: &&Field| matches!(it.kind, Kind::Double));
+        let others = message.fields.iter().filter(|it| !is_double(it));
+        return others.chain(message.fields.iter().filter(is_double)).find_map(|to| {
+            out.truncate(start);
+            field(out, to, json)
+        });
+    }
+    // A status such as "ok" is a flag of that name.
+    if let Some(flag) = json.strip_prefix('"') {
+        return value(out, message.field(flag.strip_suffix('"')?)?, "true");
+    }
+    let mut members = json_text::members(json)?.into_iter().filter(|it| it.1 != "null");
+    members.try_for_each(|(name, member)| {
+        let is_named = |it: &&Field| matches!(it.role, Role::Member(own) if own == name);
+        field(out, message.fields.iter().find(is_named)?, member)
+    })
+}

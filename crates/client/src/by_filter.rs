@@ -25,6 +25,8 @@ impl Client {
     /// A page of the points that match. For the next, give its `next` as `from`.
     pub async fn scroll(&self, collection: &str, request: ScrollRequest) -> Result<PointPage> {
         let ScrollRequest { filter, from, limit, deadline_ms, order_by, descending } = request;
+        self.require_format_9(order_by.is_some() || descending, "a scroll can have an order")
+            .await?;
         let (collection, from) = (collection.to_owned(), from.map(|from| from.to_string()));
         let request = proto::ScrollRequest {
             collection,

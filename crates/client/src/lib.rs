@@ -29,6 +29,7 @@ mod health;
 mod import;
 mod layouts;
 mod members;
+mod new_fields;
 mod queues;
 mod resend;
 mod routes;
@@ -39,6 +40,7 @@ mod stream;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -72,6 +74,7 @@ const HEDGE_BURST: u32 = 256;
 pub struct Client {
     routes: Arc<Routes>,
     hedger: Arc<Mutex<Hedger>>,
+    has_format_9: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -99,7 +102,11 @@ impl Client {
     }
 
     fn new(routes: Arc<Routes>) -> Self {
-        Self { routes, hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))) }
+        Self {
+            routes,
+            hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))),
+            has_format_9: Arc::default(),
+        }
     }
 
     /// Warms the client up, so that the first searches of `collection` are not slow: fetches its

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::task::coop;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use trellis_api::proto::TaggedSearch;
 use trellis_api::{
     Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_reference,
@@ -72,6 +72,10 @@ impl Client {
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
         let answer_by = start + limits::search_time(deadline);
+        if request.exclude_groups {
+            let checked = self.require_format_9(true, "groups can be left out");
+            Box::pin(timeout_at(answer_by, checked)).await.map_err(|_| too_late())??;
+        }
         if Instant::now() >= answer_by {
             return Err(too_late());
         }

@@ -22,9 +22,10 @@ impl Client {
     ///
     /// An error means that the request is at fault and changed nothing.
     pub async fn upsert(&self, collection: &str, points: Vec<Point>) -> Result<Vec<WriteResult>> {
+        let is_new = points.iter().any(|point| point.version.is_some());
         let (ids, request) = points_request(collection, points)?;
         let timeout = timeout(&ids, &request);
-        results(&ids, call!(self, upsert(request), IfNotTaken, timeout))
+        self.write(&ids, is_new, async { call!(self, upsert(request), IfNotTaken, timeout) }).await
     }
 
     /// As [`upsert`](Self::upsert), but a point keeps the members of its payload, at any depth, that are
@@ -44,10 +45,12 @@ impl Client {
         points: Vec<PayloadChange>,
     ) -> Result<Vec<WriteResult>> {
         let ids: Vec<Id> = points.iter().map(PayloadChange::id).collect();
+        let is_new = points.iter().any(|change| change.version.is_some());
         let request = proto::SetPayloadRequest { collection: collection.to_owned(), points };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
         let timeout = timeout(&ids, &request);
-        results(&ids, call!(self, set_payload(request), IfNotTaken, timeout))
+        self.write(&ids, is_new, async { call!(self, set_payload(request), IfNotTaken, timeout) })
+            .await
     }
 
     /// Deletes points, and gives one result for each, in order. Deleting an absent id is saved.
@@ -84,11 +87,25 @@ impl Client {
         versions: Vec<u64>,
     ) -> Result<Vec<WriteResult>> {
         limits::batch("ids", ids.len())?;
+        let is_new = !versions.is_empty();
         let request =
             proto::IdsRequest { versions, ..proto::IdsRequest::new(collection, ids.clone()) };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_QUERY_BYTES)?;
         let timeout = timeout(&ids, &request);
-        results(&ids, call!(self, delete(request), IfNotTaken, timeout))
+        self.write(&ids, is_new, async { call!(self, delete(request), IfNotTaken, timeout) }).await
+    }
+
+    /// Makes the call that `sends` a write, unless it `is_new` in format 9 and the cluster is not.
+    async fn write(
+        &self,
+        ids: &[Id],
+        is_new: bool,
+        sends: impl Future<Output = Result<proto::WriteReply, Failure>>,
+    ) -> Result<Vec<WriteResult>> {
+        match self.require_format_9(is_new, "writes can have versions").await {
+            Ok(()) => results(ids, sends.await),
+            Err(error) => results(ids, Err(Failure::NotTaken(error))),
+        }
     }
 }
 

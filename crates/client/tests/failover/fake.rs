@@ -1,7 +1,7 @@
 //! Servers that hold no data and misbehave on demand, behind real sockets.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use futures::{StreamExt, future};
 use parking_lot::Mutex;
@@ -39,6 +39,7 @@ pub struct Fake {
     behaviour: Mutex<Behaviour>,
     /// How many searches, writes and requests for a map it has received.
     requests: AtomicUsize,
+    format: AtomicU32,
     /// The servers that it says are down.
     lost: Mutex<Vec<u32>>,
     /// The versions of the map that clients have said they have.
@@ -73,6 +74,7 @@ impl FakeCluster {
             urls: self.urls.clone(),
             behaviour: Mutex::new(Behaviour::Healthy),
             requests: 0.into(),
+            format: 9.into(),
             lost: Mutex::default(),
             clients_maps: Mutex::default(),
         });
@@ -104,6 +106,10 @@ impl FakeCluster {
                 ids.filter(|id| zone.contains(id) != zone.contains(&fake.id)).collect();
         }
         zone.iter().for_each(|&id| self.set(id as usize, Behaviour::CutOff));
+    }
+
+    pub fn set_format(&self, format: u32) {
+        self.servers.iter().for_each(|fake| fake.format.store(format, Ordering::Relaxed));
     }
 
     pub fn url(&self, server: usize) -> &str {
@@ -223,6 +229,16 @@ impl Trellis for Service {
         let answer =
             move |batch: Result<_, _>| future::ready(batch.ok().and_then(|b| fake.answer(b)));
         Ok(Response::new(Box::pin(request.into_inner().filter_map(answer))))
+    }
+
+    async fn get_cluster(
+        &self,
+        _: Request<proto::Empty>,
+    ) -> Result<Response<proto::ClusterStatus>, Status> {
+        Ok(Response::new(proto::ClusterStatus {
+            format: self.0.format.load(Ordering::Relaxed),
+            ..Default::default()
+        }))
     }
 
     async fn create_collection(

@@ -10,8 +10,8 @@ use fake::{Behaviour, FakeCluster};
 use futures::future::join_all;
 use trellis_api::limits;
 use trellis_client::{
-    Access, Client, CollectionSettings, Error, ErrorCode, Outcome, SearchReply, SearchRequest,
-    resend_refused,
+    Access, Client, CollectionSettings, Error, ErrorCode, Outcome, PayloadChange, Point,
+    ScrollRequest, SearchReply, SearchRequest, resend_refused,
 };
 
 /// Long, so that a slow test machine is not taken for a slow server.
@@ -259,4 +259,28 @@ async fn a_bad_request_is_an_error_and_is_tried_once() {
     assert_eq!(delete(&client).await, Err(error.clone()));
     assert_eq!(search_many(&client, 1, DEADLINE_MS).await, [Err(error)]);
     assert_eq!(cluster.requests().iter().sum::<usize>(), 2);
+}
+
+#[tokio::test]
+async fn no_field_is_sent_to_a_cluster_that_could_ignore_it() {
+    let (cluster, client) = start(3).await;
+    cluster.set_format(8);
+    let search = SearchRequest { deadline_ms: DEADLINE_MS, ..SearchRequest::new(vec![1.0]) };
+    let next_page = SearchRequest { group_by: Some("a".into()), ..search }.without(&[1.into()]);
+    let ordered = ScrollRequest { order_by: Some("a".into()), ..ScrollRequest::default() };
+    for refusal in [
+        client.delete_versioned("c", [(1, 7)]).await.err(),
+        client.upsert("c", vec![Point::new(1, vec![1.0]).with_version(7)]).await.err(),
+        client.set_payload("c", vec![PayloadChange::new(1, "{}").with_version(7)]).await.err(),
+        client.scroll("c", ordered).await.err(),
+        client.search("c", next_page.clone()).await.err(),
+    ] {
+        assert!(refusal.unwrap().message.ends_with("only once the upgrade is finalized"));
+    }
+    assert_eq!(cluster.requests(), [0; 3]);
+    assert_eq!(delete(&client).await.unwrap(), [Outcome::Saved; 2]);
+
+    cluster.set_format(9);
+    assert!(client.delete_versioned("c", [(1, 7)]).await.unwrap()[0].is_done());
+    assert!(client.search("c", next_page).await.is_ok());
 }

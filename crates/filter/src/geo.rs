@@ -118,6 +118,12 @@ impl Area {
         &self.cover().spans
     }
 
+    /// Whether the places with these keys are all in the area, or all outside it, if that is known.
+    #[inline]
+    pub fn has_keys(&self, Span { first, last }: Span) -> Option<bool> {
+        (first == last).then(|| self.has_key(first))?
+    }
+
     /// Whether the place with this key is in the area, unless it is too near the border to tell.
     #[inline]
     pub fn has_key(&self, key: u64) -> Option<bool> {

@@ -216,6 +216,13 @@ impl Filter {
         self.nodes.iter().map(|node| &node.test)
     }
 
+    /// Where one of its own tests is among [`Self::tests`].
+    #[inline]
+    pub fn position(&self, test: &Test) -> Option<usize> {
+        let offset = std::ptr::from_ref(test).addr().wrapping_sub(self.nodes.as_ptr().addr());
+        Some(offset / size_of::<Node>()).filter(|&position| position < self.nodes.len())
+    }
+
     /// The oldest format whose servers understand it.
     pub fn needed_format(&self) -> FormatVersion {
         let is_new = |test: &Test| match test {

@@ -51,6 +51,7 @@ pub struct Vitals {
     pub strain: f32,
     /// The replicas whose records are still on their way into the cache.
     pub cold: Vec<PartitionId>,
+    pub cache: Arc<trellis_store::BlockCache>,
 }
 
 pub enum Output {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::{ColumnRoom, Gate};
+use trellis_store::{BlockCache, ColumnRoom, Gate};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -63,6 +63,8 @@ pub(crate) struct WriteContext {
     /// How far the replicas may still grow.
     pub spare_bytes: u64,
     pub column_room: ColumnRoom,
+    /// The host's, if it has one.
+    pub cache: Option<Arc<BlockCache>>,
     /// Whether upserts and reassignments must wait for this server's checkpoints.
     pub is_behind_with_saving: bool,
     /// The replicas whose checkpoints fail, and that can hold no more unsaved entries.
@@ -104,6 +106,7 @@ impl WriteContext {
             work_bytes: usize::MAX,
             spare_bytes: u64::MAX,
             column_room: ColumnRoom::default(),
+            cache: None,
             is_behind_with_saving: false,
             unsavable: Vec::new(),
             reassign_batches: Vec::new(),

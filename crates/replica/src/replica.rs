@@ -261,6 +261,11 @@ impl Replica {
     pub fn handle_fetch(&mut self, cx: &mut WriteContext, wanted: Fetch, at: Address) {
         match wanted.locate(&self.state.index.read(), at) {
             Some(record @ Located::Memory(_)) => wanted.answer(cx, record.read_whole().ok()),
+            Some(Located::Disk(record))
+                if let Some(cached) = cx.cache.as_ref().and_then(|it| it.get_whole(&record)) =>
+            {
+                wanted.answer(cx, Some(cached))
+            }
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
                 let read = move || Product::Record(wanted, record.read_whole());

@@ -30,7 +30,7 @@ mod tiers;
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
-pub use columns::{ColumnBuild, ColumnRoom, Columns, SlotMask, Verdict};
+pub use columns::{ColumnBuild, ColumnRoom, Columns, Matcher, SlotMask, Verdict};
 pub use directory_share::directory_share;
 pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{
@@ -48,7 +48,7 @@ pub use log::{Log, LogRemains, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    BatchScan, Cut, CutReader, CutRecord, Fate, HeldRecord, Located, LostRecord, Naming, Neighbour,
+    BatchScan, Cut, CutReader, CutRecord, Fate, HeldRecord, Located, LostRecord, Neighbour,
     OwnedRecord, PayloadWish, Record, RecordHandle, Records, RecordsInRam, Remains, ScanQuery,
     SegmentEntry, SegmentWriter, SlabKeys, SlabMatches, SlotKey, Sought, Tally, UnlistedBlobs,
     Watch, WholeRecord, keep_nearest,

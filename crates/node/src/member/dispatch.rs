@@ -30,7 +30,10 @@ impl Member {
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),
-            Input::Vitals(vitals) => cx.liveness.set_vitals(vitals),
+            Input::Vitals(vitals) => {
+                cx.partitions.use_cache(&vitals.cache);
+                cx.liveness.set_vitals(vitals)
+            }
             Input::DateJumped => cx.groups.renew_leases(),
             Input::RenewLeases(partitions) => {
                 partitions.into_iter().for_each(|id| cx.groups.renew_lease(id))

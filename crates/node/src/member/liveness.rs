@@ -56,7 +56,7 @@ impl LivenessTable {
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
     }
 
-    pub fn set_vitals(&mut self, Vitals { strain, cold }: Vitals) {
+    pub fn set_vitals(&mut self, Vitals { strain, cold, .. }: Vitals) {
         (self.own.strain_percent, self.cold) = ((100.0 * strain.clamp(0.0, 1.0)) as u8, cold);
     }
 

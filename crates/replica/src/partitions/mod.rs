@@ -87,6 +87,11 @@ impl Partitions {
         &self.cx.column_room
     }
 
+    /// Has records that are in this cache fetched from it, and not from the disk.
+    pub fn use_cache(&mut self, cache: &Arc<trellis_store::BlockCache>) {
+        self.cx.cache.get_or_insert_with(|| cache.clone());
+    }
+
     pub fn erasing(mut self, within: EraseWithin) -> Self {
         self.cx.erase_within = within;
         self

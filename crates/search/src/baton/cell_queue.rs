@@ -5,7 +5,7 @@ use trellis_routing::{NEAR_CELLS, NearCell};
 use trellis_types::CellId;
 
 use crate::graph::beam::Found;
-use crate::ladder::effort::Rules;
+use crate::ladder::effort::{FEWEST_JUDGED, Rules};
 
 /// A walk begins in so many of the nearest cells.
 pub(crate) const ENTRY_CELLS: usize = 4;
@@ -127,7 +127,13 @@ impl CellQueue {
     pub fn patience(&self, best: &[Found], rules: &Rules) -> usize {
         let mut useful = Vec::from_iter(best.iter().map(|found| found.address.cell));
         useful.sort_unstable();
-        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
+        // The farthest of many would be farther than the farthest of few, although no more of the rest are missed.
+        let mut excused = best.len().saturating_sub(1) / (3 * FEWEST_JUDGED);
+        let last = self.ranked.iter().rposition(|cell| {
+            let from = &useful[useful.partition_point(|other| other < cell)..];
+            let left = excused.checked_sub(from.iter().take_while(|&other| other == cell).count());
+            left.inspect(|&left| excused = left).is_none()
+        });
         self.patience_after(last.map_or(0, |last| last + 1), rules)
     }
 

@@ -9,7 +9,7 @@
 //! begins again with more, and in the end as an exact search.
 
 use serde::{Deserialize, Serialize};
-use trellis_filter::COST_PER_TURN;
+use trellis_filter::{COST_PER_TURN, Filter};
 use trellis_routing::RoutingLayout;
 use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
 use trellis_types::{Address, CellId, PartitionId};
@@ -118,11 +118,17 @@ impl Baton {
     /// What the columns say of a live vertex that is about to be listed.
     #[inline]
     pub fn judge(&mut self, index: &VectorIndex, vertex: Address) -> Verdict {
+        self.judge_by(vertex, |filter| index.columns.verdict(filter, vertex))
+    }
+
+    /// The same, for a caller that has a quicker way to `ask` them.
+    #[inline]
+    pub fn judge_by(&mut self, vertex: Address, ask: impl FnOnce(&Filter) -> Verdict) -> Verdict {
         if self.hidden == Some(vertex) {
             return Verdict::No;
         }
         let Some(filter) = &self.query.filter else { return Verdict::Yes };
-        let verdict = index.columns.verdict(filter, vertex);
+        let verdict = ask(filter);
         self.progress.walk.filtering.has_doubts |= verdict == Verdict::Maybe;
         verdict
     }

@@ -14,6 +14,7 @@ use trellis_types::{Address, CellId, Moment, PartitionId};
 use crate::baton::walk_state::Candidate;
 use crate::consistency::read_positions::ReplicaRead;
 use crate::view::CollectionView;
+use crate::walk::Matchers;
 
 /// The replicas that may be searched, in order, each locked from its first use until this is dropped.
 pub(crate) struct LockedReplicas<'a> {
@@ -98,6 +99,7 @@ pub(crate) struct LocalGraph<'a, 'r> {
     pub layout: &'a RoutingLayout,
     pub replicas: &'a LockedReplicas<'r>,
     pub access: Accessor<'a>,
+    pub matchers: Matchers<'a>,
 }
 
 impl<'a> LocalGraph<'a, '_> {

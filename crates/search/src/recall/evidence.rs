@@ -164,8 +164,7 @@ impl Evidence {
         let bins = std::array::from_fn::<_, { Signs::COUNT }, _>(|sign| table.bin(sign, signs));
         // No sign describes a filter, so one filter's trials prove nothing of another.
         if kind.is_filtered || self.is_inherited {
-            let unrefuted = bins.map(|bin| bin.lowest_unrefuted(Rung::USUAL, allowed, AIM));
-            return unrefuted.into_iter().fold(Rung::USUAL, Rung::max);
+            return table.lowest_unrefuted(Rung::USUAL, signs, allowed);
         }
         let under = |share| bins.iter().filter(|bin| bin.trials * allowed < share).count();
         // A search for one result has no others to make up for its miss.
@@ -180,6 +179,20 @@ impl Evidence {
             rung = blends.whole.lowest_unrefuted(rung, allowed, BLENDS_AIM);
         }
         bins.into_iter().map(|bin| bin.earned(allowed)).fold(rung, Rung::max)
+    }
+
+    /// The same for a search that most vertices around its query match. A filtered one then walks as any other
+    /// does, so it may take the rung of those, unless its own kind's trials refute that.
+    pub fn rung_if_broad(&self, kind: SearchKind, signs: &Signs, target: f32) -> Rung {
+        let plain = self.rung(SearchKind { is_filtered: false, ..kind }, signs, target);
+        match kind.is_filtered {
+            true => self.table(kind).lowest_unrefuted(
+                plain.min(Rung::USUAL),
+                signs,
+                allowed_misses(target),
+            ),
+            false => plain,
+        }
     }
 
     /// The lowest rung at which a kind's trials miss little and about alike, or else the usual one.
@@ -264,6 +277,12 @@ pub(super) fn allowed_misses(target: f32) -> f32 {
 impl Table {
     fn bin(&self, sign: usize, signs: &Signs) -> &Counts {
         self.bins.get(&(sign as u8, signs.bins[sign])).unwrap_or(&Counts::NONE)
+    }
+
+    /// The lowest rung from `least` on that none of these signs' bins shows to miss too much.
+    fn lowest_unrefuted(&self, least: Rung, signs: &Signs, allowed: f32) -> Rung {
+        let of_sign = |sign| self.bin(sign, signs).lowest_unrefuted(least, allowed, AIM);
+        (0..Signs::COUNT).map(of_sign).fold(least, Rung::max)
     }
 
     /// Whether these signs are far likelier here than in the `other` table, if each is taken by itself.

@@ -549,7 +549,8 @@ impl Batch<'_> {
             return SLAB_SLOTS;
         }
         let filter = baton.query.filter.as_ref();
-        let matching = filter.map(|filter| index.columns.select(filter, slab.id(), slab.slots()));
+        let matching =
+            filter.map(|filter| index.columns.matcher(filter).select(slab.id(), slab.slots()));
         if matching.as_ref().is_some_and(SlotMask::is_empty) {
             self.scanned += slab.slots() / UNMATCHED_PER_SCANNED;
             return SLAB_SLOTS;

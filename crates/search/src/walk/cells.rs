@@ -9,6 +9,7 @@ use std::mem::take;
 
 use rustc_hash::FxHashSet;
 use trellis_graph::Slab;
+use trellis_store::SlotMask;
 use trellis_types::CellId;
 use trellis_vector::{Cut, Scoring, squared_distance};
 
@@ -173,7 +174,7 @@ impl Walk<'_, '_> {
                 continue;
             };
             let matching = self.matching_slots(slab);
-            if matching.as_ref().is_some_and(|slots| self.seed_if_few(slab, slots)) {
+            if matching.as_ref().is_some_and(SlotMask::is_empty) {
                 continue;
             }
             if matching.as_ref().is_none_or(|slots| slots.len() >= EQUALS.0)

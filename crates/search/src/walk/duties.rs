@@ -101,6 +101,7 @@ impl Walk<'_, '_> {
         for partition in collection.lost_with_their_lists().filter(|_| is_off_the_data) {
             self.baton.progress.results.miss(partition);
         }
+        let is_off_the_data = is_off_the_data && self.may_match_strays();
         let (layout, cells) = (self.graph.layout, &mut self.baton.progress.walk.cells);
         let partition_of = |list: &Arc<LongVectors>| layout.partition_of(list.any_cell()?);
         let mut chosen = Vec::from_iter((0..lists.len()).take_while(|_| are_few));

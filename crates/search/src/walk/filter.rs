@@ -3,10 +3,13 @@
 //! Where many vertices match, the search walks as any other does, and the rest only guide it. Otherwise it
 //! scans its [matches](super::matches).
 
+use std::cell::OnceCell;
+
 use trellis_filter::Filter;
-use trellis_graph::{Hit, Slab, SlabId};
-use trellis_store::{Columns, SlotMask, Verdict};
-use trellis_types::Address;
+use trellis_graph::{Hit, Slab};
+use trellis_routing::RoutingLayout;
+use trellis_store::{Matcher, SlotMask, Verdict};
+use trellis_types::{Address, CellId, PartitionId};
 
 use super::Walk;
 use crate::baton::filtering::Plan;
@@ -19,38 +22,70 @@ const SAMPLED_CELLS: usize = 4;
 /// than a scan's, so the share grows by this power of it.
 const WALKED_SHARE: f32 = 0.07;
 const WALKED_BY_SIZE: f32 = 0.25;
+/// From this share on, it is like a walk without a filter for up to two and a half times as many results.
+const BROAD_SHARE: f32 = 0.4;
 /// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
 const SLACK_POWER: f32 = 0.55;
 /// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.
 const EDGES_PER_CONDITION: usize = 12;
-/// The filter is put to so many slabs at once.
-const SLABS_AT_ONCE: usize = 8;
 
-/// The slots that may match, of the last few slabs that the filter was put to.
+/// The filter, as each replica that a slice has reached sees it.
 #[derive(Default)]
-pub(super) struct Selected {
-    slabs: Vec<SlabId>,
-    masks: Vec<SlotMask>,
+pub(crate) struct Matchers<'a> {
+    filter: Option<&'a Filter>,
+    /// By the partition's position in the layout. It is empty without a filter.
+    made: Vec<OnceCell<Option<Box<Matcher<'a>>>>>,
 }
 
-impl LocalGraph<'_, '_> {
-    #[inline(never)]
-    pub fn may_match(&self, filter: &Filter, vertex: Address) -> bool {
-        self.index_of(vertex.cell)
-            .is_some_and(|at| at.columns.verdict(filter, vertex) != Verdict::No)
+impl<'a> Matchers<'a> {
+    #[inline]
+    pub fn new(filter: Option<&'a Filter>, layout: &RoutingLayout) -> Self {
+        let count = if filter.is_some() { layout.partitions.len() } else { 0 };
+        Self { filter, made: std::iter::repeat_with(OnceCell::new).take(count).collect() }
+    }
+}
+
+impl<'a> LocalGraph<'a, '_> {
+    /// That of a cell's replica, if it is here and there is a filter.
+    #[inline]
+    pub fn matcher(&self, cell: CellId) -> Option<&Matcher<'a>> {
+        self.matcher_at(*self.layout.cells.get(cell.0 as usize)? as usize)
     }
 
-    pub fn prefetch_verdicts(&self, filter: &Filter, vertices: &[Hit]) {
-        let with_columns =
-            |hit: &Hit| Some((&*self.index_of(hit.address.cell)?.columns, hit.address));
-        Columns::prefetch_verdicts(filter, vertices.iter().filter_map(with_columns));
+    pub fn matcher_of(&self, partition: PartitionId) -> Option<&Matcher<'a>> {
+        self.matcher_at(self.layout.position_of(partition)?)
+    }
+
+    #[inline]
+    fn matcher_at(&self, position: usize) -> Option<&Matcher<'a>> {
+        let make = || {
+            let index = self.replicas.get(self.layout.partitions[position].id)?;
+            Some(Box::new(index.columns.matcher(self.matchers.filter?)))
+        };
+        self.matchers.made.get(position)?.get_or_init(make).as_deref()
+    }
+
+    /// What the columns say of a live vertex, if there is a filter.
+    #[inline(never)]
+    pub fn verdict(&self, vertex: Address) -> Verdict {
+        self.matcher(vertex.cell).map_or(Verdict::No, |matcher| matcher.verdict(vertex))
+    }
+
+    #[inline]
+    pub fn may_match(&self, vertex: Address) -> bool {
+        self.verdict(vertex) != Verdict::No
+    }
+
+    pub fn prefetch_verdicts(&self, vertices: &[Hit]) {
+        for &Hit { address, .. } in vertices {
+            self.matcher(address.cell).inspect(|matcher| matcher.prefetch(address));
+        }
     }
 }
 
 impl Walk<'_, '_> {
     /// Chooses between walking and scanning, unless an earlier holder has.
     pub(super) fn plan_filter(&mut self) {
-        self.notes.selected.slabs.clear();
         if let Plan::None = self.baton.progress.walk.filtering.plan {
             self.baton.progress.walk.filtering.plan = Plan::Walk(self.matching_share());
         }
@@ -92,40 +127,33 @@ impl Walk<'_, '_> {
 
     fn matching_share(&mut self) -> f32 {
         let near = self.baton.progress.walk.cells.near.iter();
-        let slabs = near.filter_map(|near| self.graph.access.slabs(near.cell).first());
-        let slabs = Vec::from_iter(slabs.take(SAMPLED_CELLS));
-        self.select(&Vec::from_iter(slabs.iter().map(|slab| slab.id())));
-        let live = slabs.iter().map(|slab| slab.counts().live());
-        let matches =
-            live.clone().zip(&self.notes.selected.masks).map(|(live, of)| of.len().min(live));
+        let slabs = near.filter_map(|near| {
+            Some((self.graph.matcher(near.cell)?, self.graph.access.slabs_met(near.cell).next()?))
+        });
+        let (slabs, mut masks) = (Vec::from_iter(slabs.take(SAMPLED_CELLS)), Vec::new());
+        let asked = slabs.iter().map(|&(matcher, slab)| (matcher, slab.id(), slab.slots()));
+        Matcher::select_roughly(&Vec::from_iter(asked), &mut masks);
+        let live = slabs.iter().map(|(_, slab)| slab.counts().live());
+        let matches = live.clone().zip(&masks).map(|(live, of)| of.len().min(live));
         matches.sum::<usize>() as f32 / live.sum::<usize>().max(1) as f32
     }
 
-    fn select(&mut self, ids: &[SlabId]) {
-        let (Some(filter), graph) = (&self.baton.query.filter, &self.graph) else { return };
-        let with_columns = |id: &SlabId| {
-            let index = graph.index_of(id.cell)?;
-            Some((&*index.columns, index.graph.slab(*id)?))
-        };
-        let (found, Selected { slabs, masks }) =
-            (Vec::from_iter(ids.iter().filter_map(with_columns)), &mut self.notes.selected);
-        slabs.splice(.., found.iter().map(|(_, slab)| slab.id()));
-        masks.clear();
-        Columns::select_all(filter, &found, masks);
-        self.slice_edges =
-            self.slice_edges.saturating_sub(EDGES_PER_CONDITION * filter.tests().len() * ids.len());
-    }
-
-    /// The slots of a slab that may match, if there is a filter. The next slabs to scan are done with it.
+    /// The slots of a slab that may match, if there is a filter.
     #[inline]
     pub(super) fn matching_slots(&mut self, slab: &Slab) -> Option<SlotMask> {
-        self.baton.query.filter.as_ref()?;
-        let known = self.notes.selected.slabs.iter().position(|&id| id == slab.id());
-        if known.is_none() {
-            let next = self.notes.to_scan.iter().rev().copied();
-            self.select(&Vec::from_iter([slab.id()].into_iter().chain(next).take(SLABS_AT_ONCE)));
+        let conditions = self.baton.query.filter.as_ref()?.tests().len();
+        self.slice_edges = self.slice_edges.saturating_sub(EDGES_PER_CONDITION * conditions);
+        let matcher = self.graph.matcher(slab.id().cell);
+        Some(matcher.map_or(SlotMask::EMPTY, |matcher| matcher.select(slab.id(), slab.slots())))
+    }
+
+    /// Whether so many of the vertices around the query may be results that the walk is an ordinary one.
+    pub(super) fn is_broad(&self) -> bool {
+        match self.baton.progress.walk.filtering.plan {
+            Plan::None => true,
+            Plan::Walk(share) => share >= BROAD_SHARE,
+            Plan::Scan { .. } => false,
         }
-        Some(self.notes.selected.masks[known.unwrap_or(0)].clone())
     }
 
     /// Readies the columns for the vertices that have just been scored, if there is a filter.
@@ -135,7 +163,7 @@ impl Walk<'_, '_> {
             let vertices = &self.notes.scored.live;
             self.slice_edges =
                 self.slice_edges.saturating_sub(vertices.len() * filter.tests().len() / 2);
-            self.graph.prefetch_verdicts(filter, vertices);
+            self.graph.prefetch_verdicts(vertices);
         }
     }
 }

@@ -40,7 +40,7 @@ use trellis_store::BlockCache;
 use trellis_types::{Address, CellId, Moment, PartitionId, ServerId};
 use trellis_vector::{Scoring, dot};
 
-use self::filter::Selected;
+pub(crate) use self::filter::Matchers;
 use self::matches::MatchScan;
 use self::tail::Sample;
 use self::trigger::ReachedCells;
@@ -85,7 +85,6 @@ struct Notes {
     arrivals: Vec<(usize, f32)>,
     /// The partitions that earlier slices have read.
     read: Vec<PartitionId>,
-    selected: Selected,
     matches: MatchScan,
     counts: Counts,
     // The rest carries nothing from one call to the next.
@@ -185,12 +184,14 @@ fn walk_over(
     if !is_in_spare_time {
         baton.climb.end_spare_time();
     }
+    let filter = baton.query.filter.clone();
     let graph_of = |cell| Some(&replicas.get(layout.partition_of(cell)?)?.graph);
     let access =
         Accessor::new(scoring, point, Graphs { owners: &layout.cells, of: &graph_of }, access);
+    let matchers = Matchers::new(filter.as_deref(), layout);
     let mut walk = Walk {
         baton,
-        graph: LocalGraph { layout, replicas, access },
+        graph: LocalGraph { layout, replicas, access, matchers },
         notes,
         scoring,
         point,
@@ -316,5 +317,5 @@ impl Walk<'_, '_> {
 /// does.
 #[inline]
 fn may_return(baton: &Baton, graph: &LocalGraph, vertex: Address) -> bool {
-    baton.query.filter.as_ref().is_none_or(|filter| graph.may_match(filter, vertex))
+    baton.query.filter.is_none() || graph.may_match(vertex)
 }

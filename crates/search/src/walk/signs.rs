@@ -2,12 +2,14 @@
 
 use super::Walk;
 use crate::ladder::signs::Signs;
+use crate::recall::SearchKind;
 use crate::view::CollectionView;
 
 impl Walk<'_, '_> {
     pub(super) fn climb(&mut self, collection: &CollectionView) {
         let (signs, query) = (self.signs(), &self.baton.query);
-        let earned = collection.earned_rung(query.k, query.filter.is_some(), &signs);
+        let kind = SearchKind::of(query.k, query.filter.is_some());
+        let earned = collection.earned_rung(kind, self.is_broad(), &signs);
         self.baton.climb.begin(earned, self.has_time_to_spare);
         self.baton.progress.results.trace.signs = Some(signs);
     }

@@ -39,7 +39,7 @@ pub fn keep_watch(handle: &Handle) {
         }
         if measures || cold != were_cold {
             were_cold.clone_from(&cold);
-            handle.inbox.input(Input::Vitals(Vitals { strain, cold }));
+            handle.inbox.input(Input::Vitals(Vitals { strain, cold, cache: cache.clone() }));
         }
     }
 }

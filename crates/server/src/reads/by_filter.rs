@@ -58,6 +58,7 @@ impl Service {
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         let mut matches =
             Matches::of((self, call), name, filter, from.as_ref(), deadline_ms).await?;
+        matches.expect_page(limit);
         let (first, id_type) = (matches.cursor(), matches.id_type);
         let (mut points, mut bytes, mut held) = (Vec::new(), 0, 0);
         let next = 'page: loop {

@@ -6,7 +6,7 @@
 //! 1. *Begin* to watch the directories' writes.
 //! 2. *Select* the vertices that may match.
 //! 3. Report the *moves*: the ids whose vertices have changed, and those vertices.
-//! 4. *Finish*: count the other matches, and read the ids of these. A listing reads every match's id.
+//! 4. *Finish*: count the matches at other vertices. A listing reads every match's id.
 //!
 //! The caller gets each moved id that no server has named, and puts the filter to it. A facet or an order
 //! [finishes](super::field_scan) in its own way, and a facet then asks for the values of its commonest keys.
@@ -33,7 +33,7 @@ use crate::gateway::call::Call;
 use crate::service::Service;
 
 /// A listing gives at most so many keys.
-const MOST_KEYS: usize = 20_000;
+pub const MOST_KEYS: usize = 20_000;
 /// The memory for a key in a reply and in a set.
 const BYTES_PER_KEY: usize = 64;
 const TRIES: usize = 4;
@@ -43,7 +43,8 @@ const CHECK_PERIOD: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sought {
     Count,
-    KeysFrom(PointKey),
+    /// The least key, and how many are wanted.
+    KeysFrom(PointKey, usize),
     /// This and the next are of the field that [ends](trellis_filter::FieldKeys::ending) the filter.
     Facet {
         limit: usize,
@@ -63,6 +64,16 @@ pub struct Scanned {
     pub rest: Option<PointKey>,
     pub facet: Facet,
     pub ranked: BTreeSet<Position>,
+}
+
+impl Scanned {
+    /// Adds one server's least keys. If it gave the `most`, it may have more after its last.
+    fn add_keys(&mut self, keys: impl Iterator<Item = PointKey>, most: usize) {
+        self.keys.extend(keys.filter(|&key| self.rest.is_none_or(|rest| key < rest)));
+        if let Some(&cut) = self.keys.iter().nth(most - 1) {
+            self.keys.split_off(self.rest.insert(cut));
+        }
+    }
 }
 
 struct Part {
@@ -149,10 +160,11 @@ impl Service {
         let part = |(server, partitions)| {
             let (steps, sent) = unbounded();
             let (filter, is_count) =
-                (format::encode(filter).into(), !matches!(wanted, Sought::KeysFrom(_)));
+                (format::encode(filter).into(), !matches!(wanted, Sought::KeysFrom(..)));
             let by_field = is_count && wanted != Sought::Count;
+            let (collection, is_facet) = (id.0, matches!(wanted, Sought::Facet { .. }));
             let begin =
-                Begin { collection: id.0, generation, partitions, filter, is_count, by_field };
+                Begin { collection, generation, partitions, filter, is_count, by_field, is_facet };
             steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
             if server == me {
                 let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
@@ -175,12 +187,15 @@ impl Service {
         self.take_step(&mut parts, Some(Step::Select(Empty {})), 2 * REQUEST_TIMEOUT).await?;
         let moves = Some(Step::Moves(Empty {}));
         let moves = self.take_step(&mut parts, moves, 2 * REQUEST_TIMEOUT).await?;
-        let first = if let Sought::KeysFrom(first) = wanted { first } else { PointKey::FIRST };
+        let (first, most) = match wanted {
+            Sought::KeysFrom(first, count) => (first, count.min(MOST_KEYS) + 1),
+            _ => (PointKey::FIRST, MOST_KEYS),
+        };
         let addresses = moves.iter().flat_map(|reply| &reply.addresses).copied().collect();
         let finish = Finish {
             addresses,
             first_key: pack_keys([first]),
-            most_keys: MOST_KEYS as u32,
+            most_keys: most as u32,
             order: None,
         };
         let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
@@ -269,17 +284,11 @@ impl Service {
         wanted: Sought,
         (first, moved): (PointKey, BTreeSet<PointKey>),
     ) -> Result<Scanned, ServerId> {
-        let mut scanned = Scanned::default();
+        let (mut scanned, most) = (Scanned::default(), finish.most_keys as usize);
         for reply in self.take_step(parts, Some(Step::Finish(finish)), Duration::MAX).await? {
             scanned.unnamed += reply.count;
-            scanned.keys.extend(unpack_keys(&reply.keys));
-            // A server that gave the most may have more after its last.
-            if let Some(&cut) = scanned.keys.iter().nth(MOST_KEYS - 1)
-                && wanted != Sought::Count
-            {
-                scanned.keys.split_off(scanned.rest.insert(cut));
-            }
-            scanned.keys.retain(|&key| scanned.rest.is_none_or(|rest| key < rest));
+            let most = if wanted == Sought::Count { usize::MAX } else { most };
+            scanned.add_keys(unpack_keys(&reply.keys), most);
         }
         let is_due =
             |key: &&PointKey| **key >= first && scanned.rest.is_none_or(|rest| **key < rest);
@@ -308,5 +317,22 @@ impl Service {
             Err(*server)
         });
         try_join_all(replies).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_goes_on_from_the_first_key_that_any_server_had_no_room_for() {
+        for replies in [[[1, 2, 3], [70, 80, 90]], [[70, 80, 90], [1, 2, 3]]] {
+            let mut scanned = Scanned::default();
+            for keys in replies {
+                scanned.add_keys(keys.into_iter().map(PointKey::integer), 3);
+            }
+            assert_eq!(scanned.keys, [1, 2].map(PointKey::integer).into());
+            assert_eq!(scanned.rest, Some(PointKey::integer(3)));
+        }
     }
 }

@@ -17,7 +17,7 @@ use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
 use trellis_types::{CollectionId, IdType, PointKey};
 
-use super::match_scan::{Scanned, Sought};
+use super::match_scan::{MOST_KEYS, Scanned, Sought};
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
 use super::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
@@ -29,6 +29,11 @@ use crate::service::Service;
 /// A listing may read this many points, and as many more for each match, before it gives way to a scan.
 const FIRST_READS: usize = 3 * POINTS_PER_READ;
 const READS_PER_MATCH: usize = 100;
+/// A scan gives so many keys more than are wanted, in case some no longer match when they are read.
+const SPARE_KEYS: usize = 16;
+/// Reading a point costs as much as a scan spends on so many matches, or on so many other vertices.
+const MATCHES_PER_READ: f64 = 150.0;
+const VERTICES_PER_READ: f64 = 15_000.0;
 /// The most keys that a caller is given at a time.
 const KEYS_AT_ONCE: usize = 1000;
 
@@ -119,6 +124,28 @@ impl<'a> Matches<'a> {
         }
     }
 
+    /// The caller needs so many matches. If this server's replicas show a scan to be the cheaper way, it begins at once.
+    pub fn expect_page(&mut self, limit: usize) {
+        let view = self.service.handle.view();
+        let open = view.collections.get(&self.collection).filter(|open| !open.local.is_empty());
+        let (Some(open), Some(filter), Method::Trial { .. }) = (open, &self.filter, self.method)
+        else {
+            return;
+        };
+        let (mut vertices, mut matches) = (0.0, 0.0);
+        for replica in open.local.values() {
+            let index = replica.read();
+            let Some(share) = index.share_that_matches(filter) else { return };
+            let live = index.graph.counts().live() as f64;
+            (vertices, matches) = (vertices + live, matches + share * live);
+        }
+        let to_all = open.layout.partitions.len() as f64 / open.local.len() as f64;
+        let scan_reads = to_all * (matches / MATCHES_PER_READ + vertices / VERTICES_PER_READ);
+        if scan_reads * matches < limit as f64 * vertices {
+            self.method = Method::Scan;
+        }
+    }
+
     /// How many match, if a scan can tell.
     pub async fn count_quickly(&mut self) -> Result<Option<u64>> {
         if self.filter.is_some() && self.method == Method::Listing {
@@ -165,7 +192,7 @@ impl<'a> Matches<'a> {
 
     /// The next few matches. There may be none, even if [`Self::cursor`] shows that more are to come.
     pub async fn next_points(&mut self, most: usize) -> Result<Vec<StoredVector>> {
-        self.refill().await?;
+        self.refill(most).await?;
         let count = if self.has_only_matches() { most } else { usize::MAX }.min(POINTS_PER_READ);
         let mut found = self.read_matches(self.queue.iter().take(count).copied().collect()).await?;
         let unwanted = found.drain(most.min(found.len())..).next();
@@ -184,7 +211,7 @@ impl<'a> Matches<'a> {
 
     /// The same for a caller that needs only keys, which saves reading the points.
     pub async fn next_keys(&mut self) -> Result<Vec<PointKey>> {
-        self.refill().await?;
+        self.refill(MOST_KEYS).await?;
         if self.has_only_matches() {
             return Ok(self.queue.drain(..self.queue.len().min(KEYS_AT_ONCE)).collect());
         }
@@ -196,11 +223,12 @@ impl<'a> Matches<'a> {
         self.method == Method::Scan || self.filter.is_none()
     }
 
-    async fn refill(&mut self) -> Result<()> {
+    async fn refill(&mut self, wanted: usize) -> Result<()> {
         let Some(first) = self.cursor() else { return Ok(()) };
         if self.method == Method::Scan
             && self.queue.is_empty()
-            && let Some(Scanned { keys, rest, .. }) = self.scan(Sought::KeysFrom(first)).await?
+            && let Some(Scanned { keys, rest, .. }) =
+                self.scan(Sought::KeysFrom(first, wanted.saturating_add(SPARE_KEYS))).await?
         {
             (self.queue, self.rest) = (keys.into_iter().collect(), rest);
             return Ok(());

@@ -13,7 +13,7 @@ use trellis_api::proto::{ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::{FieldKeys, Filter};
 use trellis_node::Input;
-use trellis_store::{Naming, SharedIndex, SlabKeys, SlabMatches, WriteWatch};
+use trellis_store::{SharedIndex, SlabKeys, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
@@ -32,6 +32,7 @@ struct ReplicaScan {
     filter: Arc<Filter>,
     generation: u32,
     is_count: bool,
+    is_facet: bool,
     replicas: Vec<Arc<SharedIndex>>,
     watches: Vec<Arc<WriteWatch>>,
     slabs: VecDeque<SlabMatches>,
@@ -74,7 +75,8 @@ pub fn serve(
 
 impl ReplicaScan {
     fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
-        let Begin { collection, generation, partitions, filter, is_count, by_field } = begin;
+        let Begin { collection, generation, partitions, filter, is_count, by_field, is_facet } =
+            begin;
         let partitions = Vec::from_iter(partitions.into_iter().map(PartitionId));
         let (id, view) = (CollectionId(collection), handle.view());
         let absent = || Error::unavailable("this server lacks a replica");
@@ -98,6 +100,7 @@ impl ReplicaScan {
             filter,
             generation,
             is_count,
+            is_facet,
             replicas,
             watches,
             slabs,
@@ -118,31 +121,34 @@ impl ReplicaScan {
         let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
         call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
         let (test, mut key_bytes) = (self.by_field.as_ref().map(|scan| scan.field.test()), 0);
-        for replica in &self.replicas {
-            let mut ids =
-                VecDeque::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
-            while !ids.is_empty() {
-                let (replica, filter, test) = (replica.clone(), self.filter.clone(), test.clone());
-                let slice = move || {
-                    let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
-                    while let Some(id) = ids.pop_front_if(|_| !is_over()) {
-                        match &test {
-                            Some(test) => keyed.extend(SlabKeys::of(&replica, id, &filter, test)),
-                            None => slabs.extend(SlabMatches::of(&replica, id, &filter)),
+        let slabs_of = |(at, replica): (usize, &Arc<SharedIndex>)| {
+            Vec::from_iter(replica.read().graph.all_slabs().map(|slab| (at, slab.id())))
+        };
+        let mut ids = VecDeque::from_iter(self.replicas.iter().enumerate().flat_map(slabs_of));
+        let Self { is_count, is_facet, .. } = *self;
+        while !ids.is_empty() {
+            let (replicas, filter, test) =
+                (self.replicas.clone(), self.filter.clone(), test.clone());
+            let slice = move || {
+                let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
+                while let Some((at, id)) = ids.pop_front_if(|_| !is_over()) {
+                    let replica = &replicas[at];
+                    match &test {
+                        Some(test) => {
+                            keyed.extend(SlabKeys::of(replica, id, (&filter, test), is_facet))
                         }
+                        None => slabs.extend(SlabMatches::of(replica, id, &filter, is_count)),
                     }
-                    (ids, slabs, keyed)
-                };
-                let (slabs, keyed);
-                (ids, slabs, keyed) = call.offload(slice).await?;
-                self.slabs.extend(slabs);
-                if let Some(scan) = &mut self.by_field {
-                    key_bytes += keyed.iter().map(SlabKeys::memory_bytes).sum::<usize>();
-                    self.claim
-                        .grow_to(key_bytes as u64)
-                        .map_err(|spare| no_room(key_bytes, spare))?;
-                    scan.slabs.extend(keyed);
                 }
+                (ids, slabs, keyed)
+            };
+            let (slabs, keyed);
+            (ids, slabs, keyed) = call.offload(slice).await?;
+            self.slabs.extend(slabs);
+            if let Some(scan) = &mut self.by_field {
+                key_bytes += keyed.iter().map(SlabKeys::memory_bytes).sum::<usize>();
+                self.claim.grow_to(key_bytes as u64).map_err(|spare| no_room(key_bytes, spare))?;
+                scan.slabs.extend(keyed);
             }
         }
         Ok(ScanReply::default())
@@ -186,15 +192,15 @@ impl ReplicaScan {
             let (first, most) = ((order.first_rank, first), most_keys.max(1) as usize);
             return scan.rank(call, Order { is_descending, lists_each_value, first, most }).await;
         }
-        let naming = Arc::new(if self.is_count { Naming::At(moved) } else { Naming::All });
-        let (mut count, mut keys) = (0, BTreeSet::new());
+        self.slabs.iter_mut().for_each(|slab| slab.leave_out(&moved));
+        let (mut count, mut keys) = (0, Vec::new());
         while !self.slabs.is_empty() {
-            let (mut slabs, naming) = (std::mem::take(&mut self.slabs), naming.clone());
+            let mut slabs = std::mem::take(&mut self.slabs);
             let (filter, cache) = (self.filter.clone(), handle.memory.cache.clone());
             let slice = move || {
                 let (is_over, mut tallies) = (begin_slice(), Vec::new());
                 while let Some(slab) = slabs.front_mut().filter(|_| !is_over()) {
-                    tallies.push(slab.tally(&filter, &naming, &cache, &is_over));
+                    tallies.push(slab.tally(&filter, &cache, &is_over));
                     slabs.pop_front_if(|slab| slab.is_tallied());
                 }
                 (slabs, tallies)
@@ -203,15 +209,23 @@ impl ReplicaScan {
             (self.slabs, tallies) = call.offload(slice).await?;
             for tally in tallies {
                 let tally = tally.map_err(failure)?;
-                count += tally.unnamed;
-                keys.extend(tally.named.into_iter().filter(|&key| key >= first));
-                while !self.is_count && keys.len() > most_keys as usize {
-                    keys.pop_last();
+                count += tally.count;
+                keys.extend(tally.ids.into_iter().filter(|&key| key >= first));
+                if keys.len() > 4 * most_keys as usize {
+                    keep_least(&mut keys, most_keys as usize);
                 }
             }
         }
+        keep_least(&mut keys, most_keys as usize);
         Ok(ScanReply { count, keys: pack_keys(keys), ..ScanReply::default() })
     }
+}
+
+/// An id that is being overwritten may be there twice.
+fn keep_least(keys: &mut Vec<PointKey>, most: usize) {
+    keys.sort_unstable();
+    keys.dedup();
+    keys.truncate(most);
 }
 
 /// Waits until the directories know of every write whose first step has been sent. That needs its intent

@@ -18,6 +18,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
+use trellis_types::PointKey;
 use trellis_vector::prefetch;
 
 use self::arena::{Arena, CHUNK_FRAMES, map_chunk};
@@ -26,7 +27,7 @@ pub(crate) use self::slots::Slots;
 use self::slots::{MAX_FRAMES, PageSlot};
 use crate::blob::CHUNK_BYTES;
 use crate::records::{Records, Segment};
-use crate::{PAGE_BYTES, PayloadWish, Record, RecordHandle};
+use crate::{Located, PAGE_BYTES, PayloadWish, Record, RecordHandle, WholeRecord};
 
 /// Every page's heat is halved after this many misses for each frame. Counting misses and not time
 /// makes old counts fade fastest when they predict use worst.
@@ -35,6 +36,9 @@ const MISSES_PER_COOLING: usize = 4;
 const PRELOAD_IF_ONE_IN: usize = 2;
 /// Fewer pages are preloaded before searches could be told to keep away.
 const MIN_WARMING_PAGES: usize = (4 << 20) / PAGE_BYTES;
+/// Payloads are preloaded after records, while all of both take at most this share of the budget.
+const PAYLOADS_SHARE: f64 = 0.8;
+const IDS_AT_ONCE: usize = 32;
 
 pub struct BlockCache {
     arena: Arena,
@@ -59,6 +63,7 @@ struct Known {
     segment: Weak<Segment>,
     slots: Arc<Slots>,
     unloaded_blocks: Range<usize>,
+    unloaded_payloads: Range<usize>,
 }
 
 impl Known {
@@ -74,6 +79,8 @@ impl CacheState {
                 segment: Arc::downgrade(segment),
                 slots: segment.slots.clone(),
                 unloaded_blocks: 0..segment.record_blocks() as usize,
+                unloaded_payloads: segment.record_blocks() as usize
+                    ..segment.blob.id().blocks() as usize,
             });
         }
     }
@@ -88,11 +95,25 @@ impl CacheState {
             && known.unloaded_blocks.is_empty()
         {
             known.unloaded_blocks.start = 0;
+            known.unloaded_payloads.start = known.unloaded_blocks.end;
         }
     }
 
     fn known_pages(&self) -> usize {
         self.known.iter().map(|known| known.slots.record_pages).sum()
+    }
+
+    /// The segment to preload next, and its blocks that have yet to be.
+    fn unloaded(&mut self) -> Option<(&Weak<Segment>, &mut Range<usize>)> {
+        let all_pages: usize = self.known.iter().map(|known| known.slots.pages.len()).sum();
+        let takes_records = self.known_pages() <= PRELOAD_IF_ONE_IN * self.budget_frames;
+        let takes_payloads = all_pages as f64 <= PAYLOADS_SHARE * self.budget_frames as f64
+            && self.known.iter().all(|known| known.unloaded_blocks.is_empty());
+        self.known.iter_mut().take_while(|_| takes_records).find_map(|known| {
+            let Known { segment, unloaded_blocks, unloaded_payloads, .. } = known;
+            let blocks = if takes_payloads { unloaded_payloads } else { unloaded_blocks };
+            (blocks.start < blocks.end).then_some((&*segment, blocks))
+        })
     }
 }
 
@@ -106,8 +127,11 @@ impl BlockCache {
     /// Prefetches cached records into the CPU's cache. Their waits for memory overlap only if no lock
     /// is taken between them, so each step is a loop of its own.
     pub fn prefetch<'a>(&self, handles: impl IntoIterator<Item = &'a RecordHandle>) {
-        let parts: SmallVec<[_; 32]> =
-            handles.into_iter().filter_map(|at| parts_of(at).next()).collect();
+        self.prefetch_parts(handles.into_iter().filter_map(|at| parts_of(at).next()).collect());
+    }
+
+    #[inline]
+    fn prefetch_parts(&self, parts: SmallVec<[(&PageSlot, Range<usize>); 32]>) {
         parts.iter().for_each(|&(slot, _)| prefetch(slot));
         let frames = parts.iter().filter_map(|(slot, part)| Some((slot.frame()?, part)));
         frames.clone().for_each(|(frame, _)| self.arena.prefetch_lock(frame));
@@ -131,6 +155,33 @@ impl BlockCache {
             return Some(handle.segment.parse(buffer));
         }
         self.gather(handle, buffer).is_none().then(|| handle.assemble(buffer))
+    }
+
+    /// The id of each of these records whose header is cached, on one page. This counts no use.
+    pub(crate) fn ids(&self, handles: &[Option<RecordHandle>]) -> Vec<Option<PointKey>> {
+        let mut ids = Vec::with_capacity(handles.len());
+        for run in handles.chunks(IDS_AT_ONCE) {
+            let header = |handle| {
+                let (slot, part) = parts_of(handle).next()?;
+                let bytes = handle.segment.header_bytes();
+                (part.len() >= bytes).then(|| (slot, part.start..part.start + bytes))
+            };
+            self.prefetch_parts(run.iter().flatten().filter_map(header).collect());
+            ids.extend(run.iter().map(|handle| {
+                let (handle, (slot, part)) =
+                    handle.as_ref().and_then(|it| Some((it, header(it)?)))?;
+                let mut id = None;
+                self.arena.read(slot, |page| id = Some(handle.segment.parse(&page[part]).id));
+                id
+            }));
+        }
+        ids
+    }
+
+    /// The record with its payload, if all of that is cached.
+    pub fn get_whole(&self, handle: &RecordHandle) -> Option<WholeRecord> {
+        let (handle, mut buffer) = (handle.clone().with_payload(PayloadWish::ANY_SIZE), Vec::new());
+        Located::Memory(self.get(&handle, &mut buffer)?).read_whole().ok()
     }
 
     /// Adds a record's next parts to those `gathered`, and returns the first block that is not cached.
@@ -279,21 +330,18 @@ impl BlockCache {
     }
 
     fn next_to_preload(&self) -> Option<(Arc<Segment>, Range<usize>)> {
-        let is_unloaded = |known: &Known| !known.unloaded_blocks.is_empty();
-        let state = self.state.lock();
-        let is_due = state.known_pages() <= PRELOAD_IF_ONE_IN * state.budget_frames
-            && state.known.iter().any(is_unloaded);
+        let mut state = self.state.lock();
+        let is_due = state.unloaded().is_some();
         let has_room = state.frames.free() >= CHUNK_BYTES / PAGE_BYTES;
         drop(state);
         if !(is_due && (has_room || self.grow())) {
             return None;
         }
         let mut state = self.state.lock();
-        let known = state.known.iter_mut().find(|known| is_unloaded(known))?;
-        let segment = known.segment.upgrade()?;
-        let Range { start, end } = known.unloaded_blocks;
+        let (segment, unloaded) = state.unloaded()?;
+        let (segment, Range { start, end }) = (segment.upgrade()?, unloaded.clone());
         let next = end.min(start + (CHUNK_BYTES / segment.blob.id().block_bytes()).max(1));
-        known.unloaded_blocks.start = next;
+        unloaded.start = next;
         Some((segment, start..next))
     }
 }

@@ -8,6 +8,7 @@ use trellis_graph::{Graph, SlabId};
 use trellis_types::{Address, Fields};
 
 use super::column::Column;
+use super::grades::Grades;
 use super::room::KEY_BYTES;
 use super::{ColumnRoom, Columns};
 use crate::records::RecordCursor;
@@ -126,6 +127,10 @@ impl ColumnBuild {
                 field.columns[number as usize] = column;
             }
             columns.share.resize(other_bytes + columns.bytes_with(number));
+        }
+        for field in &mut columns.fields {
+            field.grades = Grades::of(&field.columns);
+            columns.share.resize(columns.share.bytes() + field.grades.memory_bytes());
         }
         columns
     }

@@ -8,25 +8,31 @@
 use std::ops::Range;
 
 use trellis_filter::{Span, covers};
-use trellis_vector::{prefetch, prefetch_all, widest};
+use trellis_vector::{prefetch, widest};
 
-use super::mask::SlotMask;
-use super::pivots::{Bracket, Pivots};
+use super::mask::{SlotMask, word_of};
 use super::postings::Postings;
 
 // The ranks that stand for no one key. An odd slot has values that a column cannot hold.
 const ODD: u16 = u16::MAX - 2;
 const SEVERAL: u16 = u16::MAX - 1;
 const NONE: u16 = u16::MAX;
-/// More runs than this are tested through a table, in one pass.
-const FEW_RUNS: usize = 6;
+/// A run with more slots than this is quicker to find by a pass over the ranks than from its list.
+const MOST_LISTED: usize = 256;
+
+/// What a slot has.
+pub(super) enum Held {
+    Nothing,
+    One(u64),
+    /// Several keys, or values that a column cannot hold.
+    Other,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Column {
     keys: Vec<u64>,
     /// Its length is a multiple of 64. Slots beyond it have no key.
     ranks: Vec<u16>,
-    pivots: Pivots,
     postings: Postings,
     /// The keys of the slots that have several, in order.
     listed: Box<Listed>,
@@ -66,7 +72,6 @@ impl Column {
         }
         column.keys.shrink_to_fit();
         column.postings.shrink_to_fit();
-        column.pivots = Pivots::of(&column.keys);
         column.listed.keys.shrink_to_fit();
         column.listed.slots.shrink_to_fit();
         column
@@ -81,6 +86,31 @@ impl Column {
     #[inline]
     fn rank(&self, slot: usize) -> u16 {
         self.ranks.get(slot).copied().unwrap_or(NONE)
+    }
+
+    /// No later slot has a value.
+    pub fn slots(&self) -> usize {
+        self.ranks.len()
+    }
+
+    #[inline]
+    pub fn held(&self, slot: usize) -> Held {
+        match self.rank(slot) {
+            NONE => Held::Nothing,
+            ODD | SEVERAL => Held::Other,
+            rank => Held::One(self.keys[usize::from(rank)]),
+        }
+    }
+
+    /// The keys of the slots that have one, in order, each with those slots.
+    pub fn lone_keys(&self) -> impl Iterator<Item = (u64, &[u16])> {
+        self.keys.iter().enumerate().map(|(rank, &key)| (key, self.postings.of(rank..rank + 1)))
+    }
+
+    /// The slots that have several keys, or are odd.
+    pub fn other_slots(&self) -> impl Iterator<Item = u16> {
+        let ranks = if self.listed_slots + self.odd_slots == 0 { &[] } else { &self.ranks[..] };
+        (0..).zip(ranks).filter(|&(_, &rank)| rank == ODD || rank == SEVERAL).map(|at| at.0)
     }
 
     /// Whether a slot has just these keys. It says no for any that has several.
@@ -131,7 +161,6 @@ impl Column {
                     lost.push(self.keys.remove(rank.into()));
                     release(&mut self.keys);
                     shift_ranks(&mut self.ranks, rank, -1);
-                    self.pivots = Pivots::of(&self.keys);
                 }
             }
         }
@@ -150,7 +179,6 @@ impl Column {
                 reserve(&mut self.keys, 1);
                 self.keys.insert(rank, *key);
                 self.postings.add_rank(rank);
-                self.pivots = Pivots::of(&self.keys);
                 rank
             }) as u16,
             Some(keys) => {
@@ -209,54 +237,6 @@ impl Column {
         self.keys.iter().step_by(self.keys.len().div_ceil(8).max(1)).for_each(prefetch);
     }
 
-    pub fn prefetch_ranks_if_any(&self, spans: &[Span]) {
-        if runs(&self.keys, spans).next().is_some() {
-            prefetch_all(&self.ranks[..]);
-        }
-    }
-
-    #[inline]
-    pub fn bracket(&self, spans: &[Span]) -> Bracket {
-        self.pivots.bracket(self.keys.len(), spans)
-    }
-
-    #[inline]
-    pub fn prefetch_edges(&self, bracket: &Bracket) {
-        bracket.edges().into_iter().for_each(|edge| prefetch(&self.keys[edge]));
-    }
-
-    /// The ranks of the keys from the first span to the last. It prefetches where their slots are.
-    #[inline]
-    pub fn hull(&self, bracket: &Bracket, spans: &[Span]) -> Range<usize> {
-        let Some((Span { first, .. }, Span { last, .. })) = spans.first().zip(spans.last()) else {
-            return 0..0;
-        };
-        let [low, high] = bracket.edges();
-        let start = low.start + self.keys[low].iter().filter(|&key| key < first).count();
-        let end = high.start + self.keys[high].iter().filter(|&key| key <= last).count();
-        self.postings.prefetch(start..end);
-        start..end.max(start)
-    }
-
-    /// Gives the slots that pass [`Self::test`], as lists that may overlap. `hull` is that of `spans`.
-    #[inline]
-    pub fn lists<'a>(&'a self, hull: Range<usize>, spans: &[Span], mut add: impl FnMut(&'a [u16])) {
-        match spans {
-            [_] => add(self.postings.of(hull)),
-            _ => runs(&self.keys, spans).for_each(|run| add(self.postings.of(run))),
-        }
-        if self.listed_slots > 0 {
-            runs(&self.listed.keys, spans).for_each(|run| add(&self.listed.slots[run]));
-        }
-    }
-
-    /// What [`Self::test`] would say, if the slot's rank shows that without its key.
-    #[inline]
-    pub fn test_by_rank(&self, slot: usize, bracket: &Bracket) -> Option<bool> {
-        let rank = self.rank(slot);
-        if rank == ODD || rank == SEVERAL { None } else { bracket.holds(rank) }
-    }
-
     /// Whether any of a slot's keys is in `spans`, unless the slot is odd.
     #[inline]
     pub fn test(&self, slot: usize, spans: &[Span]) -> Option<bool> {
@@ -273,19 +253,19 @@ impl Column {
 
     /// Adds the slots that pass [`Self::test`], and the odd ones too if those are wanted.
     pub fn select(&self, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
-        let mut found = runs(&self.keys, spans);
+        let mut long = Vec::new();
+        for run in runs(&self.keys, spans) {
+            match self.postings.of(run.clone()) {
+                few if few.len() <= MOST_LISTED => {
+                    few.iter().for_each(|&it| slots.insert(it.into()))
+                }
+                _ => long.push(run),
+            }
+        }
         let odd =
             (with_odd && self.odd_slots > 0).then_some(usize::from(ODD)..usize::from(ODD) + 1);
-        for run in found.by_ref().take(FEW_RUNS).chain(odd) {
+        for run in long.into_iter().chain(odd) {
             select_ranks(&self.ranks, run.start as u16, run.len() as u16, slots.words_mut());
-        }
-        if let Some(run) = found.next() {
-            let mut wanted = vec![false; self.keys.len() + 1];
-            found.chain([run]).for_each(|run| wanted[run].fill(true));
-            for (word, ranks) in slots.words_mut().iter_mut().zip(self.ranks.chunks(64)) {
-                let bit = |&rank: &u16| u64::from(wanted[usize::from(rank).min(self.keys.len())]);
-                *word |= ranks.iter().rev().fold(0, |bits, rank| bits << 1 | bit(rank));
-            }
         }
         if self.listed_slots > 0 {
             let listed = runs(&self.listed.keys, spans).flat_map(|run| &self.listed.slots[run]);
@@ -415,16 +395,12 @@ widest! {
 
 widest! {
     fn select_ranks(ranks: &[u16], first: u16, count: u16, words: &mut [u64]) {
-        // Multiplying by this gathers the low bits of eight bytes into the top byte.
-        const GATHER: u64 = 0x0102_0408_1020_4080;
         for (word, ranks) in words.iter_mut().zip(ranks.as_chunks::<64>().0) {
             let mut flags = [0u8; 64];
             for (flag, rank) in flags.iter_mut().zip(ranks) {
                 *flag = u8::from(rank.wrapping_sub(first) < count);
             }
-            for (byte, &eight) in flags.as_chunks().0.iter().enumerate() {
-                *word |= u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56 << (8 * byte);
-            }
+            *word |= word_of(&flags);
         }
     }
 }

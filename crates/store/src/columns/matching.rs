@@ -2,15 +2,18 @@
 //!
 //! They know nothing of ids, undeclared fields or odd slots, so the logic has three values.
 
+use smallvec::SmallVec;
 use trellis_filter::{Area, Condition, Filter, Span, Test, coarse_key};
-use trellis_graph::{SLAB_SLOTS, SlabId};
+use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
 use trellis_types::Address;
+use trellis_vector::prefetch;
 
 use super::column::Column;
+use super::grades::{Line, Sieve, prefetch_grades};
 use super::{Columns, Field, SlotMask};
 
-/// So few slots are tested one by one, which touches less memory than a pass over the column.
-pub(super) const FEW_SLOTS: usize = 24;
+/// So few slots are tested one by one, which touches less memory than a search of the column.
+const FEW_SLOTS: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
@@ -20,162 +23,301 @@ pub enum Verdict {
     Yes,
 }
 
-impl Field {
-    /// Whether a point that has one of the keys which the test needs is sure to pass.
-    #[inline]
-    fn decides(&self, test: &Test) -> bool {
-        test.is_decided_by_keys(self.kind, &self.shapes)
-    }
+/// A filter, made ready for one replica's columns.
+pub struct Matcher<'a> {
+    columns: &'a Columns,
+    filter: &'a Filter,
+    /// By the position of each of the filter's tests. There are none if it is for one vertex only.
+    sieves: Vec<Option<(Question<'a>, Sieve)>>,
+    /// The conditions that must all hold, each with about how many slots pass it, the fewest first.
+    conditions: SmallVec<[(usize, Condition<'a>); 4]>,
+}
+
+/// A test of a field that has columns.
+#[derive(Clone, Copy)]
+struct Question<'a> {
+    field: &'a Field,
+    /// A point needs one of these keys to pass.
+    spans: &'a [Span],
+    /// Whether it is then sure to.
+    is_decisive: bool,
+}
+
+/// Which slots a selection keeps.
+#[derive(Clone, Copy)]
+struct Keep {
+    /// Those in doubt, besides those that surely match.
+    doubts: bool,
+    /// Whether a slot is in doubt as soon as its grade does not tell.
+    is_rough: bool,
 }
 
 impl Columns {
-    /// The field of a test, and the keys of which a point needs one, if that field has columns.
-    #[inline]
-    pub(super) fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
+    fn question<'a>(&'a self, test: &'a Test) -> Option<Question<'a>> {
         self.fields.iter().find_map(|field| {
-            Some((field, test.needed_keys(&field.path, field.kind, &field.shapes)?))
+            let spans = test.needed_keys(&field.path, field.kind, &field.shapes)?;
+            let is_decisive = test.is_decided_by_keys(field.kind, &field.shapes);
+            Some(Question { field, spans, is_decisive })
         })
     }
 
     #[inline]
-    pub(super) fn number_of(&self, slab: SlabId) -> usize {
+    fn number_of(&self, slab: SlabId) -> usize {
         self.numbers.get(&slab).map_or(usize::MAX, |&number| number as usize)
+    }
+
+    pub fn matcher<'a>(&'a self, filter: &'a Filter) -> Matcher<'a> {
+        let sieve = |test: &'a Test| {
+            let question = self.question(test)?;
+            let judge = |keys| test.area().map_or(Verdict::Maybe, |area| in_area(area, keys));
+            let needs_more = test.area().is_some() || !test.further_keys().is_empty();
+            let judge = needs_more.then_some(&judge as &dyn Fn(Span) -> Verdict);
+            Some((question, question.field.grades.sieve(question.spans, judge)))
+        };
+        let sieves = filter.tests().map(sieve).collect();
+        let mut matcher = Matcher { columns: self, filter, sieves, conditions: SmallVec::new() };
+        matcher.add_conditions(filter.root());
+        matcher.conditions.sort_by_key(|&(breadth, _)| breadth);
+        matcher
+    }
+
+    /// Whether a live vertex matches. A [`Matcher`] is quicker for more than a few.
+    pub fn verdict(&self, filter: &Filter, vertex: Address) -> Verdict {
+        let (sieves, conditions) = Default::default();
+        let (slab, slot) = SlabId::of(vertex);
+        let matcher = Matcher { columns: self, filter, sieves, conditions };
+        matcher.judge(filter.root(), self.number_of(slab), slot)
     }
 
     /// Whether every verdict is yes or no, but for odd slots and places on an area's border.
     pub fn can_decide(&self, filter: &Filter) -> bool {
         let is_logic = |test: &Test| matches!(test, Test::All | Test::AtLeast(_) | Test::NoneOf);
-        filter.tests().all(|test| {
-            is_logic(test) || self.question(test).is_some_and(|(field, _)| field.decides(test))
-        })
+        let is_decided = |test| self.question(test).is_some_and(|question| question.is_decisive);
+        filter.tests().all(|test| is_logic(test) || is_decided(test))
+    }
+
+    /// Visits each key that a slab has in the field of a test, with slots that have it.
+    pub(crate) fn for_each_key(&self, test: &Test, slab: SlabId, visit: impl FnMut(u64, &[u16])) {
+        let field = self.question(test).map(|question| question.field);
+        let Some(column) = field.and_then(|field| field.columns.get(self.number_of(slab))) else {
+            return;
+        };
+        column.for_each_key(&[Span { first: 0, last: u64::MAX }], visit);
+    }
+}
+
+impl<'a> Matcher<'a> {
+    fn add_conditions(&mut self, condition @ (test, children): Condition<'a>) {
+        match test {
+            Test::All => children.for_each(|child| self.add_conditions(child)),
+            _ => self.conditions.push((self.breadth(condition), condition)),
+        }
+    }
+
+    /// The most slots that may pass a condition, by the histograms.
+    fn breadth(&self, (test, children): Condition) -> usize {
+        let breadths = children.map(|child| self.breadth(child));
+        match test {
+            Test::All => breadths.min().unwrap_or(usize::MAX),
+            Test::AtLeast(1..) => breadths.fold(0, usize::saturating_add),
+            _ => self.sieve(test).map_or(usize::MAX, |(_, sieve)| sieve.possible.slots),
+        }
+    }
+
+    #[inline]
+    fn sieve(&self, test: &Test) -> Option<&(Question<'a>, Sieve)> {
+        self.sieves.get(self.filter.position(test)?)?.as_ref()
     }
 
     /// Whether a live vertex matches.
-    pub fn verdict(&self, filter: &Filter, vertex: Address) -> Verdict {
+    #[inline]
+    pub fn verdict(&self, vertex: Address) -> Verdict {
         let (slab, slot) = SlabId::of(vertex);
-        self.judge(filter.root(), self.number_of(slab), slot)
+        let number = self.columns.number_of(slab);
+        all(self.conditions.iter().map(|&(_, condition)| self.judge(condition, number, slot)))
     }
 
-    pub(super) fn judge(&self, (test, children): Condition, number: usize, slot: usize) -> Verdict {
-        let mut verdicts = children.map(|child| self.judge(child, number, slot));
+    /// Prefetches what the [verdict](Self::verdict) on a vertex will read first.
+    #[inline]
+    pub fn prefetch(&self, vertex: Address) {
+        let (slab, slot) = SlabId::of(vertex);
+        let number = self.columns.number_of(slab);
+        for (Question { field, .. }, sieve) in self.sieves.iter().flatten().take(4) {
+            field.grades.of_slab(number).and_then(|lines| lines.get(slot / 64)).map(prefetch);
+            let column = field.columns.get(number).filter(|_| sieve.is_coarse());
+            column.inspect(|column| column.prefetch_rank(slot));
+        }
+    }
+
+    fn judge(&self, (test, children): Condition<'a>, number: usize, slot: usize) -> Verdict {
+        let verdicts = children.map(|child| self.judge(child, number, slot));
         match *test {
-            Test::All => verdicts
-                .try_fold(Verdict::Yes, |all, one| (one != Verdict::No).then(|| all.min(one)))
-                .unwrap_or(Verdict::No),
+            Test::All => all(verdicts),
             Test::AtLeast(least) => at_least(least, verdicts),
             Test::NoneOf => {
                 [Verdict::Yes, Verdict::Maybe, Verdict::No][at_least(1, verdicts) as usize]
             }
-            _ => self.question(test).map_or(Verdict::Maybe, |(field, spans)| {
-                match field
-                    .columns
-                    .get(number)
-                    .map_or(Verdict::No, |it| by_keys(it, slot, test, spans))
-                {
-                    Verdict::Yes if !field.decides(test) => Verdict::Maybe,
-                    verdict => verdict,
-                }
-            }),
+            _ => {
+                let (question, rough) = match self.sieve(test) {
+                    Some((question, sieve)) => {
+                        let lines = question.field.grades.of_slab(number);
+                        (Some(*question), lines.map(|lines| sieve.verdict(lines, slot)))
+                    }
+                    None if self.sieves.is_empty() => (self.columns.question(test), None),
+                    None => (None, None),
+                };
+                let Some(Question { field, spans, is_decisive }) = question else {
+                    return Verdict::Maybe;
+                };
+                let verdict = rough.filter(|&it| it != Verdict::Maybe).unwrap_or_else(|| {
+                    let column = field.columns.get(number);
+                    column.map_or(Verdict::No, |column| by_keys(column, slot, test, spans))
+                });
+                verdict.min(if is_decisive { Verdict::Yes } else { Verdict::Maybe })
+            }
         }
     }
 
     /// Those of a slab's first `slots` that may match. They need not be live.
-    pub fn select(&self, filter: &Filter, slab: SlabId, slots: usize) -> SlotMask {
-        let mut mask = SlotMask::first(slots);
-        self.narrow(filter.root(), self.number_of(slab), true, &mut mask);
-        mask
+    pub fn select(&self, slab: SlabId, slots: usize) -> SlotMask {
+        self.select_by(slab, slots, Keep { doubts: true, is_rough: false })
     }
 
     /// Those that match for sure.
-    pub fn select_surely(&self, filter: &Filter, slab: SlabId, slots: usize) -> SlotMask {
-        let mut mask = SlotMask::first(slots);
-        self.narrow(filter.root(), self.number_of(slab), false, &mut mask);
+    pub fn select_surely(&self, slab: SlabId, slots: usize) -> SlotMask {
+        self.select_by(slab, slots, Keep { doubts: false, is_rough: false })
+    }
+
+    /// The live slots that match for sure, and those that are in doubt.
+    pub(crate) fn select_live(&self, slab: &Slab) -> (SlotMask, SlotMask) {
+        let mut possible = self.select(slab.id(), slab.slots());
+        // Only live vertices have keys, so few filters need their rows.
+        let takes_keyless = self.judge(self.filter.root(), usize::MAX, 0) != Verdict::No;
+        if takes_keyless && slab.counts().live() < slab.slots() {
+            possible.retain(|slot| slab.state(slot).is_live());
+        }
+        let is_sure = |(question, _): &(Question, _)| question.field.odd_slabs.is_empty();
+        if possible.is_empty()
+            || self.columns.can_decide(self.filter)
+                && self.sieves.iter().flatten().all(is_sure)
+                && self.filter.tests().all(|test| test.area().is_none())
+        {
+            return (possible, SlotMask::EMPTY);
+        }
+        let mut sure = self.select_surely(slab.id(), slab.slots());
+        sure.combine(&possible, |sure, possible| sure & possible);
+        possible.combine(&sure, |possible, sure| possible & !sure);
+        (sure, possible)
+    }
+
+    fn select_by(&self, slab: SlabId, slots: usize, keep: Keep) -> SlotMask {
+        let (mut mask, number) = (SlotMask::first(slots), self.columns.number_of(slab));
+        for &(_, condition) in &self.conditions {
+            self.narrow(condition, number, keep, &mut mask);
+        }
         mask
     }
 
-    /// Visits each key that these slots have in the field of a test, which they must be sure to pass.
-    pub(crate) fn for_each_key(
-        &self,
-        test: &Test,
-        slab: SlabId,
-        slots: &SlotMask,
-        mut visit: impl FnMut(u64, usize),
-    ) {
-        let field = self.question(test).map(|(field, _)| field);
-        let Some(column) = field.and_then(|field| field.columns.get(self.number_of(slab))) else {
-            return;
-        };
-        column.for_each_key(&[Span { first: 0, last: u64::MAX }], |key, holders| {
-            let holders = holders.iter().map(|&slot| usize::from(slot));
-            holders.filter(|&slot| slots.contains(slot)).for_each(|slot| visit(key, slot));
-        });
+    /// Sets `masks` to what [`Self::select`] gives for each slab, and to a few more slots that only their verdicts
+    /// rule out. The slabs may be of different replicas. Each condition is put to them all, so that their cache
+    /// misses overlap.
+    pub fn select_roughly(slabs: &[(&Self, SlabId, usize)], masks: &mut Vec<SlotMask>) {
+        masks.clear();
+        masks.extend(slabs.iter().map(|&(_, _, slots)| SlotMask::first(slots)));
+        let number = |&(matcher, slab, _): &(&Self, _, _)| matcher.columns.number_of(slab);
+        let numbers = SmallVec::<[_; 32]>::from_iter(slabs.iter().map(number));
+        for nth in 0..slabs.first().map_or(0, |slab| slab.0.conditions.len()) {
+            let each = || slabs.iter().zip(&numbers).map(|(slab, &number)| (slab.0, number));
+            for ((matcher, number), mask) in each().zip(&*masks) {
+                matcher.prefetch_slab(matcher.conditions[nth].1, number, mask);
+            }
+            for ((matcher, number), mask) in each().zip(&mut *masks) {
+                let keep = Keep { doubts: true, is_rough: true };
+                matcher.narrow(matcher.conditions[nth].1, number, keep, mask);
+            }
+        }
     }
 
-    /// Keeps the slots whose verdict is yes, and if `with_maybe` those in doubt too.
-    pub(super) fn narrow(
-        &self,
-        (test, children): Condition,
-        number: usize,
-        with_maybe: bool,
-        slots: &mut SlotMask,
-    ) {
+    fn prefetch_slab(&self, (test, children): Condition, number: usize, slots: &SlotMask) {
+        let Some((Question { field, .. }, sieve)) = self.sieve(test) else {
+            return children.take(4).for_each(|child| self.prefetch_slab(child, number, slots));
+        };
+        match grades_for(field, sieve, number, slots) {
+            Some(lines) => prefetch_grades(lines, slots),
+            None => field.columns.get(number).into_iter().for_each(Column::prefetch_probes),
+        }
+    }
+
+    fn narrow(&self, (test, children): Condition, number: usize, keep: Keep, slots: &mut SlotMask) {
         if slots.is_empty() {
             return;
         }
-        let passing = |child, with_maybe, among: &SlotMask| {
+        let passing = |child, keep, among: &SlotMask| {
             let mut passing = among.clone();
-            self.narrow(child, number, with_maybe, &mut passing);
+            self.narrow(child, number, keep, &mut passing);
             passing
         };
-        let drop_passing = |with_maybe, slots: &mut SlotMask| {
+        let drop_passing = |keep, slots: &mut SlotMask| {
             for child in children {
-                slots.combine(&passing(child, with_maybe, slots), |kept, passing| kept & !passing);
+                slots.combine(&passing(child, keep, slots), |kept, passing| kept & !passing);
             }
         };
         match *test {
-            Test::All => children.for_each(|child| self.narrow(child, number, with_maybe, slots)),
-            Test::NoneOf => drop_passing(!with_maybe, slots),
+            Test::All => children.for_each(|child| self.narrow(child, number, keep, slots)),
+            Test::NoneOf => drop_passing(Keep { doubts: !keep.doubts, ..keep }, slots),
             Test::AtLeast(1) => {
                 let mut failing = slots.clone();
-                drop_passing(with_maybe, &mut failing);
+                drop_passing(keep, &mut failing);
                 slots.combine(&failing, |kept, failing| kept & !failing);
             }
             Test::AtLeast(least) => {
                 let mut counts = vec![0u16; SLAB_SLOTS];
                 for child in children {
-                    passing(child, with_maybe, slots).for_each(|slot| counts[slot] += 1);
+                    passing(child, keep, slots).for_each(|slot| counts[slot] += 1);
                 }
-                retain(slots, |slot| usize::from(counts[slot]) >= least);
+                slots.retain(|slot| usize::from(counts[slot]) >= least);
             }
-            _ => match self
-                .question(test)
-                .filter(|(field, _)| with_maybe || field.decides(test))
-                .map(|(field, spans)| (field.columns.get(number), spans))
+            _ => match self.sieve(test).filter(|(question, _)| keep.doubts || question.is_decisive)
             {
-                Some((Some(column), spans)) => narrow_by(column, test, spans, with_maybe, slots),
-                None if with_maybe => {}
-                _ => *slots = SlotMask::EMPTY,
+                Some((question, sieve)) => narrow_by((test, question, sieve), number, keep, slots),
+                None if keep.doubts => {}
+                None => *slots = SlotMask::EMPTY,
             },
         }
     }
 
     /// The only slabs that can have a match, if some keyword or integer shows them to be at most `most`.
     /// A slab may be listed more than once.
-    pub fn holders(&self, filter: &Filter, most: usize) -> Option<Vec<SlabId>> {
-        self.holders_of(filter.root(), most)
+    pub fn holders(&self, most: usize) -> Option<Vec<SlabId>> {
+        self.fewest_holders(self.conditions.iter().map(|&(_, condition)| condition), most)
     }
 
-    fn holders_of(&self, (test, mut children): Condition, most: usize) -> Option<Vec<SlabId>> {
+    fn fewest_holders(
+        &self,
+        conditions: impl Iterator<Item = Condition<'a>>,
+        most: usize,
+    ) -> Option<Vec<SlabId>> {
+        conditions.fold(None, |fewest: Option<Vec<_>>, condition| {
+            self.holders_of(condition, fewest.as_ref().map_or(most, Vec::len)).or(fewest)
+        })
+    }
+
+    fn holders_of(&self, (test, mut children): Condition<'a>, most: usize) -> Option<Vec<SlabId>> {
         match *test {
-            Test::All => children.fold(None, |fewest: Option<Vec<_>>, child| {
-                self.holders_of(child, fewest.as_ref().map_or(most, Vec::len)).or(fewest)
-            }),
+            Test::All => self.fewest_holders(children, most),
             Test::AtLeast(1..) => children.try_fold(Vec::new(), |mut all, child| {
                 all.extend(self.holders_of(child, most - all.len())?);
                 Some(all)
             }),
             _ => {
-                let (Field { kind, holders, odd_slabs, .. }, spans) = self.question(test)?;
+                let &(Question { field, spans, .. }, ref sieve) = self.sieve(test)?;
+                let Field { kind, holders, odd_slabs, grades, columns, .. } = field;
+                if sieve.possible.is_empty() && grades.has_all(columns) {
+                    return Some(Vec::new());
+                }
+                if sieve.sure.slots > most * SLAB_SLOTS {
+                    return None;
+                }
                 let mut numbers = Vec::from_iter(odd_slabs.iter().copied().take(most + 1));
                 for &Span { first, last } in spans.iter().filter(|span| span.first <= span.last) {
                     let keys =
@@ -183,11 +325,18 @@ impl Columns {
                     let room = most.checked_sub(numbers.len())? + 1;
                     numbers.extend(holders.range(keys).take(room).map(|entry| entry.1));
                 }
-                let slabs = numbers.iter().map(|&number| self.slabs[number as usize]);
+                let slabs = numbers.iter().map(|&number| self.columns.slabs[number as usize]);
                 (numbers.len() <= most).then(|| slabs.collect())
             }
         }
     }
+}
+
+#[inline]
+fn all(mut verdicts: impl Iterator<Item = Verdict>) -> Verdict {
+    verdicts
+        .try_fold(Verdict::Yes, |all, one| (one != Verdict::No).then(|| all.min(one)))
+        .unwrap_or(Verdict::No)
 }
 
 fn at_least(least: usize, verdicts: impl Iterator<Item = Verdict>) -> Verdict {
@@ -212,38 +361,67 @@ fn by_keys(column: &Column, slot: usize, test: &Test, spans: &[Span]) -> Verdict
         return Verdict::Maybe;
     }
     if let Some(area) = test.area() {
-        return column.best_of(slot, spans, |key| in_area(area, key)).unwrap_or(Verdict::No);
+        let judge = |key| in_area(area, Span { first: key, last: key });
+        return column.best_of(slot, spans, judge).unwrap_or(Verdict::No);
     }
     let has = |spans| column.test(slot, spans) == Some(true);
     if has(spans) && test.further_keys().chunks(1).all(has) { Verdict::Yes } else { Verdict::No }
 }
 
 #[inline]
-fn in_area(area: &Area, key: u64) -> Verdict {
-    area.has_key(key).map_or(Verdict::Maybe, |is_in| if is_in { Verdict::Yes } else { Verdict::No })
+fn in_area(area: &Area, keys: Span) -> Verdict {
+    area.has_keys(keys)
+        .map_or(Verdict::Maybe, |is_in| if is_in { Verdict::Yes } else { Verdict::No })
 }
 
-fn narrow_by(column: &Column, test: &Test, spans: &[Span], with_maybe: bool, slots: &mut SlotMask) {
-    let least = if with_maybe { Verdict::Maybe } else { Verdict::Yes };
+/// A slab's grades, if they are the quickest way to test these slots.
+#[inline]
+fn grades_for<'a>(
+    field: &'a Field,
+    sieve: &Sieve,
+    number: usize,
+    slots: &SlotMask,
+) -> Option<&'a [Line]> {
+    field.grades.of_slab(number).filter(|_| !sieve.is_coarse() || slots.len() <= FEW_SLOTS)
+}
+
+fn narrow_by(
+    (test, &Question { field, spans, .. }, sieve): (&Test, &Question, &Sieve),
+    number: usize,
+    keep: Keep,
+    slots: &mut SlotMask,
+) {
+    let Some(column) = field.columns.get(number) else { return *slots = SlotMask::EMPTY };
+    let least = if keep.doubts { Verdict::Maybe } else { Verdict::Yes };
+    let passes = |slot| by_keys(column, slot, test, spans) >= least;
+    if let Some(lines) = grades_for(field, sieve, number, slots) {
+        if sieve.doubtful.is_empty() || keep.is_rough && !sieve.is_coarse() {
+            return if keep.doubts { &sieve.possible } else { &sieve.sure }.narrow(lines, slots);
+        }
+        let mut doubtful = slots.clone();
+        sieve.doubtful.narrow(lines, &mut doubtful);
+        doubtful.for_each(|slot| column.prefetch_rank(slot));
+        sieve.sure.narrow(lines, slots);
+        doubtful.for_each(|slot| column.prefetch_key(slot));
+        doubtful.retain(passes);
+        return slots.combine(&doubtful, |sure, passing| sure | passing);
+    }
     if slots.len() <= FEW_SLOTS {
-        return retain(slots, |slot| by_keys(column, slot, test, spans) >= least);
+        return slots.retain(passes);
     }
     for spans in [spans].into_iter().chain(test.further_keys().chunks(1)) {
         let mut passing = SlotMask::EMPTY;
-        column.select(if test.area().is_some() { &[] } else { spans }, with_maybe, &mut passing);
+        column.select(if test.area().is_some() { &[] } else { spans }, keep.doubts, &mut passing);
         if let Some(area) = test.area() {
             column.for_each_key(spans, |key, holders| {
                 let holders = holders.iter().map(|&slot| usize::from(slot));
-                if holders.clone().any(|slot| slots.contains(slot)) && in_area(area, key) >= least {
+                if holders.clone().any(|slot| slots.contains(slot))
+                    && in_area(area, Span { first: key, last: key }) >= least
+                {
                     holders.for_each(|slot| passing.insert(slot));
                 }
             });
         }
         slots.combine(&passing, |kept, passing| kept & passing);
     }
-}
-
-fn retain(slots: &mut SlotMask, passes: impl Fn(usize) -> bool) {
-    let all = std::mem::replace(slots, SlotMask::EMPTY);
-    all.for_each(|slot| slots.words_mut()[slot / 64] |= u64::from(passes(slot)) << (slot % 64));
 }

@@ -4,13 +4,11 @@
 //! are declared. So they cannot disagree with a checkpoint, and replicas need not agree on them: what a
 //! replica's columns cannot say about a point, its payload is read for. `matching` puts filters to them.
 
-mod batches;
 mod build;
 mod column;
-mod listing;
+mod grades;
 mod mask;
 mod matching;
-mod pivots;
 mod postings;
 mod room;
 
@@ -18,21 +16,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use trellis_filter::{Document, Shapes, coarse_key, loose_path};
+use trellis_filter::{Document, Filter, Shapes, coarse_key, loose_path};
 use trellis_graph::SlabId;
 use trellis_types::{Address, FieldType, Fields};
 
 pub use self::build::ColumnBuild;
 pub(crate) use self::build::ColumnChanges;
 use self::column::Column;
+use self::grades::Grades;
 pub use self::mask::SlotMask;
-pub use self::matching::Verdict;
+pub use self::matching::{Matcher, Verdict};
 pub use self::room::ColumnRoom;
 use self::room::{KEY_BYTES, Share};
 use crate::VectorIndex;
 
 /// What an entry of a B-tree of eight-byte keys takes, with its share of the half-empty nodes.
 const ENTRY_BYTES: usize = 16;
+const SAMPLED_SLABS: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct Columns {
@@ -56,6 +56,7 @@ struct Field {
     shapes: Shapes,
     /// By the slab's number.
     columns: Vec<Column>,
+    grades: Grades,
     /// Each [coarse key](coarse_key) with the number of each slab that has it. It leads straight to one
     /// seller's few points.
     holders: BTreeSet<(u32, u32)>,
@@ -72,6 +73,7 @@ impl Columns {
             filled: 0,
             shapes: Shapes::default(),
             columns: Vec::new(),
+            grades: Grades::default(),
             holders: BTreeSet::new(),
             odd_slabs: BTreeSet::new(),
         };
@@ -103,10 +105,11 @@ impl Columns {
         KEY_BYTES * keys_per_slot * refused_slots.min(columns.map(Column::odd_slots).sum())
     }
 
-    /// What the columns of one slab take, with all fields' holders.
+    /// What the columns of one slab take, with all fields' holders and grades.
     fn bytes_with(&self, number: u32) -> usize {
         let of_field = |field: &Field| {
-            field.columns[number as usize].memory_bytes() + ENTRY_BYTES * field.holders.len()
+            let shared = ENTRY_BYTES * field.holders.len() + field.grades.memory_bytes();
+            field.columns[number as usize].memory_bytes() + shared
         };
         self.fields.iter().map(of_field).sum()
     }
@@ -148,7 +151,7 @@ impl Columns {
         let (mut keys, mut lost) = (Vec::new(), Vec::new());
         for field in &mut self.fields {
             let keys = keys_of(field, &mut keys);
-            let Field { kind, filled, columns, holders, odd_slabs, .. } = field;
+            let Field { kind, filled, columns, grades, holders, odd_slabs, .. } = field;
             let column = &mut columns[number as usize];
             if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {
                 continue;
@@ -171,12 +174,26 @@ impl Columns {
                 .filter_map(entry)
                 .for_each(|old| _ = holders.remove(&old));
             holders.extend(keys.into_iter().flatten().copied().filter_map(entry));
+            grades.note(columns, (number as usize, slot), *filled);
         }
         self.share.resize(other_bytes + self.bytes_with(number));
     }
 }
 
 impl VectorIndex {
+    /// About what share of the vertices match, by a few slabs. `None` if the columns cannot tell.
+    pub fn share_that_matches(&self, filter: &Filter) -> Option<f64> {
+        let Columns { slabs, .. } = &*self.columns;
+        let matcher = self.columns.can_decide(filter).then(|| self.columns.matcher(filter))?;
+        let sample = slabs.iter().step_by(slabs.len() / SAMPLED_SLABS + 1);
+        let (mut matches, mut slots) = (0, 0);
+        for slab in sample.filter_map(|&id| self.graph.slab(id)) {
+            matches += matcher.select(slab.id(), slab.slots()).len();
+            slots += slab.slots();
+        }
+        Some(matches as f64 / slots.max(1) as f64)
+    }
+
     /// Tells the columns a vertex's new payload, which is empty if the vertex has been removed.
     #[inline]
     pub fn note_payload(&mut self, address: Address, stored: &[u8]) {

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use trellis_vector::prefetch;
-
 use super::column::{release, reserve};
 
 #[derive(Clone, Default)]
@@ -27,13 +25,6 @@ impl Postings {
         } else {
             &self.slots[self.start(ranks.start)..self.start(ranks.end)]
         }
-    }
-
-    /// Prefetches what [`Self::of`] reads.
-    #[inline]
-    pub fn prefetch(&self, ranks: Range<usize>) {
-        let edges = [ranks.start, ranks.end].into_iter().filter(|_| !ranks.is_empty());
-        edges.filter_map(|rank| self.ends.get(rank.wrapping_sub(1))).for_each(prefetch);
     }
 
     /// Adds a slot that comes after all the others, with the last rank or the next.

@@ -101,7 +101,7 @@ impl<'a> BatchScan<'a> {
         let Some(slab) = index.graph.slabs(id.cell).iter().find(is_it).cloned() else {
             return Ok(());
         };
-        let select = |filter: &Arc<Filter>| index.columns.select(filter, id, slab.slots());
+        let select = |filter: &Arc<Filter>| index.columns.matcher(filter).select(id, slab.slots());
         let matches = Vec::from_iter(self.queries.iter().map(|it| it.filter.as_ref().map(select)));
         drop(index);
         let passed = self.sieve(&slab, &matches);

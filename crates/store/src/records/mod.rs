@@ -41,7 +41,7 @@ pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 pub use self::slab_keys::{SlabKeys, SlotKey};
-pub use self::slab_matches::{Naming, SlabMatches, Tally};
+pub use self::slab_matches::{SlabMatches, Tally};
 use self::tail::RecordTail;
 pub use self::unlisted::UnlistedBlobs;
 use crate::{BlobId, Blobs, Result, VectorIndex};

@@ -93,7 +93,11 @@ impl Segment {
         Record::parse(record, self.entry.is_extended)
     }
 
-    /// How many blocks hold records. Only those are preloaded.
+    pub fn header_bytes(&self) -> usize {
+        header_bytes(self.entry.is_extended)
+    }
+
+    /// How many blocks hold records.
     pub fn record_blocks(&self) -> u32 {
         self.entry.rows.div_ceil(self.layout.block_rows)
     }

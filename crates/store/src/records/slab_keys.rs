@@ -8,7 +8,7 @@ use trellis_types::{Address, PointKey};
 
 use super::Records;
 use super::slab_matches::PlaceReader;
-use crate::{BlockCache, Result, SharedIndex, SlotMask};
+use crate::{BlockCache, Result, SharedIndex};
 
 /// Its records stay readable, whatever the replica does.
 pub struct SlabKeys {
@@ -23,27 +23,38 @@ pub struct SlabKeys {
 #[derive(Clone, Copy)]
 pub struct SlotKey {
     pub key: u64,
-    /// Where its record is. No other vertex of the slab has the same.
+    /// Where its record is. In an order, no other vertex of the slab has the same.
     pub place: u32,
     slot: u16,
 }
 
 impl SlabKeys {
     /// `filter` must include `test`, which is the [field's](FieldKeys::test). `None` if nothing can match.
-    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter, test: &Test) -> Option<Self> {
+    /// For a facet, a key's place is that of any record that has it.
+    pub fn of(
+        replica: &SharedIndex,
+        id: SlabId,
+        (filter, test): (&Filter, &Test),
+        is_facet: bool,
+    ) -> Option<Self> {
         let index = replica.read();
         let (slab, columns) = (index.graph.slab(id)?, &index.columns);
-        let possible =
-            Some(columns.select(filter, id, slab.slots())).filter(|it| !it.is_empty())?;
-        let (sure, mut live) = (columns.select_surely(filter, id, slab.slots()), SlotMask::EMPTY);
+        let (sure, doubts) = columns.matcher(filter).select_live(slab);
+        if sure.is_empty() && doubts.is_empty() {
+            return None;
+        }
         let of_slot = |key, slot| SlotKey { key, place: slab.place(slot), slot: slot as u16 };
         let (mut keys, mut unread) = (Vec::with_capacity(sure.len()), Vec::new());
-        possible.for_each(|slot| match (slab.state(slot).is_live(), sure.contains(slot)) {
-            (true, true) => live.insert(slot),
-            (true, false) => unread.push(of_slot(0, slot)),
-            (false, _) => {}
+        columns.for_each_key(test, id, |key, slots| {
+            let mut slots = slots.iter().copied().filter(|&slot| sure.contains(slot.into()));
+            let Some(first) = slots.next().map(|slot| of_slot(key, slot.into())) else { return };
+            keys.push(first);
+            match is_facet {
+                true => keys.extend(slots.map(|slot| SlotKey { slot, ..first })),
+                false => keys.extend(slots.map(|slot| of_slot(key, slot.into()))),
+            }
         });
-        columns.for_each_key(test, id, &live, |key, slot| keys.push(of_slot(key, slot)));
+        doubts.for_each(|slot| unread.push(of_slot(0, slot)));
         unread.sort_unstable_by_key(|it| std::cmp::Reverse(it.place));
         Some(Self { slab: id, records: index.records.clone(), keys, unread })
     }

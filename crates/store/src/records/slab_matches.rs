@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::mem::{replace, take};
+use std::mem::replace;
 
 use trellis_filter::Filter;
 use trellis_graph::SlabId;
@@ -18,91 +18,93 @@ const MANY_READS: usize = 64;
 pub struct SlabMatches {
     slab: SlabId,
     records: Records,
-    /// The live slots that may match, with their records' places in the same order.
-    possible: SlotMask,
-    places: Vec<u32>,
-    sure: SlotMask,
-    /// What is left to read once a tally has begun, by descending place.
+    is_count: bool,
+    /// For a count, the slots that surely match.
+    counted: SlotMask,
+    /// The other vertices that may, by descending place.
     unread: Vec<Unread>,
 }
 
 struct Unread {
     place: u32,
+    slot: u16,
     is_sure: bool,
-    is_named: bool,
 }
 
-/// The matches that were read for their ids, and how many others there are.
+/// How many matches a count has found, or the ids of a listing's.
 #[derive(Default)]
 pub struct Tally {
-    pub named: Vec<PointKey>,
-    pub unnamed: u64,
-}
-
-/// Which matches a [`Tally`] names.
-pub enum Naming {
-    All,
-    At(BTreeSet<Address>),
+    pub count: u64,
+    pub ids: Vec<PointKey>,
 }
 
 impl SlabMatches {
-    /// `None` if nothing in the slab can match.
-    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter) -> Option<Self> {
+    /// `None` if nothing in the slab can match. A count reads no record unless it is in doubt.
+    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter, is_count: bool) -> Option<Self> {
         let index = replica.read();
         let slab = index.graph.slab(id)?;
-        let (mut possible, mut places) = (SlotMask::EMPTY, Vec::new());
-        index.columns.select(filter, id, slab.slots()).for_each(|slot| {
-            if slab.state(slot).is_live() {
-                possible.insert(slot);
-                places.push(slab.place(slot));
-            }
-        });
-        (!places.is_empty()).then(|| {
-            let sure = index.columns.select_surely(filter, id, slab.slots());
-            let records = index.records.clone();
-            Self { slab: id, records, possible, places, sure, unread: Vec::new() }
-        })
+        let (sure, doubts) = index.columns.matcher(filter).select_live(slab);
+        if sure.is_empty() && doubts.is_empty() {
+            return None;
+        }
+        let (counted, listed) =
+            if is_count { (sure, SlotMask::EMPTY) } else { (SlotMask::EMPTY, sure) };
+        let mut unread = Vec::new();
+        for (slots, is_sure) in [(listed, true), (doubts, false)] {
+            let of_slot = |slot| Unread { place: slab.place(slot), slot: slot as u16, is_sure };
+            slots.for_each(|slot| unread.push(of_slot(slot)));
+        }
+        unread.sort_unstable_by_key(|unread| Reverse(unread.place));
+        Some(Self { slab: id, records: index.records.clone(), is_count, counted, unread })
+    }
+
+    pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {
+        let own = vertices.range(self.slab.address(0)..).map(|&vertex| SlabId::of(vertex));
+        for (_, slot) in own.take_while(|&(slab, _)| slab == self.slab) {
+            self.counted.remove(slot);
+            self.unread.retain(|unread| usize::from(unread.slot) != slot);
+        }
     }
 
     pub fn is_tallied(&self) -> bool {
-        self.places.is_empty() && self.unread.is_empty()
+        self.counted.is_empty() && self.unread.is_empty()
     }
 
-    /// Reads the records of the vertices that are in doubt or to be named. It blocks. After each record
-    /// it asks whether it `must_pause`, and then leaves the rest to the next call.
+    /// Reads the records of the vertices that are in doubt or to be listed. It blocks. After each that was not
+    /// in the cache it asks whether it `must_pause`, and then leaves the rest to the next call.
     pub fn tally(
         &mut self,
         filter: &Filter,
-        naming: &Naming,
         cache: &BlockCache,
         must_pause: impl Fn() -> bool,
     ) -> Result<Tally> {
-        let (mut tally, mut places) = (Tally::default(), take(&mut self.places).into_iter());
-        replace(&mut self.possible, SlotMask::EMPTY).for_each(|slot| {
-            let place = places.next().expect("each slot has one");
-            let is_named = match naming {
-                Naming::All => true,
-                Naming::At(addresses) => addresses.contains(&self.slab.address(slot)),
-            };
-            match self.sure.contains(slot) {
-                true if !is_named => tally.unnamed += 1,
-                is_sure => self.unread.push(Unread { place, is_sure, is_named }),
-            }
-        });
-        self.unread.sort_unstable_by_key(|unread| Reverse(unread.place));
+        let count = replace(&mut self.counted, SlotMask::EMPTY).len() as u64;
+        let mut tally = Tally { count, ids: self.take_cached_ids(cache) };
         let mut reader = PlaceReader::new(&self.records, cache, self.unread.len());
-        while let Some(Unread { place, is_sure, is_named }) = self.unread.pop() {
+        while let Some(Unread { place, is_sure, .. }) = self.unread.pop() {
             let judge = |id, payload: &[u8]| (is_sure || filter.matches(id, payload)).then_some(id);
-            let found = reader.read(place, !is_sure, judge)?;
-            match found {
-                Some(id) if is_named => tally.named.push(id),
-                found => tally.unnamed += u64::from(found.is_some()),
+            match reader.read(place, !is_sure, judge)? {
+                Some(_) if self.is_count => tally.count += 1,
+                found => tally.ids.extend(found),
             }
             if must_pause() {
                 break;
             }
         }
         Ok(tally)
+    }
+
+    /// The ids of the sure matches whose records are in the cache, which need no more reading.
+    fn take_cached_ids(&mut self, cache: &BlockCache) -> Vec<PointKey> {
+        let handle =
+            |unread: &Unread| match unread.is_sure.then(|| self.records.locate(unread.place))? {
+                Some(Located::Disk(handle)) => Some(handle),
+                _ => None,
+            };
+        let ids = cache.ids(&Vec::from_iter(self.unread.iter().map(handle)));
+        let mut known = ids.iter();
+        self.unread.retain(|_| known.next().is_some_and(Option::is_none));
+        ids.into_iter().flatten().collect()
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use trellis_filter::{Dialect, Filter};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
-    Blobs, BlockCache, ColumnRoom, Columns, Manifest, MemoryDisk, Naming, PAGE_BYTES, Record,
+    Blobs, BlockCache, ColumnRoom, Manifest, Matcher, MemoryDisk, PAGE_BYTES, Record,
     SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
 };
 use trellis_types::payload::Payload;
@@ -93,11 +93,12 @@ fn filter() -> impl Strategy<Value = Filter> {
 /// Counts a filter's matches, pausing at every chance.
 fn counts_between_pauses(index: &VectorIndex, filter: &Filter) -> Vec<u64> {
     let (shared, cache) = (SharedIndex::new(index.clone()), BlockCache::new(1 << 20));
-    let (naming, mut counts) = (Naming::At([].into()), Vec::new());
-    let slabs = index.graph.all_slabs().filter_map(|at| SlabMatches::of(&shared, at.id(), filter));
+    let mut counts = Vec::new();
+    let slabs =
+        index.graph.all_slabs().filter_map(|at| SlabMatches::of(&shared, at.id(), filter, true));
     for mut slab in slabs {
         while !slab.is_tallied() {
-            counts.push(slab.tally(filter, &naming, &cache, || true).unwrap().unnamed);
+            counts.push(slab.tally(filter, &cache, || true).unwrap().count);
         }
     }
     counts
@@ -156,20 +157,22 @@ proptest! {
             }
         }
         for filter in &filters {
-            let (holders, mut doubts) = (index.columns.holders(filter, 1000), 0);
+            let matcher = index.columns.matcher(filter);
+            let (holders, mut doubts) = (matcher.holders(1000), 0);
             for (&at, stored) in &model {
                 let (verdict, (slab, slot)) = (index.columns.verdict(filter, at), SlabId::of(at));
                 let wrong = if filter.matches(1.into(), stored) { Verdict::No } else { Verdict::Yes };
                 prop_assert_ne!(verdict, wrong);
+                prop_assert_eq!(matcher.verdict(at), verdict);
                 let slots = index.graph.slab(slab).unwrap().slots();
-                let is_selected = index.columns.select(filter, slab, slots).contains(slot);
+                let is_selected = matcher.select(slab, slots).contains(slot);
                 prop_assert_eq!(is_selected, verdict != Verdict::No);
-                let is_sure = index.columns.select_surely(filter, slab, slots).contains(slot);
+                let is_sure = matcher.select_surely(slab, slots).contains(slot);
                 prop_assert_eq!(is_sure, verdict == Verdict::Yes);
                 prop_assert!(!is_selected || holders.as_ref().is_none_or(|all| all.contains(&slab)));
-                let (mut broad, slabs) = (Vec::new(), [(&*index.columns, slab)]);
-                let is_listed = Columns::list_all(filter, &slabs, &mut broad).any(|one| one == at);
-                prop_assert_eq!(is_listed, is_selected && broad.is_empty());
+                let mut masks = Vec::new();
+                Matcher::select_roughly(&[(&matcher, slab, slots)], &mut masks);
+                prop_assert!(!is_selected || masks[0].contains(slot));
                 doubts += usize::from(verdict == Verdict::Maybe);
             }
             let count: u64 = counts_between_pauses(&index, filter).iter().sum();
@@ -243,9 +246,12 @@ fn a_column_decides_a_strict_path_only_if_payloads_have_its_shape() {
             let verdict = columns.verdict(filter, at);
             let wrong = if filter.matches(1.into(), &stored) { Verdict::No } else { Verdict::Yes };
             assert_ne!(verdict, wrong, "{member} {filter:?}");
-            assert_eq!(columns.select(filter, slab, 1).contains(slot), verdict != Verdict::No);
             assert_eq!(
-                columns.select_surely(filter, slab, 1).contains(slot),
+                columns.matcher(filter).select(slab, 1).contains(slot),
+                verdict != Verdict::No
+            );
+            assert_eq!(
+                columns.matcher(filter).select_surely(slab, 1).contains(slot),
                 verdict == Verdict::Yes
             );
         }
@@ -350,4 +356,53 @@ fn what_changes_during_a_build_is_kept_within_the_room() {
     assert_eq!(verdicts, [Verdict::Yes, Verdict::Maybe]);
     assert!(index.columns.lacking_bytes() > 0);
     assert_eq!(index.columns.memory_bytes() + room.free_bytes(), 100_000);
+}
+
+/// Values that rise with time are the hardest for a scale, which was made before any of them.
+#[test]
+fn grades_leave_few_slots_in_doubt_and_rule_no_match_out_while_values_drift() {
+    let fields = Fields::from([("n".to_owned(), FieldType::Integer)]);
+    let mut index =
+        VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE)).with_columns(&fields);
+    let mut model = BTreeMap::new();
+    for n in 0..30_000u32 {
+        let stored = Payload { id_text: "", json: &json!({"n": n}).to_string() }.encode();
+        let record = Record::new(1.into(), 1, &VECTOR, &stored);
+        let old = Address { cell: CellId(n % 50), slot: n % 7 };
+        if n % 3 == 0 && model.contains_key(&old) {
+            index.replace_record(old, record);
+            model.insert(old, n);
+        } else {
+            let place = index.records.push(record);
+            let at = index.graph.insert(CellId(n % 50), &[0.0; 2], place);
+            index.note_payload(at, &stored);
+            model.insert(at, n);
+        }
+        if n % 1009 != 1008 {
+            continue;
+        }
+        for wanted in [n / 4..n / 2, n / 2..n / 2 + 1, n - 20..n + 20] {
+            let range = json!({"key": "n", "range": {"gte": wanted.start, "lt": wanted.end}});
+            for (clause, is_wanted) in [("must", true), ("must_not", false)] {
+                let filter = json!({clause: range}).to_string();
+                let filter = Filter::parse(&filter, &|_| unreachable!()).unwrap();
+                let (matcher, mut masks) = (index.columns.matcher(&filter), Vec::new());
+                let slabs = index.graph.all_slabs().map(|it| (&matcher, it.id(), it.slots()));
+                let slabs = Vec::from_iter(slabs);
+                Matcher::select_roughly(&slabs, &mut masks);
+                let mut surplus = 0;
+                for ((_, slab, slots), rough) in slabs.into_iter().zip(&masks) {
+                    let exact = matcher.select(slab, slots);
+                    for (slot, at) in (0..slots).map(|slot| (slot, slab.address(slot))) {
+                        let matches = wanted.contains(&model[&at]) == is_wanted;
+                        assert_eq!(exact.contains(slot), matches);
+                        assert_eq!(matcher.verdict(at) == Verdict::Yes, matches);
+                        assert!(rough.contains(slot) || !matches);
+                        surplus += usize::from(rough.contains(slot) && !matches);
+                    }
+                }
+                assert!(surplus <= model.len() / 50, "{surplus} of {}", model.len());
+            }
+        }
+    }
 }

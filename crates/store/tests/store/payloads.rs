@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlotState};
 use trellis_store::{
     Blobs, BlockCache, CheckpointOptions, Disk, IndexCapture, Located, Manifest, MemoryDisk,
     PAGE_BYTES, Pages, PayloadWish, Reader, SharedIndex, VectorIndex, WholeRecord,
@@ -145,7 +145,7 @@ proptest! {
 }
 
 #[test]
-fn payloads_leave_ram_at_a_checkpoint_and_are_not_preloaded() {
+fn payloads_leave_ram_at_a_checkpoint_and_are_preloaded_only_into_room_to_spare() {
     let mut replica = Replica::new();
     replica.insert(640, false, 4000);
     assert!(replica.shared.read().records.memory_bytes() > 640 * 4000);
@@ -153,12 +153,22 @@ fn payloads_leave_ram_at_a_checkpoint_and_are_not_preloaded() {
     // The cache keeps four bytes for each page.
     assert!(replica.shared.read().records.memory_bytes() < 640 + 4 * 640 * 4000 / PAGE_BYTES);
     let cache = BlockCache::new(64 << 20);
-    cache.set_budget(64 << 20);
-    cache.expect(std::slice::from_ref(&replica.shared.read().records), 1.0);
+    cache.set_budget(2 << 20);
+    let index = replica.shared.read();
+    cache.expect(std::slice::from_ref(&index.records), 1.0);
     assert!(
         cache.preload() && !cache.preload(),
         "the records take one chunk, and the payloads ten"
     );
+    let handle = |at| match index.locate(at) {
+        Some(Located::Disk(handle)) => handle,
+        _ => panic!("it has been saved"),
+    };
+    let handles = Vec::from_iter(index.graph.addresses(SlotState::Fresh).map(handle));
+    assert!(handles.len() == 640 && handles.iter().all(|it| cache.get_whole(it).is_none()));
+    cache.set_budget(64 << 20);
+    while cache.preload() {}
+    assert!(handles.iter().all(|it| cache.get_whole(it) == it.read_whole().ok()));
 }
 
 #[test]

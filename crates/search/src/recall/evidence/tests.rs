@@ -152,3 +152,13 @@ fn two_uncommon_bins_make_only_a_search_for_one_result_fall_back() {
     let evidence = after(&[tried(COMMON, 4000), tried(unlike(2), 60)].concat());
     assert_eq!(kinds.map(|kind| evidence.rung(kind, &unlike(2), 0.95).index()), [7, 3]);
 }
+
+#[test]
+fn a_broad_filter_takes_the_rung_of_no_filter_until_its_own_trials_refute_that() {
+    let filtered = SearchKind::of(10, true);
+    let mut evidence = after(&[(4000, trial(COMMON, 0.0, 0))]);
+    let rungs = [COMMON, unlike(2)].map(|signs| evidence.rung_if_broad(filtered, &signs, 0.95));
+    assert_eq!(rungs, [Rung::LEAN, Rung::USUAL]);
+    evidence.add(&[Trial { kind: filtered, ..trial(COMMON, 0.1, 2) }; 30]);
+    assert_eq!(evidence.rung_if_broad(filtered, &COMMON, 0.95).index(), 2);
+}

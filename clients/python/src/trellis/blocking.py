@@ -1,5 +1,6 @@
 """The client for code that has no event loop. It runs the asyncio client on a thread of its own,
-so the rules of failover are written once, and it works inside a notebook's loop too."""
+so the rules of failover are written once, and it works inside a notebook's loop too. Only a search
+begins on its caller's thread, where it usually ends: see `direct`."""
 
 import asyncio
 import atexit
@@ -90,6 +91,18 @@ class LoopThread:
             raise errors.pop()
         return results.pop()
 
+    def begin_here(self, call: Coroutine[Any, Any, Result]) -> Result:
+        """As `run`, for a call that needs no loop until it first waits."""
+        if not (
+            self._is_stopping or self._is_forked() or threading.get_ident() == self._thread.ident
+        ):
+            try:
+                call.send(None)
+            except StopIteration as ended:
+                result: Result = ended.value
+                return result
+        return self.run(call)
+
     def stop(self, clean_up: Callable[[], Awaitable[None]] | None = None) -> None:
         """Ends every call, and then the thread. Only the first to ask waits for that."""
 
@@ -151,6 +164,7 @@ class LoopThread:
 
 def blocking(
     method: Callable[Concatenate[Any, Arguments], Coroutine[Any, Any, Result]],
+    begins_here: bool = False,
 ) -> Callable[Concatenate[Any, Arguments], Result]:
     @functools.wraps(method)
     def call(self: Any, /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
@@ -165,7 +179,8 @@ def blocking(
 
         start: Callable[..., Coroutine[Any, Any, Result]] = method
         named = {name: prepare(argument, name) for name, argument in kwargs.items()}
-        return thread.run(start(self._inner, *map(prepare, args), **named), callbacks)
+        begun = start(self._inner, *map(prepare, args), **named)
+        return thread.begin_here(begun) if begins_here else thread.run(begun, callbacks)
 
     return call
 
@@ -255,5 +270,5 @@ class Collection:
     count = blocking(AsyncCollection.count)
     facet = blocking(AsyncCollection.facet)
     delete_by_filter = blocking(AsyncCollection.delete_by_filter)
-    search = blocking(AsyncCollection.search)
+    search = blocking(AsyncCollection.search, begins_here=True)
     search_many = blocking(AsyncCollection.search_many)

@@ -7,7 +7,7 @@ import json
 import math
 import random
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from time import monotonic
 from typing import Any
 
@@ -15,6 +15,7 @@ import aiohttp
 import orjson
 
 from .authorities import Authorities
+from .direct import Connections, Exchange, Response, move_to_loop
 from .errors import TrellisError
 from .pinning import COLLECTION_ID, ID_TYPE
 
@@ -77,6 +78,11 @@ def decoded(text: bytearray) -> Any:
     return orjson.loads(text)
 
 
+def reply_in(response: Response) -> Any:
+    _, said, text = response
+    return decoded(text) | {name: said[name] for name in (COLLECTION_ID, ID_TYPE) if name in said}
+
+
 def may_have_long_integer(text: bytearray) -> bool:
     for run in MANY_ZEROS.finditer(text.translate(DIGITS_TO_ZEROS)):
         start, end = run.span()
@@ -84,6 +90,14 @@ def may_have_long_integer(text: bytearray) -> bool:
         if end - start > len(str(largest)) or int(text[start:end]) > largest:
             return True
     return False
+
+
+def is_running(loop: asyncio.AbstractEventLoop) -> bool:
+    """Whether it is on this thread."""
+    try:
+        return asyncio.get_running_loop() is loop
+    except RuntimeError:
+        return False
 
 
 def abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
@@ -121,9 +135,11 @@ class Servers:
         self._authorities = Authorities(ca if has_tls else None)
         connector = aiohttp.TCPConnector(limit=0)
         self._session = aiohttp.ClientSession(connector=connector, middlewares=[send_once])
+        self._loop, self._direct = asyncio.get_running_loop(), Connections(CONNECT_TIMEOUT_S)
         self._watcher = asyncio.create_task(self._watch())
 
     async def close(self) -> None:
+        self._direct.close()
         self._watcher.cancel()
         await asyncio.wait([self._watcher])
         await self._session.close()
@@ -140,15 +156,29 @@ class Servers:
         `body` is given the seconds that are left. A search that could not reach some partitions is
         also sent elsewhere, because its server may be cut off. If none does better, it stands.
         With `is_bulky`, the time begins again whenever some of a reply arrives.
+        A blocking caller may begin this on its own thread.
         """
         deadline = monotonic() + timeout_s
         patience_s = min(PATIENCE_SHARE * timeout_s, MAX_PATIENCE_S)
         untried = self._choose()
         asked: dict[asyncio.Task[Any], str] = {}
+        is_link_slow = False
+        if not is_running(self._loop):
+            begun = self._ask_directly(untried[0], path, body, timeout_s, patience_s)
+            if begun and begun.response and begun.response[0] == 200:
+                with contextlib.suppress(json.JSONDecodeError, KeyError, TypeError):
+                    if not shortfall(reply := reply_in(begun.response)):
+                        return reply
+            await move_to_loop()
+            if begun:
+                url = untried.pop(0)
+                rest = self._outcome(url, path, timeout_s, lambda: begun.finish(deadline))
+                asked[asyncio.create_task(rest)] = url
+                # No other server is asked before that reply has been looked at.
+                is_link_slow = begun.response is not None
         failure = None
         partials: dict[str, Any] = {}
         arriving: set[asyncio.Task[Any] | None] = set()
-        is_link_slow = False
 
         def extend() -> None:
             nonlocal deadline
@@ -192,6 +222,22 @@ class Servers:
         if failure and not asked:
             raise failure
         raise TrellisError("deadline_exceeded", f"no server answered within {timeout_s:g} s")
+
+    def _ask_directly(
+        self,
+        url: str,
+        path: str,
+        body: Callable[[float], Any] | None,
+        timeout_s: float,
+        patience_s: float,
+    ) -> Exchange | None:
+        if body is None or not timeout_s > 0:
+            return None
+        request = path, self._headers(url), encoded(body(timeout_s))
+        return self._direct.ask(url, self._authorities.context, request, monotonic() + patience_s)
+
+    def _headers(self, url: str) -> dict[str, str]:
+        return self._cluster | (self._key if url.startswith("https://") else {})
 
     async def change(self, method: str, path: str, timeout_s: float, body: Any) -> Any:
         """Turns to another server only if the last certainly did not take the change.
@@ -242,6 +288,7 @@ class Servers:
         self._suspects &= {*members, *self._seeds}
         self._unready &= {*members, *self._seeds}
         self._members = members
+        self._direct.forget_all_but({*members, *self._seeds})
         await self._probe()
 
     async def _learn_cluster(self, of_a_seed: str | None) -> None:
@@ -302,12 +349,13 @@ class Servers:
         on_progress: Callable[[], None] = lambda: None,
     ) -> Any:
         data = body if isinstance(body, bytes | None) else encoded(body)
-        try:
+
+        async def fetch() -> Response:
             async with self._session.request(
                 method,
                 url + path,
                 data=data,
-                headers=self._cluster | (self._key if url.startswith("https://") else {}),
+                headers=self._headers(url),
                 timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S),
                 allow_redirects=False,
                 ssl=self._authorities.context,
@@ -317,24 +365,30 @@ class Servers:
                     text += piece
                     if response.status == 200:
                         on_progress()
-                reply = decoded(text)
-            if response.status == 200:
-                said = response.headers
-                return reply | {
-                    name: said[name] for name in (COLLECTION_ID, ID_TYPE) if name in said
-                }
+                return response.status, response.headers, text
+
+        return await self._outcome(url, path, timeout_s, fetch)
+
+    async def _outcome(
+        self, url: str, path: str, timeout_s: float | None, fetch: Callable[[], Awaitable[Response]]
+    ) -> Any:
+        try:
+            status, _, text = response = await fetch()
+            if status == 200:
+                return reply_in(response)
+            reply = decoded(text)
             error = TrellisError(reply["error"]["code"], reply["error"]["message"])
-            if STATUS_OF.get(error.code) != response.status:
-                raise KeyError(f"{response.status} {error.code}: {error}")
+            if STATUS_OF.get(error.code) != status:
+                raise KeyError(f"{status} {error.code}: {error}")
             if path == "/readyz" and error.code == "unavailable" and url not in self._suspects:
                 self._unready.add(url)
                 raise error
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as cause:
             error = TrellisError("unavailable", str(cause))
-        except asyncio.TimeoutError:
+        except (asyncio.TimeoutError, TimeoutError):
             error = TrellisError("connection_lost", f"{url} did not answer in {timeout_s} s")
         # A reply that is not in Trellis's words is a proxy's, which cannot know what became of it.
-        except (aiohttp.ClientError, json.JSONDecodeError, KeyError, TypeError) as cause:
+        except (aiohttp.ClientError, OSError, json.JSONDecodeError, KeyError, TypeError) as cause:
             error = TrellisError("connection_lost", f"no reply came from {url}: {cause}")
         if error.code in ("unavailable", "connection_lost"):
             self._suspects.add(url)

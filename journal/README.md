@@ -485,6 +485,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-636-restarted-servers-are-shunned.md](bug-636-restarted-servers-are-shunned.md): a server that had just restarted was taken for too slow.
 - [bug-655-volume-mounted-again.md](bug-655-volume-mounted-again.md): a volume that was mounted again was taken for a stand-in of its own stand-in.
 - [bug-660-create-answers-with-an-old-id.md](bug-660-create-answers-with-an-old-id.md): a snapshot of a server that had heard nobody let it use its tickets twice.
+- [bug-661-two-voters-while-a-move-is-put-off.md](bug-661-two-voters-while-a-move-is-put-off.md): a group kept two voters for 20 s beside learners that had caught up.
 - [bug-438-backups-logs-and-aliases.md](bug-438-backups-logs-and-aliases.md): see [bug-437-438-backups-logs-and-aliases.md](bug-437-438-backups-logs-and-aliases.md).
 - [bug-634-nginx.md](bug-634-nginx.md): see [bug-353-634-nginx.md](bug-353-634-nginx.md).
 - [bug-515-imports-empty-the-cache.md](bug-515-imports-empty-the-cache.md): see [imports-beside-searches.md](imports-beside-searches.md).

@@ -69,7 +69,7 @@ impl Group {
         }
         let change = (newcomer
             .map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
-        .or_else(|| self.promotion(leadership, &wanted, incarnation_of))
+        .or_else(|| self.promotion(leadership, &wanted, incarnation_of, share_zone))
         .or_else(|| self.replacement(leadership, &wanted, share_zone))
         .or_else(|| self.removal(leadership, is_kept));
         if let Some(change) = change {
@@ -144,6 +144,7 @@ impl Group {
         leadership: &Leadership,
         wanted: &BTreeSet<ServerId>,
         incarnation_of: LiveIncarnation,
+        share_zone: ShareZone,
     ) -> Option<Change> {
         // Old and new voters together are a set that nobody chose, in which two may share a zone. So a
         // move that can finish does so in one step, unless the group has no redundancy meanwhile.
@@ -154,13 +155,20 @@ impl Group {
             && wanted
                 .iter()
                 .all(|&server| server == self.me.server || incarnation_of(server).is_some());
+        // While the move itself is put off, a learner in a zone of its own can only make the group safer.
+        let is_put_off = self.awaits_host(leadership, wanted, share_zone);
+        let may_go_first = |id: &MemberId| {
+            !awaits_replacement
+                || is_put_off
+                    && !self.membership.voters().any(|it| share_zone(it.server, id.server))
+        };
         let ready = || self.membership.learners().filter(|&id| self.has_caught_up(leadership, id));
         let is_short = self.membership.voters().count() < wanted.len();
         let is_to_read = |&id: &MemberId| {
             self.desired_read_replicas.contains(&id.server) && !self.membership.is_read_replica(id)
         };
         (ready()
-            .find(|id| is_short && !awaits_replacement && wanted.contains(&id.server))
+            .find(|id| is_short && may_go_first(id) && wanted.contains(&id.server))
             .map(Change::Promote))
         .or_else(|| ready().find(is_to_read).map(Change::License))
     }
@@ -189,8 +197,19 @@ impl Group {
             let after = self.membership.after(change.clone());
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
-        // A zone is given a majority only to replace a dead server. If that is back, the host is
-        // about to change its mind.
+        (is_due && !self.awaits_host(leadership, wanted, share_zone))
+            .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
+            .filter(keeps_quorum)
+    }
+
+    /// A zone is given a majority only to replace a dead server. If that is back, the host may be
+    /// about to change its mind.
+    fn awaits_host(
+        &self,
+        leadership: &Leadership,
+        wanted: &BTreeSet<ServerId>,
+        share_zone: ShareZone,
+    ) -> bool {
         let voters = BTreeSet::from_iter(self.membership.voters().map(|id| id.server));
         let against_half = |server, all: &BTreeSet<ServerId>| {
             (2 * all.iter().filter(|&&other| share_zone(server, other)).count()).cmp(&all.len())
@@ -198,13 +217,10 @@ impl Group {
         let gains_majority = |&new: &ServerId| {
             against_half(new, wanted).is_gt() && against_half(new, &voters).is_lt()
         };
-        let awaits_host = leadership.unwanted_voter_ticks < SPREAD_PATIENCE_TICKS
+        leadership.unwanted_voter_ticks < SPREAD_PATIENCE_TICKS
             && self.has_running_unwanted_voter()
             && wanted.len() > 2
-            && wanted.iter().any(gains_majority);
-        (is_due && !awaits_host)
-            .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
-            .filter(keeps_quorum)
+            && wanted.iter().any(gains_majority)
     }
 
     /// The next step in removing a non-voter that the host no longer wants. A read replica is

@@ -253,6 +253,7 @@ fn a_host_has_time_to_think_again_before_a_running_voters_seat_gives_one_zone_th
         let mut cluster = cluster.and_group(first);
         cluster.set_replicas(GROUP, &[0, 1, 3]);
         cluster.keep("it has its vote", ms(8000), |c| c.status(2).is_some_and(|own| own.votes));
+        assert_eq!(voters(&cluster), [0, 1, 2], "it can lose any one zone meanwhile");
         cluster.wait_until("the host has its way", |c| voters(c) == [0, 1, 3]);
     }
 }

@@ -82,6 +82,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [filters.md](filters.md): walking or scanning a filter's matches, when a scan stops, and what each share costs.
 - [marketplace.md](marketplace.md): filters at 256 dimensions and k = 100, on real text, and against faiss.
 - [columns.md](columns.md): declared fields in RAM, and why they are never stored.
+- [grades-and-earned-scans.md](grades-and-earned-scans.md): a byte a slot for filters, how far a scan goes, and why checks ran away at k = 100.
 - [payloads.md](payloads.md): where payloads lie, changing one without touching the graph, and returning them with hits.
 - [overwrites.md](overwrites.md): why no search returns an id's old vector after another has returned the new, and why none waits for a commit.
 - [moved-vectors.md](moved-vectors.md): why log indexes, and no clock, decide whether a search has missed a vector that moved.
@@ -513,3 +514,4 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
+- [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.

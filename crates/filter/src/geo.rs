@@ -3,11 +3,14 @@
 //! A place's key interleaves the bits of its two coordinates, each of 32 bits. So a square of the map is one span
 //! of keys, a few squares cover an area, and a key gives its place to within a centimetre.
 
+mod raster;
+
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use self::raster::Raster;
 use crate::keys::Span;
 
 /// The mean radius, which Qdrant uses too.
@@ -85,6 +88,7 @@ struct Cover {
     spans: Vec<Span>,
     /// A key whose place has a smaller haversine than the first is in a circle, and one above the second is not.
     haversines: [f64; 2],
+    raster: Raster,
 }
 
 impl PartialEq for Area {
@@ -118,17 +122,23 @@ impl Area {
         &self.cover().spans
     }
 
-    /// Whether the places with these keys are all in the area, or all outside it, if that is known.
+    /// Whether the places with these keys are all in the area, or all outside it, if that is easily seen.
     #[inline]
-    pub fn has_keys(&self, Span { first, last }: Span) -> Option<bool> {
-        (first == last).then(|| self.has_key(first))?
+    pub fn has_keys(&self, keys: Span) -> Option<bool> {
+        match keys.first == keys.last {
+            true => self.has_key(keys.first),
+            false => self.cover().raster.has_keys(keys),
+        }
     }
 
     /// Whether the place with this key is in the area, unless it is too near the border to tell.
     #[inline]
     pub fn has_key(&self, key: u64) -> Option<bool> {
-        let Cover { corners: [first, last], haversines: [inner, outer], .. } = self.cover();
+        let Cover { corners: [first, last], haversines: [inner, outer], raster, .. } = self.cover();
         let steps = [key >> 1, key].map(gather);
+        if let known @ Some(_) = raster.has_box(steps, steps) {
+            return known;
+        }
         let is_between =
             |at: usize| steps[at].wrapping_sub(first[at]) <= last[at].wrapping_sub(first[at]);
         if first[0] > last[0] || !is_between(0) || !is_between(1) {
@@ -181,9 +191,14 @@ impl Cover {
             }
         };
         let [mut first, mut last] = [south_west, north_east].map(Place::steps);
-        if south_west.lon > north_east.lon && first[1] == last[1] {
+        let lacks_a_sliver = south_west.lon > north_east.lon && first[1] == last[1];
+        if lacks_a_sliver {
             (first[1], last[1]) = (0, u32::MAX);
         }
+        let raster = match shape {
+            Shape::Box { .. } => Raster::of_box([first, last], lacks_a_sliver),
+            Shape::Circle { center, .. } => Raster::of_circle([first, last], center, haversines),
+        };
         let mut spans = match first[1] <= last[1] {
             true => squares(first, last),
             false => [squares([first[0], 0], last), squares(first, [last[0], u32::MAX])].concat(),
@@ -194,7 +209,7 @@ impl Cover {
             kept.last = if touches { kept.last.max(next.last) } else { kept.last };
             touches
         });
-        Self { corners: [first, last], spans, haversines }
+        Self { corners: [first, last], spans, haversines, raster }
     }
 }
 
@@ -239,6 +254,22 @@ mod tests {
     use crate::covers;
 
     #[test]
+    fn most_places_around_a_circle_need_no_trigonometry() {
+        for (lat, radius_m) in [(52.5, 5e3), (-70.0, 9e5), (3.0, 4e6)] {
+            let area = Area::new(Shape::Circle { center: Place { lat, lon: 179.99 }, radius_m });
+            let Cover { corners: [first, last], raster, .. } = area.cover();
+            let along = |at: usize, nth| {
+                first[at].wrapping_add(last[at].wrapping_sub(first[at]) / 200 * nth)
+            };
+            let grid = (0..40_000).map(|nth| [along(0, nth / 200), along(1, nth % 200)]);
+            let known = grid.filter_map(|steps| Some((steps, raster.has_box(steps, steps)?)));
+            let checked =
+                known.inspect(|&(steps, is_in)| assert_eq!(area.contains(Place::at(steps)), is_in));
+            assert!(checked.count() > 36_000);
+        }
+    }
+
+    #[test]
     fn a_key_never_contradicts_its_place_and_is_in_doubt_only_at_the_border() {
         let lats = [-90.0, -89.9, -33.3, -1e-9, 0.0, 1e-7, 0.01, 45.0, 45.04, 89.9999, 90.0];
         let lons = [-180.0, -179.99, -90.0, -1e-9, 0.0, 1e-7, 0.01, 7.0, 7.06, 179.999, 180.0];
@@ -252,9 +283,19 @@ mod tests {
                 places.iter().map(|&other| Shape::Box { top_left: one, bottom_right: other }),
             );
         }
+        let mut keys = Vec::from_iter(places.iter().map(|&place| (place.key(), place)));
+        keys.sort_by_key(|&(key, _)| key);
         let far_from_borders = Place { lat: 20.5, lon: -40.25 };
         for area in shapes.into_iter().map(Area::new) {
             assert!(area.spans().len() <= 32 && area.has_key(far_from_borders.key()).is_some());
+            for run in keys.windows(3) {
+                let known = area.has_keys(Span { first: run[0].0, last: run[2].0 });
+                assert!(
+                    run.iter().all(|at| known != Some(!area.contains(at.1))),
+                    "{:?}",
+                    area.shape
+                );
+            }
             for &place in places.iter().chain([&far_from_borders]) {
                 let is_in = area.contains(place);
                 assert_ne!(

@@ -108,7 +108,7 @@ pub struct Trace {
     /// Why the reply is partial, if it is.
     pub partial: Option<Reason>,
     /// The rung at which it ended, and the signs of its lean walk. A search has neither if it was
-    /// exact from the start, fixed its beam or only scanned its matches, or was sent in format 8.
+    /// exact from the start, fixed its beam or toured its matches, or was sent in format 8.
     #[serde(with = "Since::<9>")]
     pub rung: Option<Rung>,
     #[serde(with = "Since::<9>")]

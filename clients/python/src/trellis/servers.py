@@ -310,7 +310,7 @@ class Servers:
             self._cluster = {"Trellis-Cluster": ids.pop()}
 
     def _choose(self) -> list[str]:
-        members = random.sample(self._members, len(self._members))
+        members = sorted(self._members, key=lambda _: random.random())
         ranked = sorted(
             dict.fromkeys(members + self._seeds),
             key=lambda url: (url in self._suspects, url in self._unready),

@@ -73,7 +73,8 @@ pub struct SearchKind {
     /// The power of ten that is nearest to their `k`.
     k: u16,
     is_filtered: bool,
-    is_blend: bool,
+    /// Blends are counted apart from other unfiltered searches, and scans of matches from filtered walks.
+    is_apart: bool,
 }
 
 impl SearchKind {
@@ -89,20 +90,29 @@ impl SearchKind {
             31..=300 => 100,
             _ => 1000,
         };
-        Self { k, is_filtered, is_blend: false }
+        Self { k, is_filtered, is_apart: false }
     }
 
     const fn blended(self) -> Self {
-        Self { is_blend: true, ..self }
+        Self { is_apart: true, ..self }
     }
 
     pub fn is_blend(self) -> bool {
-        self.is_blend
+        self.is_apart && !self.is_filtered
+    }
+
+    /// Those of a filtered kind that scan their matches, and so have other signs.
+    pub const fn scanning(self) -> Self {
+        Self { is_apart: self.is_apart || self.is_filtered, ..self }
+    }
+
+    fn is_scan(self) -> bool {
+        self.is_apart && self.is_filtered
     }
 
     /// How many times as fast as usual its counts fade.
     fn fading(self) -> f32 {
-        if self.is_blend { BLENDS_FADE } else { 1.0 }
+        if self.is_blend() { BLENDS_FADE } else { 1.0 }
     }
 
     pub fn k(self) -> usize {
@@ -162,8 +172,8 @@ impl Evidence {
     pub fn rung(&self, kind: SearchKind, signs: &Signs, target: f32) -> Rung {
         let (allowed, table) = (allowed_misses(target), self.table(kind));
         let bins = std::array::from_fn::<_, { Signs::COUNT }, _>(|sign| table.bin(sign, signs));
-        // No sign describes a filter, so one filter's trials prove nothing of another.
-        if kind.is_filtered || self.is_inherited {
+        // No sign of a walk describes its filter, so one filter's trials prove nothing of another.
+        if kind.is_filtered && !kind.is_scan() || self.is_inherited {
             return table.lowest_unrefuted(Rung::USUAL, signs, allowed);
         }
         let under = |share| bins.iter().filter(|bin| bin.trials * allowed < share).count();
@@ -178,7 +188,12 @@ impl Evidence {
         if blends.is_likelier(signs, table) {
             rung = blends.whole.lowest_unrefuted(rung, allowed, BLENDS_AIM);
         }
-        bins.into_iter().map(|bin| bin.earned(allowed)).fold(rung, Rung::max)
+        let earned = bins.into_iter().map(|bin| bin.earned(allowed)).fold(rung, Rung::max);
+        // No stored row stands for a scan, so one that has not been tried keeps the usual effort.
+        match kind.is_scan() {
+            true => table.lowest_unrefuted(earned.min(Rung::USUAL), signs, allowed),
+            false => earned,
+        }
     }
 
     /// The same for a search that most vertices around its query match. A filtered one then walks as any other
@@ -261,7 +276,7 @@ impl Evidence {
         let wanted = (rows / ROWS_PER_TRIAL).min(MOST_WANTED);
         let wanted = if wanted < FEWEST_WANTED { 0 } else { wanted };
         let wanted = if kind.k > 10 { wanted / COSTLY_KIND_DIVISOR } else { wanted };
-        let wanted = if kind.is_blend { wanted.min(BLENDS_WANTED) } else { wanted } as f32;
+        let wanted = if kind.is_blend() { wanted.min(BLENDS_WANTED) } else { wanted } as f32;
         let counted = self.table(kind).whole.trials.min(wanted);
         // Each trial fades those before it.
         let most = TRIALS_PER_FADE / kind.fading();

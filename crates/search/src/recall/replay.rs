@@ -39,6 +39,9 @@ impl Replay {
             let last = self.misses[rung.index().saturating_sub(1)];
             return self.misses[rung.index()..rung.max(Rung::FALLBACK).index()].fill(last);
         };
+        if self.signs.is_none() && answer.trace.steps == 0 {
+            self.kind = self.kind.scanning();
+        }
         self.signs = self.signs.or(answer.trace.signs);
         // The trigger may have raised the search, and would do the same from each rung in between.
         let reached = answer.trace.rung.map_or(rung, |reached| reached.max(rung));
@@ -52,7 +55,7 @@ impl Replay {
         self.misses[rung.index()] > self.negligible
     }
 
-    /// There is none if the first search failed, or did not walk.
+    /// There is none if the first search failed, or had no signs.
     pub fn into_trial(self) -> Option<Trial> {
         Some(Trial { kind: self.kind, signs: self.signs?, misses: self.misses })
     }

@@ -14,6 +14,7 @@ use trellis_types::CellId;
 use trellis_vector::{Cut, Scoring, squared_distance};
 
 use super::{Notes, OutOfSlice, Walk, may_return};
+use crate::ladder::effort::FEWEST_JUDGED;
 use crate::ladder::rung::Scan;
 use crate::schedule::budget::slots_per_step;
 
@@ -193,9 +194,13 @@ impl Walk<'_, '_> {
                 None => self.graph.access.scan(id, below, beam.sigmas, hits),
             };
             let (last, worst) = (beam.score_at(self.baton.judged()), beam.worst());
-            let mut best_new = f32::INFINITY;
+            let (mut best_new, mut best_sampled) = (f32::INFINITY, f32::INFINITY);
+            let one_in = (self.baton.judged() / FEWEST_JUDGED) as u32;
             for &hit in hits.iter().filter(|hit| visited.insert(hit.address)) {
                 best_new = best_new.min(hit.score);
+                if hit.address.slot.wrapping_add(id.cell.0).is_multiple_of(one_in) {
+                    best_sampled = best_sampled.min(hit.score);
+                }
                 beam.admit(
                     hit,
                     matching.is_some() || may_return(self.baton, &self.graph, hit.address),
@@ -209,7 +214,7 @@ impl Walk<'_, '_> {
             let edges = EDGES_PER_STEP * slots as f32 / slots_per_step(self.point.len());
             self.slice_edges = self.slice_edges.saturating_sub(edges.ceil() as usize + hits.len());
             if best_new < worst {
-                self.note_find(id.cell, best_new < last);
+                self.note_find(id.cell, best_new < last, [last, worst].map(|it| best_sampled < it));
             }
         }
         Ok(())
@@ -217,12 +222,16 @@ impl Walk<'_, '_> {
 
     /// Notes that a scan has found one of the best vertices, which the walk had missed. A result in one of the
     /// rung's near cells begins a check. The nearest cell does not count, since a walk often leaves it to a scan.
-    fn note_find(&mut self, cell: CellId, is_result: bool) {
+    ///
+    /// Some are always missed among very many, so only a sample of the vertices begins or prolongs a check. The
+    /// array says whether that has had a result, and any of the best.
+    fn note_find(&mut self, cell: CellId, is_result: bool, [begins, prolongs]: [bool; 2]) {
         let (cells, climb) = (&self.baton.progress.walk.cells, self.baton.climb);
         let mut near = cells.near.iter().take(climb.near_cells()).skip(1);
-        if is_result && near.any(|near| near.cell == cell) {
+        if begins && near.any(|near| near.cell == cell) {
             self.suspect_walk();
         } else if let Some(rank @ 1..) = cells.ranked.iter().position(|&other| other == cell) {
+            let rank = if prolongs { rank } else { 0 };
             self.baton.climb.note_find(rank, is_result, self.baton.judged());
         }
     }

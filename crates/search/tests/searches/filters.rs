@@ -6,24 +6,28 @@ use std::time::Duration;
 use trellis_filter::Filter;
 use trellis_graph::SlotState;
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
-use trellis_search::EngineRequest;
-use trellis_standin::{DIM, ExactSearch};
+use trellis_search::recall::{Evidence, Trial, recall};
+use trellis_search::{EngineRequest, Rung};
+use trellis_standin::{DIM, ExactSearch, RowStream, Standin};
 use trellis_store::{Record, VectorIndex};
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, FieldType, Moment};
 
 use crate::effort::noise;
 use crate::rig::{Rig, request};
+use crate::trials::{rely_on, trial, truth};
 use crate::{SCHEMA, home_partition, ids, partition_of, replicas, supersede};
 
 const ROWS: u64 = 20_000;
 static VECTORS: LazyLock<Vec<f32>> = LazyLock::new(|| noise(0..ROWS));
 
 /// A point's `id` says nothing of its vector, and its `side` is its first component.
-static INDEXES: LazyLock<(Arc<Plan>, Vec<VectorIndex>)> = LazyLock::new(|| {
+static INDEXES: LazyLock<(Arc<Plan>, Vec<VectorIndex>)> = LazyLock::new(|| indexes_of(&VECTORS));
+
+fn indexes_of(vectors: &[f32]) -> (Arc<Plan>, Vec<VectorIndex>) {
     let shape = Some(Shape { cells: 300, partitions: 32 });
     let options = BuildOptions { shape, ..BuildOptions::new(SCHEMA, 8) };
-    let built = build_in_process(&options, &Vec::from_iter(0..ROWS), &VECTORS).unwrap();
+    let built = build_in_process(&options, &Vec::from_iter(0..ROWS), vectors).unwrap();
     let fields = [("id".into(), FieldType::Integer), ("side".into(), FieldType::Float)].into();
     let with_payloads = |mut index: VectorIndex| {
         for address in Vec::from_iter(index.graph.addresses(SlotState::Linked)) {
@@ -37,7 +41,7 @@ static INDEXES: LazyLock<(Arc<Plan>, Vec<VectorIndex>)> = LazyLock::new(|| {
     };
     let indexes = built.partitions.iter().map(|at| with_payloads(at.index().unwrap())).collect();
     (built.plan, indexes)
-});
+}
 
 fn value(key: &str, id: u64) -> f64 {
     if key == "id" { id as f64 } else { VECTORS[id as usize * DIM].into() }
@@ -142,4 +146,40 @@ fn a_scan_keeps_an_id_that_has_moved_beyond_its_horizon_however_many_others_move
         let answer = rig.search(below("id", 1000.0, query)).unwrap();
         assert_eq!((answer.partial, ids(&answer)[0]), (false, ROWS), "{:?}", answer.trace);
     }
+}
+
+#[test]
+fn a_scan_keeps_the_usual_effort_until_trials_of_scans_lower_or_raise_it() {
+    let standin = Standin::new(7);
+    let (plan, indexes) = indexes_of(&standin.rows(RowStream::BASE, 0..ROWS));
+    let (mut rig, queries) =
+        (Rig::new(SCHEMA, &plan, &indexes), standin.rows(RowStream::queries(0), 0..1700));
+    let requests = Vec::from_iter(queries.chunks(DIM).map(|query| below("id", 600.0, query)));
+    let (tried, asked) = requests.split_at(1500);
+    let trials = Vec::from_iter(tried.iter().map(|request| trial(&mut rig, request.clone())));
+    // The mean rung, recall and codes of searches that go by these trials.
+    let mut means_by = |trials: &[Trial]| {
+        let mut evidence = Evidence::default();
+        evidence.add(trials);
+        rely_on(&mut rig, &evidence);
+        let mut sums = [0.0; 3];
+        for request in asked {
+            let (answer, truth) = (rig.search(request.clone()).unwrap(), truth(&mut rig, request));
+            assert!(!answer.partial && answer.trace.steps == 0);
+            let rung = answer.trace.rung.expect("it has climbed").index() as f32;
+            let own = [rung, recall(&answer.hits, &truth), answer.trace.scanned as f32];
+            sums.iter_mut().zip(own).for_each(|(sum, own)| *sum += own);
+        }
+        sums.map(|sum| sum / asked.len() as f32)
+    };
+    let (untried, earned) = (means_by(&[]), means_by(&trials));
+    assert_eq!(untried[0], Rung::USUAL.index() as f32);
+    assert!(
+        earned[0] < 2.0 && earned[1] >= 0.97 && earned[2] < untried[2],
+        "{earned:?} {untried:?}"
+    );
+
+    let misses = std::array::from_fn(|rung| if rung < 7 { 0.2 } else { 0.0 });
+    let raised = means_by(&Vec::from_iter(trials.iter().map(|&trial| Trial { misses, ..trial })));
+    assert!(raised[0] == 7.0 && raised[2] > untried[2], "{raised:?} {untried:?}");
 }

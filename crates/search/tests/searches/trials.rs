@@ -18,7 +18,7 @@ pub fn truth(rig: &mut Rig, request: &EngineRequest) -> Vec<f32> {
 
 pub fn trial(rig: &mut Rig, request: EngineRequest) -> Trial {
     let truth = truth(rig, &request);
-    replay(rig, SearchKind::of(request.k, false), request, truth).unwrap()
+    replay(rig, SearchKind::of(request.k, request.filter.is_some()), request, truth).unwrap()
 }
 
 pub fn replay(

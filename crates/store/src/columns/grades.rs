@@ -175,7 +175,7 @@ impl Grades {
         self.graded == columns.len()
     }
 
-    /// `judge` is given keys that lie within one of the `spans`, and says whether slots with those pass.
+    /// If a key in the `spans` is not enough, `judge` says whether the slots with some run of keys pass.
     pub fn sieve(&self, spans: &[Span], judge: Option<&dyn Fn(Span) -> Verdict>) -> Sieve {
         prefetch_all(&self.firsts[..]);
         let (mut sieve, mut rest) = (Sieve::default(), spans);
@@ -197,8 +197,9 @@ impl Grades {
             let own = self.extents[at];
             let verdict = match rest.get(rest.partition_point(|span| span.last < own.first)) {
                 Some(span) if span.first > own.last || self.counts[at] == 0 => Verdict::No,
+                Some(_) if let Some(judge) = judge => judge(own),
                 Some(span) if span.first > own.first || span.last < own.last => Verdict::Maybe,
-                Some(_) => judge.map_or(Verdict::Yes, |judge| judge(own)),
+                Some(_) => Verdict::Yes,
                 None => Verdict::No,
             };
             add(at..at + 1, verdict);

@@ -163,9 +163,11 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    /// Takes hints of the cells whose centroids say little of their best vertices. Returns whether there may be any.
+    /// Climbs the ladder, and takes hints of the cells whose centroids say little of their best vertices.
+    /// Returns whether that may have left more to do.
     fn look_beyond_horizon(&mut self, collection: &CollectionView) -> bool {
-        self.take_hints(collection)
+        self.climb_from_scan(collection)
+            || self.take_hints(collection)
             || !std::mem::replace(&mut self.notes.matches.has_checked_far_side, true)
                 && self.check_far_side()
     }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use trellis_types::Moment;
+use trellis_types::timing::TICK;
 
 /// Evenly spaced moments. Servers whose beats differ only share less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,10 +19,13 @@ pub struct Beat {
 }
 
 impl Beat {
-    /// The moments at which servers take their turns. An entry needs six to settle and be acked, which
-    /// leaves two to spare before the next.
+    /// The shortest beat that is kept. An entry needs six turns to settle and be acked, which leaves two to
+    /// spare. It divides a tick, as do twice and four times it, so that heartbeats can leave on a beat.
+    pub const SHORTEST: Duration = TICK.checked_div(8).unwrap();
+
+    /// The moments at which servers take their turns. A longer beat has more of them, and not longer ones.
     pub fn turns(self) -> Self {
-        Self { period: self.period / 8, ..self }
+        Self { period: self.period.min(Self::SHORTEST) / 8, ..self }
     }
 
     /// The first beat that is later than `now`.
@@ -29,7 +33,22 @@ impl Beat {
         let past = (u128::from(now.as_nanos()) + self.offset.as_nanos()) % self.period.as_nanos();
         now + (self.period - Duration::from_nanos(past as u64))
     }
+
+    /// The moments that are so many turns after each beat, or before it.
+    fn shifted(self, turns: i32) -> Self {
+        let span = self.turns().period * turns.unsigned_abs();
+        Self { offset: self.offset + if turns < 0 { span } else { self.period - span }, ..self }
+    }
 }
+
+/// The turn at which a beat's entries have committed, and so most servers have a packet for most others.
+const COMMITTED: i32 = 4;
+/// The turn from which they have been acked, and there is little other work.
+const ACKED: i32 = 6;
+/// A long beat has the time to wait until this turn for those that are slow to settle.
+const ALL_SETTLED: i32 = 8;
+/// The turn from which to send what the next beat's entries should hold.
+const AHEAD: i32 = -4;
 
 /// Lets a server's leaders propose in one poll of each beat.
 #[derive(Default)]
@@ -39,49 +58,61 @@ pub(crate) struct EntryPace {
 }
 
 impl EntryPace {
-    /// The next beat, or `now` if there are none.
-    pub fn beat_after(&self, now: Moment) -> Moment {
-        self.beat.map_or(now, |beat| beat.after(now))
+    /// The next moment that is so many turns after a beat, or `now` if there are none.
+    fn next(&self, turn: i32, now: Moment) -> Moment {
+        self.beat.map_or(now, |beat| beat.shifted(turn).after(now))
     }
 
-    /// The next middle of a beat, or `now` if there are none. That is when entries commit, and so when
-    /// most servers have a packet for most others.
-    pub fn middle_after(&self, now: Moment) -> Moment {
-        self.ahead_of_beat(2, now)
+    fn if_in_this_beat(&self, turn: i32, now: Moment) -> Option<Moment> {
+        Some(self.next(turn, now)).filter(|&moment| moment < self.next(0, now))
     }
 
-    /// When to make the linking visits that wait now. The last quarter of a beat has the least other work.
+    /// How long a command may have to wait for its entry.
+    pub fn period(&self) -> Duration {
+        self.beat.map_or(Duration::ZERO, |beat| beat.period)
+    }
+
+    fn is_long(&self) -> bool {
+        self.period() >= 2 * Beat::SHORTEST
+    }
+
+    /// When to send a message that no client waits for.
+    pub fn time_for_messages(&self, now: Moment) -> Moment {
+        let after_entries = if self.is_long() { ALL_SETTLED } else { COMMITTED };
+        self.next(after_entries, now).min(self.next(AHEAD, now))
+    }
+
+    /// When to send what follows from an entry. In a long beat, all that do so leave together.
+    pub fn time_for_steps(&self, now: Moment) -> Moment {
+        self.if_in_this_beat(ALL_SETTLED, now).filter(|_| self.is_long()).unwrap_or(now)
+    }
+
+    /// When to make the linking visits that wait now.
     pub fn time_for_visits(&self, now: Moment) -> Moment {
-        self.ahead_of_beat(4, now)
+        self.next(if self.is_long() { ALL_SETTLED + 2 } else { ACKED }, now)
     }
 
-    /// The next moment that is before a beat by its period over `divisor`.
-    fn ahead_of_beat(&self, divisor: u32, now: Moment) -> Moment {
-        let shifted = |beat: Beat| Beat { offset: beat.offset + beat.period / divisor, ..beat };
-        self.beat.map_or(now, |beat| shifted(beat).after(now))
-    }
-
-    /// When a gateway should send new writes. In the first half of a beat they would only wait elsewhere.
+    /// When a gateway should send new writes. Before that they would only wait elsewhere.
     pub fn time_for_writes(&self, now: Moment) -> Moment {
-        Some(self.middle_after(now)).filter(|&middle| middle < self.beat_after(now)).unwrap_or(now)
+        self.if_in_this_beat(AHEAD, now).unwrap_or(now)
     }
 
     /// Whether the last beat's entries cannot have committed yet. What arrives then was meant for that beat.
     pub fn is_just_past(&self, now: Moment) -> bool {
-        self.turn_after(now) < self.time_for_writes(now)
+        self.if_in_this_beat(COMMITTED - 1, now).is_some()
     }
 
     /// Counts an entry as proposed now, or says until when it must wait. One that `is_late` for its beat
-    /// may also leave in the middle of it, so that a slow turn costs a write only half a beat.
+    /// may also leave once that beat's have committed, so that a slow turn costs a write only a few more.
     pub fn admit(&mut self, now: Moment, is_late: bool) -> Result<(), Moment> {
-        let next = self.beat_after(self.admitted_at);
+        let next = self.next(0, self.admitted_at);
         if now == self.admitted_at || now >= next {
             self.admitted_at = now;
             return Ok(());
         }
-        let middle = self.middle_after(self.admitted_at);
-        match is_late && middle < next {
-            true if now < middle => Err(middle),
+        let committed = self.next(COMMITTED, self.admitted_at);
+        match is_late && committed < next {
+            true if now < committed => Err(committed),
             true => Ok(()),
             false => Err(next),
         }
@@ -90,11 +121,7 @@ impl EntryPace {
     /// The earliest time for the log's next sync. This server's own entries wait for those that other
     /// leaders have just sent it. They need their followers' syncs anyway, so that delays no commit.
     pub fn time_for_sync(&self) -> Moment {
-        self.turn_after(self.admitted_at)
-    }
-
-    fn turn_after(&self, now: Moment) -> Moment {
-        self.beat.map_or(now, |beat| beat.turns().after(now))
+        self.beat.map_or(self.admitted_at, |beat| beat.turns().after(self.admitted_at))
     }
 }
 
@@ -137,5 +164,20 @@ mod tests {
         assert_eq!(admitted, [true, false, false, true]);
         let sent = [100, 104, 105, 109].map(|ms| pace.time_for_writes(at(ms)));
         assert_eq!(sent, [105, 105, 105, 109].map(at));
+    }
+
+    #[test]
+    fn a_long_beat_sends_in_two_turns_what_a_short_one_sends_at_once_or_in_one() {
+        let turn = |number: u32| Moment::ZERO + Beat::SHORTEST / 8 * number;
+        let sent = |beats: u32, time_for: fn(&EntryPace, Moment) -> Moment| {
+            let beat = Some(Beat { period: Beat::SHORTEST * beats, offset: Duration::ZERO });
+            let pace = EntryPace { beat, ..EntryPace::default() };
+            [3, 5, 9, 29].map(|now| time_for(&pace, turn(now)))
+        };
+        assert_eq!(sent(1, EntryPace::time_for_steps), [3, 5, 9, 29].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_steps), [8, 8, 9, 29].map(turn));
+        assert_eq!(sent(1, EntryPace::time_for_messages), [4, 12, 12, 36].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_messages), [8, 8, 28, 40].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_writes), [28, 28, 28, 29].map(turn));
     }
 }

@@ -168,9 +168,14 @@ impl WriteContext {
         self.send_by(to, message, Moment::ZERO);
     }
 
-    /// As [`Self::send`], but the message may wait for the middle of a beat to share a packet.
+    /// As [`Self::send`], but the message may wait for part of a beat to share a packet.
     pub fn send_lazily(&mut self, to: ServerId, message: ReplicaMessage) {
-        self.send_by(to, message, self.entry_pace.middle_after(self.now));
+        self.send_by(to, message, self.entry_pace.time_for_messages(self.now));
+    }
+
+    /// As [`Self::send`], for a batch or an ack of an outbox, which in a long beat may wait a few turns.
+    pub fn send_step(&mut self, to: ServerId, message: ReplicaMessage) {
+        self.send_by(to, message, self.entry_pace.time_for_steps(self.now));
     }
 
     fn send_by(&mut self, to: ServerId, message: ReplicaMessage, by: Moment) {
@@ -191,6 +196,15 @@ impl WriteContext {
         if moment > self.now {
             self.wake = self.wake.min(moment);
         }
+    }
+
+    /// Does `work`, and returns the first turn that it has scheduled.
+    pub fn wake_asked_by(&mut self, work: impl FnOnce(&mut Self)) -> Moment {
+        let others = std::mem::replace(&mut self.wake, Moment::NEVER);
+        work(self);
+        let own = self.wake;
+        self.wake = own.min(others);
+        own
     }
 
     /// Returns whether `moment` has come. If it has not, schedules a turn for then.

@@ -239,7 +239,7 @@ fn no_search_vouches_for_a_stalled_machines_copy_of_an_alias_that_has_been_remov
 
 #[test]
 fn a_server_that_is_stopped_finishes_a_write_that_takes_long() {
-    stop_during_upserts_to_slow_disks(5000);
+    stop_during_upserts_to_slow_disks(6000);
 }
 
 #[test]

@@ -239,7 +239,7 @@ impl OutboxSender {
                 let follows = state.protocol.epochs.point_at(index).filter(|_| to != from);
                 let ack = state.protocol.mailboxes.inboxes[&to].ack(next);
                 let ack = OutboxAck { follows, there_by, ..ack };
-                cx.send(server, ReplicaMessage::Ack { from, to, ack });
+                cx.send_step(server, ReplicaMessage::Ack { from, to, ack });
             }
         }
     }
@@ -318,6 +318,8 @@ impl SendState {
         let has_moved = self.server.replace(server) != Some(server);
         let is_urgent = outbox.has_urgent_from(self.acked);
         let patience = if is_urgent { RESEND_URGENT_AFTER } else { RESEND_AFTER };
+        // The destination waits for a beat before it proposes them.
+        let patience = patience + cx.entry_pace.period();
         if has_moved {
             self.flow.handle_moved(self.sent > self.acked);
             self.sent = self.acked;
@@ -344,7 +346,7 @@ impl SendState {
             let (first, recorded, follows) = (self.sent, outbox.first(), self.follows);
             let batch = OutboxBatch { first, messages, recorded, follows };
             self.sent += batch.messages.len() as u64;
-            cx.send(server, ReplicaMessage::Batch { from, to, batch });
+            cx.send_step(server, ReplicaMessage::Batch { from, to, batch });
         }
     }
 }

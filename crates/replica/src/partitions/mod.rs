@@ -1,6 +1,7 @@
 //! The whole write path of one server: its replicas, its gateway, and the checks that it runs.
 
 mod messages;
+mod replicas;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId, misfit};
 
+use self::replicas::{Backlog, Replicas};
 use crate::check::Check;
 use crate::context::WriteContext;
 use crate::erasure::{EraseWithin, ErasureReason};
@@ -38,7 +40,7 @@ const SAVING_GAP: Duration = Duration::from_millis(300);
 pub struct Partitions {
     cx: WriteContext,
     layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
-    replicas: BTreeMap<PartitionId, Replica>,
+    replicas: Replicas,
     gateway: Gateway,
     linker: Linker,
     checks: Vec<Check>,
@@ -58,7 +60,7 @@ impl Partitions {
         Self {
             cx: WriteContext::new(me, seed, gate),
             layouts: BTreeMap::new(),
-            replicas: BTreeMap::new(),
+            replicas: Replicas::default(),
             gateway: Gateway::default(),
             linker: Linker::default(),
             checks: Vec::new(),
@@ -133,7 +135,10 @@ impl Partitions {
 
     /// Makes this server's leaders propose their entries on a beat, or without one at once.
     pub fn set_beat(&mut self, beat: Option<Beat>) {
-        self.cx.entry_pace.beat = beat;
+        let former = std::mem::replace(&mut self.cx.entry_pace.beat, beat);
+        if former.map(|beat| beat.period) != beat.map(|beat| beat.period) {
+            self.replicas.poll_all_soon();
+        }
         self.cx.resume_soon();
     }
 
@@ -186,6 +191,7 @@ impl Partitions {
         let failed = self.cx.topology.failed_in(&topology);
         self.cx.topology.set_topology(topology, self.cx.now);
         self.gateway.abandon(&mut self.cx, &failed);
+        self.replicas.poll_all_soon();
         self.cx.resume_soon();
     }
 
@@ -316,7 +322,7 @@ impl Partitions {
         let collection =
             is_only_survivor.then(|| state.layout.partitions.iter().map(index_of).collect());
         let salvage = Salvage::begin(&mut self.cx, state, peers, collection.flatten());
-        self.replicas.entry(partition).and_modify(|replica| replica.salvage = Some(salvage));
+        self.replicas.get_mut(&partition).expect("it was just found").salvage = Some(salvage);
         self.cx.resume_soon();
     }
 
@@ -466,12 +472,10 @@ impl Partitions {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
             leaders.for_each(|leader| leader.handle_batch_ended(&self.cx, request, &unsaved));
         }
-        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
-        self.cx.linking_backlog = leaders.map(|leader| leader.linking_backlog()).sum();
-        self.watch_saving();
-        for replica in self.replicas.values_mut() {
-            replica.poll(&mut self.cx, groups);
-        }
+        let backlog = self.replicas.backlog(&self.cx);
+        self.cx.linking_backlog = backlog.unlinked;
+        self.watch_saving(backlog);
+        self.replicas.poll(&mut self.cx, groups);
         self.handle_loopback();
         // A leader has a turn in every round, so this needs no timer of its own.
         while let Some(ticket) = self.linker.next_overdue(now) {
@@ -484,6 +488,11 @@ impl Partitions {
         self.cx.end_poll()
     }
 
+    /// How often a replica has been polled, since it started.
+    pub fn polls_of(&self, partition: PartitionId) -> u64 {
+        self.replicas.polls_of(partition)
+    }
+
     /// When to poll again if nothing happens first.
     pub fn next_timeout(&self) -> Moment {
         self.cx.wake()
@@ -492,16 +501,17 @@ impl Partitions {
     /// New vectors stay in memory until a checkpoint has saved them, so writers must not outrun the
     /// checkpoints by more than memory and the disk have room for. They wait only while checkpoints
     /// are being taken, or one that keeps failing would stop them for good.
-    fn watch_saving(&mut self) {
-        if self.replicas.values().any(|replica| !replica.saver.is_idle()) {
+    fn watch_saving(&mut self, backlog: Backlog) {
+        if backlog.is_saving {
             self.saving_until = self.cx.now + SAVING_GAP;
         }
         let most_bytes =
             (self.cx.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
-        let savable = self.replicas.keys().filter(|id| !self.cx.unsavable.contains(id));
-        let unsaved = savable.map(|&id| self.unsaved_entry_bytes_of(id));
-        self.cx.is_behind_with_saving = self.cx.now < self.saving_until
-            && unsaved.sum::<u64>() > most_bytes.min(self.savable_bytes);
+        let is_behind = self.cx.now < self.saving_until
+            && backlog.unsaved_bytes > most_bytes.min(self.savable_bytes);
+        if std::mem::replace(&mut self.cx.is_behind_with_saving, is_behind) != is_behind {
+            self.replicas.poll_all_soon();
+        }
     }
 
     /// Passes an event to a partition's leader. Returns `false` if that is not on this server.

@@ -54,3 +54,35 @@ fn paced_leaders_save_a_stream_of_writes_in_under_half_the_entries() {
     let [prompt, paced] = [None, Some(beat)].map(entries_of_stream);
     assert!(2 * paced < prompt, "{paced} and {prompt}");
 }
+
+#[test]
+fn a_beat_four_times_as_long_takes_under_a_third_of_the_entries() {
+    let beat = |beats| Some(Beat { period: Beat::SHORTEST * beats, offset: Duration::ZERO });
+    let [short, long] = [beat(1), beat(4)].map(entries_of_stream);
+    assert!(3 * long < short, "{long} and {short}");
+}
+
+#[test]
+fn a_turn_polls_only_the_replicas_that_have_a_part_in_it() {
+    let mut cluster = Cluster::new(5);
+    let directory = PartitionId(1);
+    let layout = cluster.layout.clone();
+    let mut ids = (0..).filter(|&id| layout.directory_owner(id.into()) == directory);
+    let (server, idle) = (cluster.placement[&directory].iter())
+        .find_map(|server| {
+            let is_idle =
+                |&(&id, servers): &(_, &Vec<_>)| id != directory && servers.contains(server);
+            Some((*server, *cluster.placement.iter().find(is_idle)?.0))
+        })
+        .unwrap();
+    let polls = |cluster: &Cluster| {
+        [directory, idle].map(|id| cluster.servers[&server].partitions.polls_of(id))
+    };
+    let (began, before) = (cluster.now, polls(&cluster));
+    while cluster.now - began < Duration::from_secs(1) {
+        let vector = vector_in(&mut cluster, directory.0);
+        save(&mut cluster, vec![Write::upsert(ids.next().unwrap().into(), vector)]);
+    }
+    let [busy, idle] = [0, 1].map(|at| polls(&cluster)[at] - before[at]);
+    assert!(idle >= 9 && 2 * idle < busy, "{idle} and {busy}");
+}

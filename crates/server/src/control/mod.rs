@@ -22,7 +22,7 @@ use mio::{Events, Poll};
 use trellis_node::{Beat, Error, Input, MAX_PROMPT_SERVERS, Node, Output, Reply, RequestId};
 use trellis_search::WorkCounts;
 use trellis_types::Moment;
-use trellis_types::timing::ticks;
+use trellis_types::timing::{TICK, ticks};
 
 use self::inbox::{Caller, InboxEvent};
 use self::jobs::Jobs;
@@ -36,8 +36,6 @@ use crate::peers::PeerConnections;
 /// The mean time between turns never falls below this. One write passes through about a dozen turns
 /// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// While writes are [paced](Pacer), the time between log entries.
-const BEAT: Duration = Duration::from_millis(14);
 /// The burst allowance: after an idle period, turns run without pauses until they are this far
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
@@ -62,8 +60,8 @@ pub struct Control {
     pacer: Pacer,
     /// When the pacer's window began, the node's count of writes then, and when the window ends.
     window: (Moment, u64, Moment),
-    /// The beat of the turns, while writes are paced.
-    turns: Option<Beat>,
+    /// The beat of the log's entries, while writes are paced.
+    beat: Option<Beat>,
     woken_at: Moment,
     /// Only a large cluster has them.
     tick_slots: Option<TickSlots>,
@@ -85,7 +83,7 @@ impl Control {
             search_load: 0.0,
             pacer: Pacer::default(),
             window: Default::default(),
-            turns: None,
+            beat: None,
             woken_at: Moment::ZERO,
             tick_slots: None,
             node,
@@ -159,20 +157,31 @@ impl Control {
         self.window = (turn, writes, beat(pacer::WINDOW).after(turn + pacer::WINDOW / 2));
         let rate = writes.saturating_sub(writes_before) as f32 / (turn - began).as_secs_f32();
         let is_paced = self.pacer.observe(rate, self.search_load);
-        self.turns = is_paced.then(|| beat(BEAT).turns());
-        self.node.handle(Input::Beat(is_paced.then(|| beat(BEAT))), turn);
+        let last = self.beat.map_or(Duration::ZERO, |beat| beat.period);
+        let period = pacer::period_after(last, rate, self.cluster_load(), self.handle.threads());
+        self.beat = is_paced.then(|| beat(period));
+        self.node.handle(Input::Beat(self.beat), turn);
 
         let servers = self.handle.metadata().map_or(0, |metadata| metadata.servers.len());
         self.tick_slots = (servers > MAX_PROMPT_SERVERS).then_some(TickSlots { offset });
         if let Some((slots, (_, me))) = self.tick_slots.zip(self.handle.identity()) {
             self.node.handle(Input::AlignTicks(slots.ticks_of(me)), turn);
+        } else if is_paced {
+            // Heartbeats then share a beat's packets and turns.
+            self.node.handle(Input::AlignTicks(beat(TICK)), turn);
         }
+    }
+
+    /// The mean load of the servers that are up.
+    fn cluster_load(&self) -> f32 {
+        let loads = &self.handle.view.load().loads;
+        loads.values().sum::<f32>() / loads.len().max(1) as f32
     }
 
     /// Sleeps until the next turn.
     fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
         // On the beat nobody has to wake this thread, which would cost the waker more than its message.
-        while let Some(turns) = self.turns {
+        while let Some(turns) = self.beat.map(Beat::turns) {
             // After a turn that has overrun, the next begins at once.
             std::thread::sleep(turns.after(self.woken_at) - now());
             self.woken_at = now();
@@ -196,7 +205,7 @@ impl Control {
 
     /// How long to wait for the rest of a slot's heartbeats. This server's own tick does not wait.
     fn pause_for_heartbeats(&self, now: Moment) -> Option<Duration> {
-        let slots = self.tick_slots.filter(|_| self.turns.is_none())?;
+        let slots = self.tick_slots.filter(|_| self.beat.is_none())?;
         Some(slots.pause(now).min(self.node.next_timeout() - now)).filter(|pause| !pause.is_zero())
     }
 

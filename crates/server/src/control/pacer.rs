@@ -1,11 +1,16 @@
 //! Decides when a server's writes keep to the cluster's [`Beat`](trellis_node::Beat).
 //!
-//! The beat saves most of what writes cost the control thread, and makes each take some 45 ms. That
+//! The beat saves most of what writes cost the control thread, and makes each take about three beats. That
 //! is a good trade while searches need the processors, and for a stream that comes at its own rate.
 //! But it would starve clients that wait for one reply before they send again. So a steady stream is
 //! paced on trial, and let go if it slackens. See journal/beat.md.
+//!
+//! A beat costs about the same however little it carries, so it is longer the busier the cluster is with
+//! searches. See journal/long-beat.md.
 
 use std::time::Duration;
+
+use trellis_node::Beat;
 
 /// How often [`Pacer::observe`] is to be called.
 pub const WINDOW: Duration = Duration::from_millis(256);
@@ -23,12 +28,32 @@ const STEADY_WINDOWS: u32 = 2;
 const MOST_SETBACKS: u32 = 6;
 /// Setbacks are forgotten after so many paced windows in a row.
 const TRIAL_WINDOWS: u32 = 4;
+/// The beat doubles at each of these mean loads of the cluster's servers.
+const LOADS_TO_DOUBLE: [f32; 2] = [0.15, 0.3];
+/// It does not double if a server would then see more writes than this in one beat, for each of its first few
+/// search threads. Searches would feel them as a burst, and all the more if they share a core with it.
+const MOST_WRITES_PER_THREAD: f32 = 25.0;
+const MOST_THREADS: usize = 4;
+/// A beat that has doubled stays so until it misses either bound by this factor. So servers that go by about the
+/// same figures keep the same beat.
+const LEEWAY: f32 = 1.4;
 
 #[derive(Default)]
 pub struct Pacer {
     usual_rate: f32,
     steady_windows: u32,
     setbacks: u32,
+}
+
+/// The beat to keep after one of `last`, at this rate of writes and mean load, with so many search threads.
+pub fn period_after(last: Duration, rate: f32, cluster_load: f32, threads: usize) -> Duration {
+    let most_writes = MOST_WRITES_PER_THREAD * threads.min(MOST_THREADS) as f32;
+    LOADS_TO_DOUBLE.into_iter().fold(Beat::SHORTEST, |period, least_load| {
+        let leeway = if last >= 2 * period { LEEWAY } else { 1.0 };
+        let doubles = cluster_load * leeway >= least_load
+            && rate * (2 * period).as_secs_f32() <= most_writes * leeway;
+        if doubles { 2 * period } else { period }
+    })
 }
 
 impl Pacer {
@@ -75,6 +100,21 @@ mod tests {
         assert!(paced([2000.0, 500.0], 0.0) < 10);
         assert!(paced([400.0, 20.0], 0.0) < 10);
         assert_eq!(paced([2000.0, 500.0], 0.5), 400);
+    }
+
+    #[test]
+    fn the_beat_lengthens_with_the_searches_unless_it_would_gather_too_many_writes() {
+        let beats = |last: u32, rate, load| {
+            period_after(Beat::SHORTEST * last, rate, load, 8).div_duration_f32(Beat::SHORTEST)
+                as u32
+        };
+        assert_eq!([0.1, 0.2, 0.9].map(|load| beats(1, 1000.0, load)), [1, 2, 4]);
+        assert_eq!(period_after(Duration::ZERO, 900.0, 0.9, 1), 2 * Beat::SHORTEST);
+        assert_eq!([2500.0, 9000.0].map(|rate| beats(1, rate, 0.9)), [2, 1]);
+        assert_eq!(
+            [beats(4, 2500.0, 0.25), beats(4, 3000.0, 0.9), beats(4, 100.0, 0.1)],
+            [4, 2, 1]
+        );
     }
 
     #[test]

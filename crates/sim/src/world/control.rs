@@ -14,7 +14,6 @@ use crate::history::Time;
 
 /// The longest that one thread takes to receive what another has sent it.
 pub(super) const HANDOVER: Duration = Duration::from_micros(200);
-const BEAT: Duration = Duration::from_millis(16);
 const MAX_SPINS: u32 = 1000;
 
 impl World {
@@ -54,7 +53,9 @@ impl World {
     /// Now and then a server begins or ceases to pace its entries, on a beat that no other shares.
     fn revise_beat(&mut self, server: usize, moment: Moment) {
         if self.rng.chance(0.005) {
-            let beat = Beat { period: BEAT, offset: self.rng.up_to(BEAT) };
+            let offset = self.rng.up_to(self.beats[0]);
+            let period = self.beats[offset.as_nanos() as usize % self.beats.len()];
+            let beat = Beat { period, offset };
             let beat = self.rng.chance(0.3).then_some(beat);
             self.process(server).node.handle(Input::Beat(beat), moment);
         }

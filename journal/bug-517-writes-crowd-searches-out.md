@@ -25,6 +25,11 @@ Searches were pinned to rung 1, with skewed traffic. These are single runs of 3 
 | Ten servers on a quiet 32-core EPYC, 10M, offered 47,000 searches with the usual writes: no limit, and no refusal on arrival | 23% | 36,400 | 0 |
 | ... with both | 9.7% | 42,600 | 48% |
 
+## A limit that is there before the flood
+With that rule, ten times the writes still failed [4% of searches](threads-at-the-limit.md#faults-and-overload-at-ded8efdd). Nothing limited a flood for its first 600 ms, and searches counted as held up only once they had waited a quarter of their deadline.
+So while searches are many there is now always a limit, half as much again as the last period's rate. It refuses nothing for 2.5 s, in which it can grow 25 times over, and it stands still in a period in which searches are pressed.
+A search is held up at an eighth of its deadline, and writes then keep a third. The first tenth of a core does not count as theirs: with 1,000 idle collections, heartbeats alone had got writes cut.
+
 ## Wrong guesses
 - **That one bad period is evidence.** On the quiet host, a stall at the start of a healthy hold cut the limit, which grew back by a tenth each period. Up to 21% of that hold's writes were refused.
   So a cut takes two periods, writes keep two fifths unless searches are being refused, and the limit grows ever faster.

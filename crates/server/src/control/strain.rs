@@ -11,6 +11,9 @@ const MOST_WAITING: f32 = 0.6;
 /// They count as running for at least this share of a core, so that a few late wake-ups are no strain.
 const LEAST_RUNNING: f32 = 0.2;
 
+/// Heartbeats and beats take about this share of a core however few writes there are, so it does not count as theirs.
+const FIXED_CORES: f32 = 0.1;
+
 /// What a server's threads have taken since they began.
 #[derive(Clone, Copy, Default)]
 struct Taken {
@@ -34,10 +37,8 @@ impl StrainMeter {
     /// its busy time that writes have taken. This reads two files for each thread.
     pub fn measure(&mut self) -> (f32, f32) {
         let (since, before) = std::mem::replace(&mut self.last, (Instant::now(), Taken::read()));
-        let writing = self.last.1.writing().saturating_sub(before.writing());
-        let busy = writing + self.last.1.searching.saturating_sub(before.searching);
-        let strain = self.last.1.strain_since(&before, since.elapsed(), self.search_threads);
-        (strain, writing.div_duration_f32(busy.max(Duration::from_nanos(1))))
+        let (taken, span) = (&self.last.1, since.elapsed());
+        (taken.strain_since(&before, span, self.search_threads), taken.writes_share(&before, span))
     }
 }
 
@@ -62,8 +63,11 @@ impl Taken {
         taken
     }
 
-    fn writing(&self) -> Duration {
-        self.control + self.linking
+    fn writes_share(&self, before: &Self, span: Duration) -> f32 {
+        let earlier = before.control + before.linking + span.mul_f32(FIXED_CORES);
+        let writing = (self.control + self.linking).saturating_sub(earlier);
+        let busy = writing + self.searching.saturating_sub(before.searching);
+        writing.div_duration_f32(busy.max(Duration::from_nanos(1)))
     }
 
     fn strain_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {
@@ -80,6 +84,16 @@ impl Taken {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn writes_are_not_blamed_for_what_an_idle_control_thread_takes() {
+        let percent = |ms: [u64; 3]| {
+            let [control, linking, searching] = ms.map(Duration::from_millis);
+            let taken = Taken { control, linking, searching, ..Taken::default() };
+            (100.0 * taken.writes_share(&Taken::default(), Duration::from_secs(1))).round()
+        };
+        assert_eq!([[80, 10, 20], [400, 200, 500]].map(percent), [0.0, 50.0]);
+    }
 
     #[test]
     fn the_strain_is_that_of_the_tightest_limit() {

@@ -35,7 +35,8 @@ pub fn keep_watch(handle: &Handle) {
             let writes_share;
             (strain, writes_share) = meter.measure();
             let delays = handle.searchers().take_delays();
-            handle.throttle.lock().revise(delays, writes_share, now());
+            let load = handle.identity().and_then(|(_, me)| view.loads.get(&me).copied());
+            handle.throttle.lock().revise(delays, load.unwrap_or(0.0), writes_share, now());
         }
         if measures || cold != were_cold {
             were_cold.clone_from(&cold);

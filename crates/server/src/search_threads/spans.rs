@@ -24,7 +24,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 /// A search is held up if it waits for its deadline divided by this. One with less than the least deadline
 /// does not count, since even an idle server may hold it up or refuse it.
-const HELD_UP_DIVISOR: u32 = 4;
+const HELD_UP_DIVISOR: u32 = 8;
 const LEAST_DEADLINE: Duration = Duration::from_millis(20);
 
 /// How many searches have ended, and how many of them their coordinator's threads held up, or refused.

@@ -24,7 +24,6 @@ use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
 use crate::gateway::call::{Call, UNCLAIMED_BYTES};
-use crate::host::clock::now;
 use crate::reads::{BYTES_PER_ID, at_item};
 use crate::reports::counts::Traffic;
 use crate::service::{Service, about};
@@ -211,15 +210,15 @@ impl Service {
             self.handle.require_newest_format("writes can have versions or conditions")?;
             outdated = versions::keep_newest(&mut writes)?;
         }
-        let wait = self.handle.throttle.lock().admit(call.searcher().key(), writes.len(), now());
-        if let Some(wait) = wait {
-            let began = Instant::now();
-            if !wait.is_zero() {
-                tokio::time::sleep(wait).await;
-            }
+        let began = Instant::now();
+        if throttle::take_turn(&self.handle.throttle, call.searcher().key(), writes.len()).await {
             let written = self
                 .handle
-                .operate_after(batch.spent + wait, batch.collection, Operation::Write(writes))
+                .operate_after(
+                    batch.spent + began.elapsed(),
+                    batch.collection,
+                    Operation::Write(writes),
+                )
                 .await;
             self.metrics.time_write(began.elapsed());
             let WritePathReply::Written(mut written) = written

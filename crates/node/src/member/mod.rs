@@ -86,6 +86,8 @@ const ROUNDS_EVERY: Duration = Duration::from_secs(1);
 /// In a large cluster, what goes through every server or partition is done this often, and not at each
 /// tick, unless something is known to have changed.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// A cluster with more partitions than this counts as large, however few its servers.
+const MAX_PROMPT_PARTITIONS: usize = 400;
 
 #[derive(Clone)]
 pub enum MemberEnding {
@@ -250,7 +252,7 @@ impl Member {
         for job_result in self.transfers.poll(&mut self.cx) {
             self.handle_job_result(job_result);
         }
-        let asks = reviews || is_tick && summaries::Summaries::are_any_leased(&self.cx);
+        let asks = reviews || is_tick && self.summaries.are_any_leased(&self.cx);
         if self.summaries.poll(&mut self.cx, asks && self.ending.is_none()) {
             self.published.update_lists(&mut self.cx, &self.summaries);
             self.update_api_view();
@@ -291,9 +293,14 @@ impl Member {
             .min(self.early_writes.next_timeout())
     }
 
+    fn is_cluster_small(&self) -> bool {
+        let Metadata { servers, partitions, .. } = &*self.cx.metadata;
+        servers.len() <= MAX_PROMPT_SERVERS && partitions.len() <= MAX_PROMPT_PARTITIONS
+    }
+
     fn is_review_due(&self) -> bool {
         let cx = &self.cx;
-        cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
+        self.is_cluster_small()
             || cx.now >= self.review_at
             || cx.groups.view_version() != self.seen_versions.0
             || cx.liveness.condition(cx.me) != Some(&self.condition())
@@ -303,7 +310,7 @@ impl Member {
     /// leases and leaderships are too frequent for that, and wait for the tick.
     fn needs_refresh(&self) -> bool {
         let has_news = self.cx.groups.view_version() != self.seen_versions.0;
-        self.cx.is_stale || has_news && self.cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
+        self.cx.is_stale || has_news && self.is_cluster_small()
     }
 
     /// Brings the heartbeat payload, the liveness table and all that is published up to date.

@@ -296,6 +296,11 @@ impl Partitions {
         })
     }
 
+    /// Every replica that has a [held entry](Self::last_held), and perhaps a few others.
+    pub fn may_hold_acks(&self) -> impl Iterator<Item = PartitionId> {
+        self.replicas.may_hold_acks()
+    }
+
     /// The last entry that the summary covers, and whose ack waits until no older summary is in use.
     pub fn last_held(&self, partition: PartitionId) -> Option<u64> {
         let replica = self.replicas.get(&partition)?;

@@ -26,6 +26,7 @@ struct Item {
     due: Moment,
     wake: Moment,
     backlog: Backlog,
+    holds_acks: bool,
     polls: u64,
 }
 
@@ -76,6 +77,11 @@ impl Replicas {
         self.agenda.get(&partition).map_or(0, |item| item.polls)
     }
 
+    pub fn may_hold_acks(&self) -> impl Iterator<Item = PartitionId> {
+        let may = |item: &Item| item.holds_acks || item.due == Moment::ZERO;
+        self.agenda.iter().filter(move |(_, item)| may(item)).map(|(&id, _)| id)
+    }
+
     pub fn backlog(&mut self, cx: &WriteContext) -> Backlog {
         let mut sum = Backlog::default();
         for (id, Item { due, backlog, .. }) in &mut self.agenda {
@@ -96,6 +102,7 @@ impl Replicas {
                 item.wake = cx.wake_asked_by(|cx| replica.poll(cx, groups));
                 item.due = item.wake.min(cx.now + ROUND);
                 item.backlog = Backlog::of(replica, cx);
+                item.holds_acks = replica.long_vectors.released_to() < u64::MAX;
                 item.polls += 1;
             } else {
                 cx.wake_at(item.wake);

@@ -121,7 +121,6 @@ impl SummaryGrants {
     }
 
     pub fn poll(&mut self, cx: &mut MemberContext) {
-        self.follow_leaderships(cx);
         for mut request in std::mem::take(&mut self.requests) {
             let (asked, mut answers) = (request.asked, std::mem::take(&mut request.answers));
             request.leased.retain(|&(id, tag, read)| {
@@ -141,7 +140,9 @@ impl SummaryGrants {
                 self.requests.push(request);
             }
         }
-        self.tell_at = self.led.iter_mut().filter_map(|(&id, led)| led.end_holds(cx, id)).min();
+        let holding = Vec::from_iter(cx.partitions.may_hold_acks());
+        let end_holds = |id| self.led.get_mut(&id)?.end_holds(cx, id);
+        self.tell_at = holding.into_iter().filter_map(end_holds).min();
     }
 
     /// Notes who may have a lease from the leader of `term`, or from an earlier one.
@@ -155,7 +156,8 @@ impl SummaryGrants {
         self.resignations.insert(id, Resignation { term, holders, received: now });
     }
 
-    fn follow_leaderships(&mut self, cx: &mut MemberContext) {
+    /// While any summary is leased, call this before every poll.
+    pub fn follow_leaderships(&mut self, cx: &mut MemberContext) {
         let has_ended =
             |&id: &_, led: &mut Leadership| cx.partitions.leader_epoch(id) != Some(led.epoch);
         for (id, led) in Vec::from_iter(self.led.extract_if(.., has_ended)) {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::Metadata;
 use trellis_consensus::ReadId;
 use trellis_graph::LongVectors;
 use trellis_replica::PartitionSummary;
@@ -50,6 +51,8 @@ pub struct Summaries {
     is_unpublished: bool,
     /// Whether a lease has been extended, of which they need only hear at the next tick.
     is_extended: bool,
+    /// Whether any collection in this metadata ranks by dot product.
+    are_any_leased: Option<(Arc<Metadata>, bool)>,
 }
 
 #[derive(Default)]
@@ -87,8 +90,12 @@ impl Summaries {
         self.heard.contains(&id)
     }
 
-    pub fn are_any_leased(cx: &MemberContext) -> bool {
-        cx.metadata.collections.values().any(|collection| collection.schema.metric == Metric::Dot)
+    pub fn are_any_leased(&mut self, cx: &MemberContext) -> bool {
+        let is_current = |(of, _): &(Arc<Metadata>, bool)| Arc::ptr_eq(of, &cx.metadata);
+        self.are_any_leased.take_if(|known| !is_current(known));
+        let mut collections = cx.metadata.collections.values();
+        let find = || (cx.metadata.clone(), collections.any(|it| it.schema.metric == Metric::Dot));
+        self.are_any_leased.get_or_insert_with(find).1
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -105,8 +112,9 @@ impl Summaries {
     /// publish the view before its messages leave, since those say what this server's searches know.
     pub fn poll(&mut self, cx: &mut MemberContext, is_tick: bool) -> bool {
         self.notice_stopped_clock(cx);
-        if cx.partitions.take_summary_news() || is_tick || Self::are_any_leased(cx) {
+        if cx.partitions.take_summary_news() || is_tick || self.are_any_leased(cx) {
             self.follow_replicas(cx);
+            self.grants.follow_leaderships(cx);
         }
         self.grants.poll(cx);
         if is_tick {

@@ -17,7 +17,7 @@ that a versioned overwrite fetches its record. In the directory's rows they woul
 version that has been used is `saved` if it would change nothing, and otherwise stale. A deeper path wins a tie, and so does a delete, because sources often give one transaction's events one version.
 
 **Two cases that the rule alone got wrong.** A removal of `a.b` that overtakes the write of `a.b` must make `a`, or the two orders differ by an empty object. And a delete that arrives after a newer *merge* is not simply stale:
-the merge has kept members that the delete should have taken.
+the merge has kept members that the delete should have taken. So has one that is [yet to come](bug-760-delete-between-a-change-and-a-merge.md).
 
 **A change of an absent point** is `not_found`. Keeping it until its upsert comes would need unbounded payloads in the directory, for ids that may never exist.
 

@@ -135,10 +135,11 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Makes what is left of a delete that is older than the point. If a merge has brought the point back since,
-    /// it kept members that the delete should have taken.
+    /// Makes what is left of a delete that is older than some part of the point. That part shows that the point was
+    /// brought back, perhaps by a merge, which keeps the members that the delete should have taken. The merge itself
+    /// may have yet to come.
     pub fn delete_late(&mut self, version: u64) -> Result<()> {
-        if self.stamps.vector > Some(version) && self.stamps.whole() < Some(version) {
+        if self.stamps.whole() < Some(version) {
             self.write(version, Path::new(), Some(whole("")), true)?;
         }
         Ok(())
@@ -261,6 +262,7 @@ mod tests {
         Upsert(u64, &'static str),
         Merge(u64, &'static str),
         Change(&'static str),
+        LateDelete(u64),
     }
 
     fn after(stored: &[u8], write: Write) -> Result<(Vec<u8>, Age, bool)> {
@@ -268,6 +270,7 @@ mod tests {
         match write {
             Write::Upsert(version, json) => draft.upsert(version, given(json))?,
             Write::Merge(version, json) => draft.merge(version, given(json))?,
+            Write::LateDelete(version) => draft.delete_late(version)?,
             Write::Change(changes) => draft.change(changes.as_bytes())?,
         }
         let (age, takes_vector) = (draft.age, draft.takes_vector);
@@ -305,6 +308,17 @@ mod tests {
         });
         all_stamps.dedup();
         assert_eq!(all_stamps.len(), 1, "{all_stamps:?}");
+    }
+
+    #[test]
+    fn a_delete_that_a_change_has_overtaken_takes_the_older_members_whenever_the_merge_comes() {
+        let (stored, ..) = after(&[], Write::Upsert(4, r#"{"b":4}"#)).unwrap();
+        let (stored, ..) = after(&stored, Write::Change(r#"[7,{"c":7}]"#)).unwrap();
+        let rest = [Write::LateDelete(5), Write::Merge(6, r#"{"a":6}"#)];
+        in_every_order(&stored, &rest, &mut |stored| {
+            let json = Payload::decode(stored).unwrap().json;
+            assert_eq!(serde_json::from_str::<Value>(json).unwrap(), json!({"a": 6, "c": 7}));
+        });
     }
 
     #[test]

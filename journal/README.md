@@ -157,6 +157,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands
+- [long-beat.md](long-beat.md): most of what writes cost was fixed, so the beat lengthens under load.
 - [beat.md](beat.md): all of a cluster's leaders propose at the same moment, and when a stream of writes is paced.
 - [writes-under-load.md](writes-under-load.md): linking with less work, a shorter beat, what makes the files grow, and an import that had no edges.
 - [cold-control-thread.md](cold-control-thread.md): whose fault a long hold's bad minutes were, two stalls behind the gate, an arena on huge pages, and other beats.
@@ -512,6 +513,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [leads-on-operations.md](leads-on-operations.md): what became of the suspicions about the chart, the unit and recoveries.
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
+- [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
 - [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.

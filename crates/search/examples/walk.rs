@@ -1,4 +1,4 @@
-//! Times whole searches of stand-in vectors in one process, with routing and reranking.
+//! Times the servers' part of whole searches of stand-in vectors, in one process. The client's lookup is left out.
 //!
 //!     RAYON_NUM_THREADS=8 cargo run --release -p trellis-search --example walk -- FOLDER --rows 10000000
 //!
@@ -8,6 +8,7 @@
 #[path = "../tests/searches/rig.rs"]
 mod rig;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -81,37 +82,47 @@ fn main() -> Result<()> {
     };
     let replicas: Vec<_> = manifests.par_iter().enumerate().map(load).collect::<Result<_>>()?;
     let cache = rig::cache_of(&replicas);
-    let rig = || Rig::sharing(schema, &plan, |at| replicas[at].clone()).with_cache(&cache);
+    let summaries = rig::summaries_of(schema, &plan, &replicas);
+    let rig = || {
+        let rig = Rig::sharing(schema, &plan, |at| replicas[at].clone());
+        rig.with_summaries(&summaries).with_cache(&cache)
+    };
 
     let queries = vectors(&standin, RowStream::queries(0), args.queries, args.dim);
     let share = args.queries as usize / rayon::current_num_threads();
     let queries = queries.par_chunks(args.dim).with_min_len(share.max(1));
     for &k in &args.k {
         let search = |rig: &mut Rig, query| {
-            let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
-            let request = EngineRequest { beam: args.beam, ..request(query, k) };
-            let began = thread_micros();
-            (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
+            let (first, route) = rig.layout.route(query, |_| Some(0.0)).expect("a server");
+            let request = EngineRequest { beam: args.beam, route, ..request(query, k) };
+            timed(|| rig.search_via(first, request).expect("an answer"))
         };
-        let (answers, micros): (Vec<Answer>, _) = queries.clone().map_init(rig, search).unzip();
+        let (answers, micros): (Vec<Answer>, Vec<f64>) =
+            queries.clone().map_init(rig, search).unzip();
         println!(
             "k = {k}: {}; {}",
-            times(micros),
+            times(micros.clone()),
             work(&standin, &answers, &truth, k.min(CHECKED.1))
         );
+        print_by_kind(&answers, &micros);
     }
     if args.linking {
         let link = |rig: &mut Rig, query| {
             let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
             let (vertex, point) =
                 (Address { cell: CellId(0), slot: 0 }, rig.layout.space.point(query));
-            let began = thread_micros();
-            rig.link_via(first, vertex, point);
-            thread_micros() - began
+            timed(|| rig.link_via(first, vertex, point)).1
         };
         println!("linking: {}", times(queries.map_init(rig, link).collect()));
     }
     Ok(())
+}
+
+/// Also returns the thread's CPU, in µs. A profiler can be told to count only what this calls.
+#[inline(never)]
+fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let began = thread_micros();
+    (work(), thread_micros() - began)
 }
 
 fn times(mut micros: Vec<f64>) -> String {
@@ -119,6 +130,22 @@ fn times(mut micros: Vec<f64>) -> String {
     let [median, p99] = [50, 99].map(|percent| micros[micros.len() * percent / 100]);
     let mean = micros.iter().sum::<f64>() / micros.len() as f64;
     format!("median {median:.1} µs, mean {mean:.1}, p99 {p99:.0}")
+}
+
+/// Prints the times by how many servers a search has visited, and whether it has scanned.
+fn print_by_kind(answers: &[Answer], micros: &[f64]) {
+    let mut kinds = BTreeMap::<_, Vec<f64>>::new();
+    for (Answer { trace, .. }, &micros) in answers.iter().zip(micros) {
+        kinds.entry((trace.scanned > 0, trace.handoffs().min(3))).or_default().push(micros);
+    }
+    for ((has_scanned, hand_offs), micros) in kinds {
+        let percent = 100.0 * micros.len() as f64 / answers.len() as f64;
+        let (more, scans) = (["", " or more"][hand_offs / 3], ["no", "a"][has_scanned as usize]);
+        println!(
+            "  {percent:4.1}% with {scans} scan, hand-offs {hand_offs}{more}: {}",
+            times(micros)
+        );
+    }
 }
 
 fn work(standin: &Standin, answers: &[Answer], truth: &[Vec<u64>], k: usize) -> String {

@@ -7,20 +7,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
-use trellis_graph::{FarGroups, LongVectors, Longest};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, LongVectors, Neighbour, Slab, SlabId, SlotState};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::recall::Evidence;
 use trellis_store::{
     Blobs, BlockCache, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex,
 };
 use trellis_types::payload::Payload;
-use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
+use trellis_types::{Address, CellId, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
 use crate::case::Case;
 use crate::filters::Payloads;
-use crate::rig::{Rig, cache_of};
+use crate::rig::{Rig, cache_of, summaries_of};
 use crate::trials::rely_on;
 
 /// How many vertices are linked at once. Their searches see each other only as fresh vertices.
@@ -79,10 +78,10 @@ impl World {
 
     /// Engines for all servers. Any number of rigs can search at once.
     pub fn rig(&self) -> Rig {
-        let mut rig = Rig::sharing(self.schema, &self.plan, |at| self.replicas[at].clone());
+        let rig = Rig::sharing(self.schema, &self.plan, |at| self.replicas[at].clone());
+        let mut rig = rig.with_summaries(&self.long);
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
-        collections
-            .for_each(|it| (it.long, it.target_recall) = (self.long.clone(), self.target_recall));
+        collections.for_each(|it| it.target_recall = self.target_recall);
         rig.slice_time = self.slice_time;
         self.evidence.iter().for_each(|evidence| rely_on(&mut rig, evidence));
         self.cache.iter().fold(rig, Rig::with_cache)
@@ -102,14 +101,8 @@ impl World {
     }
 
     fn new(schema: Schema, plan: Plan, indexes: Vec<VectorIndex>, addresses: Vec<Address>) -> Self {
-        let list = |VectorIndex { graph, .. }: &VectorIndex| {
-            let long = (schema.metric == Metric::Dot).then(|| Longest::of(graph).list(graph));
-            let mut list = long.unwrap_or_default();
-            list.far_groups = FarGroups::of(graph, &plan.router);
-            Arc::new(list)
-        };
-        let long = indexes.iter().map(list).filter(|list| !list.is_empty()).collect();
-        let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
+        let replicas = Vec::from_iter(indexes.into_iter().map(SharedIndex::new).map(Arc::new));
+        let long = summaries_of(schema, &plan, &replicas);
         Self {
             schema,
             plan,

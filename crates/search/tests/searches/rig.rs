@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_graph::{FarGroups, LongVectors, Longest};
 use trellis_import::Plan;
 use trellis_search::{
     Answer, CollectionView, Engine, EngineRequest, LinkBaton, LinkMap, LinkScratch, Output, Read,
@@ -12,7 +13,7 @@ use trellis_search::{
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
-use trellis_types::{Address, CollectionId, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{Address, CollectionId, Metric, Moment, PartitionId, Schema, ServerId};
 
 pub const COLLECTION: CollectionId = CollectionId(1);
 
@@ -68,12 +69,29 @@ fn default_rung() -> Option<Rung> {
 /// A cache that has every record of these replicas.
 #[allow(dead_code, reason = "the examples use it")]
 pub fn cache_of(replicas: &[Arc<SharedIndex>]) -> Arc<BlockCache> {
-    const AMPLE_BYTES: usize = 1 << 37;
+    const AMPLE_BYTES: usize = 1 << 35;
     let cache = BlockCache::new(AMPLE_BYTES);
     cache.set_budget(AMPLE_BYTES);
     cache.expect(&Vec::from_iter(replicas.iter().map(|at| at.read().records.clone())), 1.0);
     while cache.preload() {}
     Arc::new(cache)
+}
+
+/// The lists of long vectors and far groups that these replicas' leaders would send to every server.
+#[allow(dead_code, reason = "the examples use it")]
+pub fn summaries_of(
+    schema: Schema,
+    plan: &Plan,
+    replicas: &[Arc<SharedIndex>],
+) -> Vec<Arc<LongVectors>> {
+    let list = |replica: &Arc<SharedIndex>| {
+        let graph = &replica.read().graph;
+        let long = (schema.metric == Metric::Dot).then(|| Longest::of(graph).list(graph));
+        let mut list = long.unwrap_or_default();
+        list.far_groups = FarGroups::of(graph, &plan.router);
+        Arc::new(list)
+    };
+    replicas.iter().map(list).filter(|list| !list.is_empty()).collect()
 }
 
 #[allow(dead_code, reason = "the examples use it")]
@@ -171,6 +189,13 @@ impl Rig {
         let engines = self.engines.into_iter();
         let engines = engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
         Self { engines, warm_cache: Some(cache.clone()), ..self }
+    }
+
+    #[allow(dead_code, reason = "the examples use it")]
+    pub fn with_summaries(mut self, summaries: &[Arc<LongVectors>]) -> Self {
+        let collections = self.views.values_mut().flat_map(|view| view.collections.values_mut());
+        collections.for_each(|collection| collection.long = summaries.to_vec());
+        self
     }
 
     /// Searches as a smart client would.

@@ -51,20 +51,22 @@ pub(crate) fn with_kernel(bytes: usize, work: impl FnOnce(Kernel)) {
     assert!(bytes.is_multiple_of(16));
     #[cfg(target_arch = "x86_64")]
     {
-        #[target_feature(enable = "avx512bw,avx512vnni,popcnt")]
+        #[target_feature(enable = "avx512bw,avx512vnni,popcnt,bmi1,bmi2")]
         fn avx512(bytes: usize, work: impl FnOnce(Kernel)) {
             with_known_length(Instructions::Avx512, bytes, work);
         }
-        #[target_feature(enable = "avx2,popcnt")]
+        #[target_feature(enable = "avx2,popcnt,bmi1,bmi2")]
         fn avx2(bytes: usize, work: impl FnOnce(Kernel)) {
             with_known_length(Instructions::Avx2, bytes, work);
         }
 
-        if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni") {
+        let has_bmi = is_x86_feature_detected!("bmi1") && is_x86_feature_detected!("bmi2");
+        if has_bmi && is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni")
+        {
             // SAFETY: the CPU has the features, and every such CPU has POPCNT.
             return unsafe { avx512(bytes, work) };
         }
-        if is_x86_feature_detected!("avx2") {
+        if has_bmi && is_x86_feature_detected!("avx2") {
             // SAFETY: as above.
             return unsafe { avx2(bytes, work) };
         }
@@ -130,27 +132,6 @@ impl Kernel {
         }
     }
 
-    /// Writes the positions of the set bits, counted from `first`, and returns how many they are.
-    #[inline(always)]
-    pub fn list(self, bits: u16, first: u32, positions: &mut [u32; LANES]) -> usize {
-        #[cfg(target_arch = "x86_64")]
-        if matches!(self.instructions, Instructions::Avx512) {
-            // SAFETY: the CPU has the instructions.
-            *positions = unsafe { x86::list_avx512(bits, first) };
-            return bits.count_ones() as usize;
-        }
-        let mut count = 0;
-        for (byte, first) in bits.to_le_bytes().into_iter().zip([first, first + 8]) {
-            for (position, bit) in
-                positions[count..count + 8].iter_mut().zip(SET_BITS[usize::from(byte)])
-            {
-                *position = first + u32::from(bit);
-            }
-            count += byte.count_ones() as usize;
-        }
-        count
-    }
-
     /// The products of sixteen codes, whose levels are interleaved in `lines`, with the same weights.
     #[inline(always)]
     pub fn weigh_lanes(self, lines: &[Words], weights: &[i8]) -> [i32; LANES] {
@@ -194,17 +175,6 @@ impl Kernel {
         }
     }
 }
-
-/// The positions of each byte's set bits.
-static SET_BITS: [[u8; 8]; 256] = {
-    let (mut table, mut byte) = ([[0; 8]; 256], 1usize);
-    while byte < table.len() {
-        let higher = u64::from_le_bytes(table[byte & (byte - 1)]);
-        table[byte] = (higher << 8 | byte.trailing_zeros() as u64).to_le_bytes();
-        byte += 1;
-    }
-    table
-};
 
 /// As `array::from_fn`, whose loop the compiler may keep, and with it the array in memory.
 #[inline(always)]
@@ -284,7 +254,7 @@ mod x86 {
     use std::arch::x86_64::*;
 
     #[cfg(miri)]
-    use crate::missing_in_miri::{_mm512_cmplt_ps_mask, _mm512_mask_compress_epi32};
+    use crate::missing_in_miri::_mm512_cmplt_ps_mask;
 
     use zerocopy::transmute;
 
@@ -411,16 +381,6 @@ mod x86 {
     pub unsafe fn below_avx512(values: [f32; LANES], cut: f32) -> u16 {
         // SAFETY: nothing is loaded through a pointer.
         unsafe { _mm512_cmplt_ps_mask(transmute!(values), _mm512_set1_ps(cut)) }
-    }
-
-    #[inline(always)]
-    pub unsafe fn list_avx512(bits: u16, first: u32) -> [u32; LANES] {
-        // SAFETY: nothing is loaded through a pointer.
-        unsafe {
-            let lanes = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-            let all = _mm512_add_epi32(lanes, _mm512_set1_epi32(first as i32));
-            transmute!(_mm512_mask_compress_epi32(all, bits, all))
-        }
     }
 
     #[inline(always)]
@@ -600,21 +560,6 @@ mod tests {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             assert_eq!(by(Instructions::Avx2), by(Instructions::Portable));
-        }
-    }
-
-    #[test]
-    fn every_kernel_lists_the_set_bits() {
-        for bits in [0, 1, 0x8000, 0x5a3c, 0xffff] {
-            let expected =
-                Vec::from_iter((0..16).filter(|at| bits >> at & 1 == 1).map(|at| at + 32));
-            let check = |kernel: Kernel| {
-                let mut positions = [0; LANES];
-                let count = kernel.list(bits, 32, &mut positions);
-                assert_eq!(positions[..count], expected);
-            };
-            check(Kernel { instructions: Instructions::Portable, bytes: 16 });
-            with_kernel(16, check);
         }
     }
 

@@ -41,7 +41,7 @@ pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
 pub use scorer::{
     BatchQuery, BatchScorer, Cut, Estimates, ROUNDED_TERMS_BYTES, ROW_PREFIX_BYTES, RoundedQuery,
-    Scorer, ScorerSet, blur_sigma, round_point,
+    ScoredAnchor, Scorer, ScorerSet, blur_sigma, round_point,
 };
 pub use select::{Lowest, Ranked, lowest, set_bits, sort_ranked};
 pub use simd::{prefetch, prefetch_addresses, prefetch_all, prefetch_beyond, prefetch_line};

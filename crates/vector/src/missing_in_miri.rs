@@ -18,10 +18,3 @@ pub fn _mm512_cvtps_epi32(values: __m512) -> __m512i {
     };
     transmute!(values.map(round))
 }
-
-pub fn _mm512_mask_compress_epi32(rest: __m512i, mask: u16, values: __m512i) -> __m512i {
-    let [mut packed, values]: [[i32; 16]; 2] = transmute!([rest, values]);
-    let chosen = (0..16).filter(|lane| mask >> lane & 1 == 1);
-    packed.iter_mut().zip(chosen).for_each(|(place, lane)| *place = values[lane]);
-    transmute!(packed)
-}

@@ -63,11 +63,13 @@ pub struct Lowest {
 impl Lowest {
     /// As [`lowest`], among the scores that are under `limit`.
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
-        let mut listed = positions_below(scores, limit, &mut self.positions);
-        if listed > MOST_COUNTED.max(2 * count) {
-            let is_few = 2 * count <= FEW_GROUPS;
-            let cut = if is_few { cut_for_few(scores, count) } else { likely_cut(scores, count) };
-            listed = positions_below(scores, cut.next_up().min(limit), &mut self.positions);
+        // A cut for a few costs less than listing the positions once more.
+        let is_few = 2 * count <= FEW_GROUPS;
+        let cut = if is_few { cut_for_few(scores, count).next_up().min(limit) } else { limit };
+        let mut listed = positions_below(scores, cut, &mut self.positions);
+        if !is_few && listed > MOST_COUNTED.max(2 * count) {
+            let cut = likely_cut(scores, count).next_up().min(limit);
+            listed = positions_below(scores, cut, &mut self.positions);
         }
         self.rank(scores, listed, count)
     }
@@ -231,21 +233,36 @@ widest! {
 
 /// Writes the positions of the scores that are below `cut`, and returns how many they are.
 fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) -> usize {
-    let (runs, rest) = scores.as_chunks::<LANES>();
-    positions.resize(positions.len().max(scores.len()), 0);
+    const WORD: usize = u64::BITS as usize;
+    /// So many positions are written for each word whether or not it has them, which takes no branch.
+    const USUAL: usize = 4;
+    let (words, rest) = scores.as_chunks::<WORD>();
+    let mut last = [f32::INFINITY; WORD];
+    last[..rest.len()].copy_from_slice(rest);
+    positions.resize(positions.len().max(scores.len() + WORD), 0);
     let mut count = 0;
     with_kernel(
         0,
         #[inline(always)]
         |kernel| {
             let (room, mut listed) = (&mut positions[..], 0);
-            for (nth, &run) in runs.iter().enumerate() {
-                let next = room[listed..].first_chunk_mut().expect("room for a run");
-                listed += kernel.list(kernel.below(run, cut), (nth * LANES) as u32, next);
-            }
-            for (at, &score) in (scores.len() - rest.len()..).zip(rest) {
-                room[listed] = at as u32;
-                listed += usize::from(score < cut);
+            for nth in 0..scores.len().div_ceil(WORD) {
+                let mut bits = 0;
+                for (at, &run) in words.get(nth).unwrap_or(&last).as_chunks().0.iter().enumerate() {
+                    bits |= u64::from(kernel.below(run, cut)) << (LANES * at);
+                }
+                let own: &mut [_; WORD] =
+                    room[listed..].first_chunk_mut().expect("room for a word");
+                listed += bits.count_ones() as usize;
+                for some in own.as_chunks_mut::<USUAL>().0 {
+                    for position in some {
+                        *position = (nth * WORD) as u32 + bits.trailing_zeros();
+                        bits &= bits.wrapping_sub(1);
+                    }
+                    if bits == 0 {
+                        break;
+                    }
+                }
             }
             count = listed;
         },

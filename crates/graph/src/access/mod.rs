@@ -1,6 +1,7 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
+mod met;
 mod queue;
 mod scan;
 mod scorers;
@@ -13,11 +14,12 @@ use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
 use trellis_vector::{Estimates, RoundedQuery, Scoring, dot, prefetch};
 
-pub use self::queue::Graphs;
+pub use self::met::Graphs;
+use self::met::{BATCH, MetSlabs};
 use self::queue::RowQueue;
 use self::scorers::Scorers;
 use self::scoring::FineRow;
-use crate::slab::{Row, Slab, SlabId, StoredEdges, VertexKey};
+use crate::slab::{Slab, SlabId, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
@@ -51,15 +53,15 @@ pub struct Hit {
 pub struct AccessScratch {
     buffers: Buffers<'static>,
     query: RoundedQuery,
+    rows: Box<RowQueue>,
     estimates: Box<Estimates>,
 }
 
 #[derive(Default)]
 struct Buffers<'a> {
-    rows: RowQueue<'a>,
+    met: MetSlabs<'a>,
     scorers: Scorers<'a>,
     cardless: Vec<VertexKey>,
-    elsewhere: Vec<u32>,
     fine: Vec<FineRow<'a>>,
     keys: Vec<VertexKey>,
     lists: Vec<StoredEdges<'a>>,
@@ -69,13 +71,12 @@ struct Buffers<'a> {
 
 impl Buffers<'_> {
     /// Moves the memory to buffers of another lifetime.
-    fn recycled<'b>(&mut self, dim: usize) -> Buffers<'b> {
+    fn recycled<'b>(&mut self) -> Buffers<'b> {
         let old = std::mem::take(self);
         Buffers {
-            rows: old.rows.recycled(dim),
+            met: old.met.recycled(),
             scorers: old.scorers.recycled(),
             cardless: old.cardless,
-            elsewhere: old.elsewhere,
             fine: recycled(old.fine),
             keys: old.keys,
             lists: recycled(old.lists),
@@ -102,7 +103,7 @@ pub struct Accessor<'a> {
 
 impl Drop for Accessor<'_> {
     fn drop(&mut self) {
-        self.scratch.buffers = self.buffers.recycled(0);
+        self.scratch.buffers = self.buffers.recycled();
     }
 }
 
@@ -114,7 +115,9 @@ impl<'a> Accessor<'a> {
         scratch: &'a mut AccessScratch,
     ) -> Self {
         scratch.query.prepare(scoring, point);
-        Self { scoring, point, graphs, buffers: scratch.buffers.recycled(point.len()), scratch }
+        let mut buffers = scratch.buffers.recycled();
+        buffers.met.begin(point.len());
+        Self { scoring, point, graphs, buffers, scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
@@ -131,15 +134,16 @@ impl<'a> Accessor<'a> {
         (0..).map_while(move |number| self.slab_of(SlabId { cell, number }.address(0)))
     }
 
-    /// Prefetches the cards and the headers of these cells' first slabs.
-    pub fn prefetch_cells(&mut self, cells: impl Iterator<Item = CellId> + Clone) {
-        cells.clone().for_each(|cell| self.buffers.rows.open(self.graphs, cell));
-        let mut cards = SmallVec::<[_; 64]>::new();
-        for id in cells.flat_map(|cell| [0, 1].map(|number| SlabId { cell, number })) {
-            self.buffers.rows.card(self.graphs, id).inspect(|&card| cards.push(card));
+    /// Meets these cells' first slabs together, and prefetches their headers.
+    pub fn prefetch_cells(&mut self, cells: impl Iterator<Item = CellId>) {
+        let met = &mut self.buffers.met;
+        let first = met.begin_batch(BATCH);
+        for cell in cells.take(BATCH) {
+            met.number(self.graphs, VertexKey::new(SlabId { cell, number: 0 }, 0));
         }
-        cards.iter().for_each(|card| card.prefetch(Row::bytes(self.point.len())));
-        cards.iter().filter_map(|card| card.slab()).for_each(prefetch);
+        met.read_cards(first);
+        met.by_number()[first..].iter().filter_map(|slab| slab.card.slab()).for_each(prefetch);
+        met.score_anchors(first, &self.scratch.query);
     }
 
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.
@@ -195,7 +199,7 @@ impl<'a> Accessor<'a> {
     /// The slab that would have a vertex, if that is here. This reads none of it.
     #[inline]
     pub fn slab_of(&self, address: Address) -> Option<&'a Slab> {
-        match self.buffers.rows.card(self.graphs, SlabId::of(address).0) {
+        match self.buffers.met.card(self.graphs, SlabId::of(address).0) {
             Some(card) => card.slab(),
             None => (self.graphs.of)(address.cell)?.slab(SlabId::of(address).0),
         }
@@ -210,13 +214,16 @@ impl<'a> Accessor<'a> {
 
     /// Prefetches all that locating these vertices reads.
     pub fn prefetch_rows(&mut self, addresses: impl Iterator<Item = Address>) {
-        let Buffers { rows, keys, cardless, elsewhere, .. } = &mut self.buffers;
+        let Buffers { met, keys, cardless, .. } = &mut self.buffers;
         keys.clear();
         keys.extend(addresses.map(VertexKey::from));
-        rows.fill(self.graphs, keys, elsewhere, cardless);
+        for batch in keys.chunks(BATCH) {
+            let rows =
+                self.scratch.rows.fill((met, self.graphs, &self.scratch.query), batch, cardless);
+            let slabs = (0..rows.keys().len()).filter_map(|at| rows.card(at).slab());
+            slabs.for_each(Slab::prefetch_header);
+        }
         cardless.clear();
-        let slabs = (0..rows.len()).map(rows.run(0)).filter_map(|(_, card, _)| card.slab());
-        slabs.for_each(Slab::prefetch_header);
     }
 
     /// Prefetches the radii of these vertices, and their slabs' headers.

@@ -1,15 +1,17 @@
 //! Scoring a batch of vertices.
 //!
-//! Rows are scored from their cards, and nothing is kept for the next batch. The few whose codes are too
-//! fine for that are then scored from their exact anchors.
+//! Rows are scored from their slabs' cards. The few whose codes are too fine for that are
+//! then scored from their exact anchors.
 
 use std::mem::take;
 
+use arrayvec::ArrayVec;
 use trellis_types::Address;
 use trellis_vector::{Cut, Estimates, set_bits};
 
+use super::met::BATCH;
 use super::scorers::Scorers;
-use super::{Accessor, Buffers, Hit, Scored};
+use super::{AccessScratch, Accessor, Buffers, Hit, Scored};
 use crate::slab::{Row, Slab, SlotState, VertexKey};
 
 /// A row that is scored from its exact anchor.
@@ -42,37 +44,41 @@ impl Accessor<'_> {
         scored.reachable.1.clear();
         scored.live.clear();
         scored.tombstones.clear();
-        let Buffers { rows, cardless, .. } = &mut self.buffers;
-        rows.fill(self.graphs, batch, &mut scored.elsewhere, cardless);
+        scored.elsewhere.clear();
+        scored.codes = 0;
+        for (first, batch) in (0..).step_by(BATCH).zip(batch.chunks(BATCH)) {
+            self.estimate(batch, first, cut, scored);
+        }
         while let Some(key) = self.buffers.cardless.pop() {
             let Some((slab, index)) = self.locate(key.address()) else { continue };
             self.buffers.fine.push(self.buffers.scorers.fine_row(key, slab, slab.row(index)));
+            scored.codes += 1;
         }
-        scored.codes = self.buffers.rows.len() + self.buffers.fine.len();
-        self.estimate(cut, scored);
         if !self.buffers.fine.is_empty() {
             self.estimate_fine_rows(cut, scored);
         }
     }
 
+    /// Scores the rows that their cards can, in the part of a batch that begins at `position`.
     #[inline(never)]
-    fn estimate(&mut self, cut: Cut, scored: &mut Scored) {
-        let (query, estimates) = (&self.scratch.query, &mut *self.scratch.estimates);
-        for first in (0..self.buffers.rows.len()).step_by(Estimates::RUN) {
-            let Buffers { ref rows, ref mut scorers, ref mut fine, .. } = self.buffers;
+    fn estimate(&mut self, batch: &[VertexKey], position: u32, cut: Cut, scored: &mut Scored) {
+        let AccessScratch { query, rows, estimates, .. } = &mut *self.scratch;
+        let Buffers { met, scorers, fine, cardless, .. } = &mut self.buffers;
+        let rows = rows.fill((met, self.graphs, query), batch, cardless);
+        scored.elsewhere.extend(rows.elsewhere().iter().map(|&at| position + u32::from(at)));
+        scored.codes += rows.keys().len();
+        for (first, keys) in (0..).step_by(Estimates::RUN).zip(rows.keys().chunks(Estimates::RUN)) {
             let unscored = query.estimate(
-                Estimates::RUN.min(rows.len() - first),
+                keys.len(),
                 #[inline(always)]
                 move |at, row_bytes| rows.group(first + at, row_bytes),
                 cut,
                 estimates,
             );
-            let run = rows.run(first);
-            scored.add_reachable(estimates, |at| (run(at).0, run(at).2));
-            scored.add_passed(estimates, |at| (run(at).0, run(at).2));
+            scored.add(keys, estimates, |at| rows.row(first + at));
             for at in set_bits(unscored) {
-                let (key, card, row) = run(at);
-                fine.push(scorers.fine_row(key, card.slab().expect("it has a row"), row));
+                let slab = rows.card(first + at).slab().expect("it has a row");
+                fine.push(scorers.fine_row(keys[at], slab, rows.row(first + at)));
             }
         }
     }
@@ -90,8 +96,8 @@ impl Accessor<'_> {
                 }
             };
             scorers.set.estimate(run.len(), rows, cut, estimates);
-            scored.add_reachable(estimates, |at| (run[at].key, run[at].row));
-            scored.add_passed(estimates, |at| (run[at].key, run[at].row));
+            let keys = ArrayVec::<_, { Estimates::RUN }>::from_iter(run.iter().map(|one| one.key));
+            scored.add(&keys, estimates, |at| run[at].row);
         }
         fine.clear();
     }
@@ -105,41 +111,52 @@ impl<'a> Scorers<'a> {
 }
 
 impl Scored {
+    /// Adds what is wanted of one run.
     #[inline(always)]
-    fn add_reachable<'a>(
+    fn add<'a>(
         &mut self,
+        keys: &[VertexKey],
         estimates: &Estimates,
-        vertex: impl Fn(usize) -> (VertexKey, Row<'a>),
+        row: impl Fn(usize) -> Row<'a>,
     ) {
-        let mut reached = estimates.reached;
-        for at in set_bits(reached & estimates.dead) {
-            match vertex(at).1.state() {
-                SlotState::Free => reached ^= 1 << at,
-                _ => self.reachable_tombstones += 1,
-            }
+        let (mut reached, mut free) = (estimates.reached, 0);
+        for at in set_bits((reached | estimates.passed) & estimates.dead) {
+            free |= u64::from(row(at).state() == SlotState::Free) << at;
         }
-        // With a known length, no push checks for room.
-        self.reachable.extend((0..reached.count_ones()).map(move |_| {
-            let at = reached.trailing_zeros() as usize % Estimates::RUN;
-            reached &= reached.wrapping_sub(1);
-            (vertex(at).0, estimates.scores[at])
-        }));
+        reached &= !free;
+        self.reachable_tombstones += (reached & estimates.dead).count_ones() as usize;
+        append_chosen(&mut self.reachable.0, keys, reached);
+        append_chosen(&mut self.reachable.1, &estimates.scores[..keys.len()], reached);
+        let hit = |at: usize| Hit {
+            address: keys[at].address(),
+            score: estimates.scores[at],
+            sigma: estimates.sigmas[at],
+        };
+        self.live.extend(each_bit(estimates.passed & !estimates.dead).map(hit));
+        self.tombstones.extend(each_bit(estimates.passed & estimates.dead & !free).map(hit));
     }
+}
 
-    #[inline(always)]
-    fn add_passed<'a>(
-        &mut self,
-        estimates: &Estimates,
-        vertex: impl Fn(usize) -> (VertexKey, Row<'a>),
-    ) {
-        for (at, score, sigma) in estimates.passed() {
-            let (key, row) = vertex(at);
-            let hit = Hit { address: key.address(), score, sigma };
-            if row.state().is_live() {
-                self.live.push(hit);
-            } else if row.state() == SlotState::Tombstone {
-                self.tombstones.push(hit);
-            }
-        }
+/// As [`set_bits`], but with a known length, so that no push checks for room.
+#[inline(always)]
+fn each_bit(mut word: u64) -> impl Iterator<Item = usize> {
+    (0..word.count_ones()).map(move |_| {
+        let bit = word.trailing_zeros() as usize % Estimates::RUN;
+        word &= word.wrapping_sub(1);
+        bit
+    })
+}
+
+/// Appends the items whose bits are set, in an order that depends only on the bits. Early in a walk that is
+/// nearly all of them, and it is quicker to take the others out.
+#[inline(always)]
+fn append_chosen<T: Copy>(list: &mut Vec<T>, items: &[T], chosen: u64) {
+    if 2 * chosen.count_ones() as usize <= items.len() {
+        return list.extend(each_bit(chosen).map(|at| items[at]));
+    }
+    let (known, others) = (list.len(), !chosen << (u64::BITS as usize - items.len()));
+    list.extend_from_slice(items);
+    for from_end in set_bits(others.reverse_bits()) {
+        list.swap_remove(known + items.len() - 1 - from_end);
     }
 }

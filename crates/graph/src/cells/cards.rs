@@ -9,7 +9,9 @@
 
 use std::marker::PhantomData;
 use std::ptr::with_exposed_provenance;
+use std::slice::from_raw_parts;
 
+use trellis_types::CellId;
 use trellis_vector::{ROUNDED_TERMS_BYTES, prefetch_beyond, round_point};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -64,7 +66,7 @@ pub(crate) struct Cards {
 }
 
 #[inline]
-pub(crate) fn card_lines(dim: usize) -> usize {
+fn card_lines(dim: usize) -> usize {
     lines_for(2 * Row::bytes(dim))
 }
 
@@ -74,11 +76,26 @@ impl Cards {
         Self { starts, lines: Vec::new(), card_lines: card_lines(dim), has_all: true }
     }
 
-    /// The index, the cards, and whether every slab has one.
-    pub fn parts(&self) -> (&[u16], &[CacheLine], bool) {
-        (&self.starts, &self.lines, self.has_all)
+    /// Whether every slab has a card.
+    #[inline]
+    pub fn has_all(&self) -> bool {
+        self.has_all
     }
 
+    /// Prefetches a cell's part of the index.
+    #[inline]
+    pub fn prefetch(&self, cell: CellId) {
+        prefetch_beyond(&self.starts, cell.0 as usize);
+    }
+
+    /// A slab's card, or a blank one.
+    #[inline]
+    pub fn of(&self, id: SlabId) -> Card<'_> {
+        let card = |position| &self.lines[position * self.card_lines..][..self.card_lines];
+        self.position(id).map_or(Card::BLANK, |position| Card(card(position).as_ptr(), PhantomData))
+    }
+
+    #[inline]
     fn position(&self, id: SlabId) -> Option<usize> {
         let &[start, end] = self.starts.get(id.cell.0 as usize..)?.first_chunk()?;
         Some(usize::from(start) + id.number as usize).filter(|&position| position < end.into())
@@ -135,15 +152,24 @@ impl Cards {
 #[derive(Clone, Copy)]
 pub(crate) struct Card<'a>(*const CacheLine, PhantomData<&'a Slab>);
 
+// SAFETY: it stands for a shared reference into a graph.
+unsafe impl Send for Card<'_> {}
+
 impl<'a> Card<'a> {
     /// Has no slab, no rows and no anchor.
-    pub const BLANK: *const CacheLine = &CacheLine([0; _]);
+    pub const BLANK: Self = Self(&CacheLine([0; _]), PhantomData);
 
-    /// # Safety
-    /// `first` is the first line of a card whose graph is borrowed for as long, or is [`Self::BLANK`].
     #[inline(always)]
-    pub unsafe fn at(first: *const CacheLine) -> Self {
-        Self(first, PhantomData)
+    pub fn start(self) -> *const u8 {
+        self.0.cast()
+    }
+
+    /// Its rounded anchor, unless it is blank.
+    #[inline(always)]
+    pub fn bytes(self) -> Option<&'a [u8]> {
+        let length = 2 * usize::from(self.sizes().row_bytes);
+        // SAFETY: a card is as long as two of its rows.
+        (length > 0).then(|| unsafe { from_raw_parts(self.start(), length) })
     }
 
     #[inline(always)]
@@ -169,7 +195,7 @@ impl<'a> Card<'a> {
 
     /// The address of the slab's rows, and how many of them are at their slots' indexes.
     #[inline(always)]
-    pub fn rows(self) -> (usize, usize) {
+    pub fn rows(self) -> (usize, u64) {
         (self.addresses().rows, self.sizes().slots.into())
     }
 

@@ -51,18 +51,13 @@ impl Codes {
         &self,
         scoring: Scoring,
         query: &[f32],
-        (limit, sigmas): (f32, f32),
+        bound: (f32, f32),
     ) -> Vec<(CellId, f32)> {
         if self.anchor.len() != query.len() {
             return Vec::new();
         }
-        let (scorer, bytes) = (Scorer::new(scoring, query, &self.anchor), code_bytes(query.len()));
-        let mut scores = Vec::new();
-        scorer.scan(&self.codes, bytes, &mut scores);
-        let codes = self.codes.chunks_exact(bytes);
-        let best =
-            codes.zip(scores).map(|(code, score)| score - sigmas * scorer.sigma(code, score));
-        self.cells.iter().copied().zip(best).filter(|&(_, best)| best < limit).collect()
+        let better = Scorer::new(scoring, query, &self.anchor).better_than(&self.codes, bound);
+        better.into_iter().filter_map(|(at, best)| Some((*self.cells.get(at)?, best))).collect()
     }
 }
 

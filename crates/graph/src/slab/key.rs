@@ -26,6 +26,17 @@ impl VertexKey {
         }
     }
 
+    /// A number that counts the slots of all slabs, so that those of one slab are consecutive.
+    #[inline]
+    pub(crate) fn ordinal(self) -> u64 {
+        self.0.rotate_left(INDEX_BITS)
+    }
+
+    #[inline]
+    pub(crate) fn of_ordinal(ordinal: u64) -> Self {
+        Self(ordinal.rotate_right(INDEX_BITS))
+    }
+
     #[inline]
     pub fn is_on(self, slab: SlabId) -> bool {
         (self.0 ^ Self::new(slab, 0).0) << INDEX_BITS == 0

@@ -33,7 +33,7 @@ impl Found {
 }
 
 pub(crate) const UNMEASURED: f32 = -1.0;
-const FRONTIER_GRAIN: usize = 32;
+const FRONTIER_GRAIN: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Beam {

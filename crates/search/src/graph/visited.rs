@@ -22,6 +22,16 @@ const RUN: usize = 192;
 /// Indexing the met vertices costs about as much as so many passes over them.
 const FEW_SLABS: usize = 64;
 
+/// One over the sightings, by the repeats.
+static RARITIES: [f32; 256] = {
+    let (mut table, mut repeats) = ([0.0; 256], 0);
+    while repeats < table.len() {
+        table[repeats] = 1.0 / (repeats + 1) as f32;
+        repeats += 1;
+    }
+    table
+};
+
 #[derive(Default)]
 pub(crate) struct Visited {
     words: Vec<u32>,
@@ -124,10 +134,12 @@ impl Visited {
         self.repeats[(hash(vertex) >> self.shift) as usize].saturating_add(1)
     }
 
-    /// One over that.
+    /// The mean of one over that.
     #[inline]
-    pub fn rarity(&self, vertex: Address) -> f32 {
-        1.0 / (f32::from(self.repeats[(hash(vertex) >> self.shift) as usize]) + 1.0)
+    pub fn mean_rarity(&self, vertices: impl ExactSizeIterator<Item = Address>) -> f32 {
+        let (repeats, shift, count) = (&self.repeats[..], self.shift, vertices.len() as f32);
+        let rarity = |vertex| RARITIES[usize::from(repeats[(hash(vertex) >> shift) as usize])];
+        vertices.map(rarity).sum::<f32>() / count
     }
 
     fn mark_all(&mut self, keys: &[VertexKey], repeats: &[u8]) {

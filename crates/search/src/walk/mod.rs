@@ -109,6 +109,8 @@ struct Counts {
     /// How many edges this holder has followed, and how many of those were revoked.
     edges: usize,
     revoked: usize,
+    /// A direct-mapped cache of the partitions in which it has expanded a vertex, by their positions in the layout.
+    owners: [Option<u32>; 16],
     /// How many of this server's partitions have been queued for scanning whole.
     partitions_scanned: usize,
     /// Whether more vertices may be the query itself than a shortlist takes.

@@ -131,10 +131,8 @@ impl Walk<'_, '_> {
     /// One over the harmonic mean of the best vertices' sightings.
     pub(super) fn rarity(&self) -> f32 {
         let best = &self.notes.beam.best;
-        let step = (best.len() / SAMPLED).max(1);
-        let sample = (0..best.len().div_ceil(step)).map(|nth| best[nth * step].address);
-        let count = sample.len() as f32;
-        (sample.map(|vertex| self.notes.visited.rarity(vertex)).sum::<f32>() / count).min(1.0)
+        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
+        self.notes.visited.mean_rarity(sample.map(|found| found.address)).min(1.0)
     }
 
     /// In few dimensions, few vertices are within the slack, so few edges vouch for any result. Such a walk

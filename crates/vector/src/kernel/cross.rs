@@ -1,4 +1,4 @@
-//! The three products of a code's levels, a rounded anchor and a rounded query, in one pass.
+//! The products of a code's levels with a rounded query and with a rounded anchor, in one pass.
 //!
 //! A rounded point has two halves, each laid out as a row is: a head, and a byte for each byte of
 //! levels. So all five loads of a step are at one offset, and are aligned if the row is.
@@ -10,8 +10,8 @@ use super::{HEAD_BYTES, Instructions, Kernel, TOGETHER, unrolled};
 /// A row, and its rounded anchor.
 type Anchored<'a> = (&'a [u8], &'a [u8]);
 
-/// The levels times the query, the levels times the anchor, and the query times the anchor.
-pub(crate) type Products = [[i32; TOGETHER]; 3];
+/// The levels times the query, and the levels times the anchor.
+pub(crate) type Products = [[i32; TOGETHER]; 2];
 
 impl Kernel {
     /// `row` is asked once for each of [`TOGETHER`] rows. No byte of a rounded point may be -128.
@@ -44,17 +44,16 @@ impl Kernel {
 fn portable(query: &[u8], rows: [Anchored; TOGETHER]) -> Products {
     let mut products = Products::default();
     for (nth, (row, anchor)) in rows.into_iter().enumerate() {
-        let mut sums = [0; 3];
+        let mut sums = [0; 2];
         for (start, shift) in [(HEAD_BYTES, 0), (HEAD_BYTES + row.len(), 4)] {
             let points = query[start..].iter().zip(&anchor[start..]);
             for (&byte, (&q, &a)) in row[HEAD_BYTES..].iter().zip(points) {
                 let [level, q, a] = [byte >> shift & 15, q, a].map(|x| i16::from(x as i8));
                 sums[0] += i32::from(level * q);
                 sums[1] += i32::from(level * a);
-                sums[2] += i32::from(q * a);
             }
         }
-        [products[0][nth], products[1][nth], products[2][nth]] = sums;
+        [products[0][nth], products[1][nth]] = sums;
     }
     products
 }
@@ -77,45 +76,36 @@ mod x86 {
 
     #[inline(always)]
     pub unsafe fn avx512(query: &[u8], rows: [Anchored; TOGETHER], row_bytes: usize) -> Products {
-        // SAFETY: a load covers the 64 bytes before offset `end` of a row or a half, and the mask
-        // leaves out any of them that lie before the end of its head.
+        // SAFETY: a load covers the 64 bytes before offset `end` of a row or a half. If those begin before
+        // it does, the mask leaves out all up to the end of its head.
         unsafe {
-            let (nibble, sign) = (_mm512_set1_epi8(15), _mm512_set1_epi8(-128));
-            let zero = _mm512_setzero_si512();
-            let (mut totals, mut excess) = ([[zero; TOGETHER]; 3], zero);
-            let mut end = row_bytes;
+            let (nibble, zero) = (_mm512_set1_epi8(15), _mm512_setzero_si512());
+            let (mut totals, mut end) = ([[zero; TOGETHER]; 2], row_bytes);
             while end > HEAD_BYTES {
                 let mask = u64::MAX << (64 - (end - HEAD_BYTES).min(64));
-                let load = |from: &[u8], half: usize| {
-                    let end = from.as_ptr().add(half * row_bytes + end);
-                    _mm512_maskz_loadu_epi8(mask, end.wrapping_sub(64).cast())
+                let load = |from: &[u8], half: usize, mask| {
+                    let start = from.as_ptr().add(half * row_bytes + end).wrapping_sub(64);
+                    _mm512_maskz_loadu_epi8(mask, start.cast())
                 };
-                let halves = [load(query, 0), load(query, 1)];
-                // One factor must be unsigned, so 128 is added to the anchor's bytes.
-                excess = _mm512_dpbusd_epi32(excess, sign, halves[0]);
-                excess = _mm512_dpbusd_epi32(excess, sign, halves[1]);
+                // A head meets levels of zero, so a point's need not be masked, which saves an instruction.
+                let (nibble, within) =
+                    (_mm512_maskz_mov_epi8(mask, nibble), if end >= 64 { u64::MAX } else { mask });
+                let halves = [load(query, 0, within), load(query, 1, within)];
                 unrolled(
                     #[inline(always)]
                     |nth| {
-                        let packed = load(rows[nth].0, 0);
+                        let packed = load(rows[nth].0, 0, within);
                         for (half, levels) in [(0, packed), (1, _mm512_srli_epi16::<4>(packed))] {
                             let (levels, q) = (_mm512_and_si512(levels, nibble), halves[half]);
-                            let a = load(rows[nth].1, half);
+                            let a = load(rows[nth].1, half, within);
                             totals[0][nth] = _mm512_dpbusd_epi32(totals[0][nth], levels, q);
                             totals[1][nth] = _mm512_dpbusd_epi32(totals[1][nth], levels, a);
-                            let raised = _mm512_xor_si512(a, sign);
-                            totals[2][nth] = _mm512_dpbusd_epi32(totals[2][nth], raised, q);
                         }
                     },
                 );
                 end = end.saturating_sub(64);
             }
-            let excess = sum_each_avx512([excess; TOGETHER]);
-            transmute!([
-                sum_each_avx512(totals[0]),
-                sum_each_avx512(totals[1]),
-                _mm256_sub_epi32(sum_each_avx512(totals[2]), excess),
-            ])
+            transmute!([sum_each_avx512(totals[0]), sum_each_avx512(totals[1])])
         }
     }
 
@@ -128,7 +118,7 @@ mod x86 {
         // SAFETY: nothing is loaded through a pointer, except by the function that has the same conditions.
         unsafe {
             // Each round halves the number of registers, and the number of lanes that hold each sum.
-            let mut fours = [[_mm256_setzero_si256(); 3]; 2];
+            let mut fours = [[_mm256_setzero_si256(); 2]; 2];
             for (half, four) in fours.iter_mut().enumerate() {
                 let mut twos = [*four; 2];
                 for (pair, two) in twos.iter_mut().enumerate() {
@@ -157,11 +147,11 @@ mod x86 {
 
     /// One row's products, each spread over the lanes of a register.
     #[inline(always)]
-    unsafe fn one_avx2(query: &[u8], (row, anchor): Anchored, row_bytes: usize) -> [__m256i; 3] {
+    unsafe fn one_avx2(query: &[u8], (row, anchor): Anchored, row_bytes: usize) -> [__m256i; 2] {
         // SAFETY: each load is of bytes that the loops have checked to be within a row or a half.
         unsafe {
             let (zero, mut at) = (_mm256_setzero_si256(), HEAD_BYTES);
-            let (mut totals, mut short) = ([zero; 3], [zero; 2]);
+            let (mut totals, mut short) = ([zero; 2], [zero; 2]);
             let (row, query, anchor) = (row.as_ptr(), query.as_ptr(), anchor.as_ptr());
             if row_bytes.is_multiple_of(32) {
                 // The odd 16 bytes take one register for both of their halves.
@@ -170,7 +160,7 @@ mod x86 {
                 let q = _mm256_loadu2_m128i(query.add(row_bytes + at).cast(), query.add(at).cast());
                 let a =
                     _mm256_loadu2_m128i(anchor.add(row_bytes + at).cast(), anchor.add(at).cast());
-                add_avx2([levels, q, a], &mut short, &mut totals[2]);
+                add_avx2([levels, q, a], &mut short);
                 at += 16;
             }
             loop {
@@ -182,7 +172,7 @@ mod x86 {
                     {
                         let q = _mm256_loadu_si256(query.add(at).cast());
                         let a = _mm256_loadu_si256(anchor.add(at).cast());
-                        add_avx2([levels, q, a], &mut short, &mut totals[2]);
+                        add_avx2([levels, q, a], &mut short);
                     }
                     at += 32;
                 }
@@ -198,16 +188,14 @@ mod x86 {
         }
     }
 
-    /// Adds the levels' two products in lanes of 16 bits, and the third in lanes of 32.
+    /// Adds the levels' two products in lanes of 16 bits.
     #[inline(always)]
-    unsafe fn add_avx2([levels, q, a]: [__m256i; 3], short: &mut [__m256i; 2], long: &mut __m256i) {
+    unsafe fn add_avx2([levels, q, a]: [__m256i; 3], short: &mut [__m256i; 2]) {
         // SAFETY: nothing is loaded through a pointer.
         unsafe {
             let levels = _mm256_and_si256(levels, _mm256_set1_epi8(15));
             short[0] = _mm256_add_epi16(short[0], _mm256_maddubs_epi16(levels, q));
             short[1] = _mm256_add_epi16(short[1], _mm256_maddubs_epi16(levels, a));
-            let both = _mm256_maddubs_epi16(_mm256_abs_epi8(q), _mm256_sign_epi8(a, q));
-            *long = _mm256_add_epi32(*long, _mm256_madd_epi16(both, _mm256_set1_epi16(1)));
         }
     }
 }

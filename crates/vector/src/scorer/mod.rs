@@ -13,7 +13,7 @@ mod sigma;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::batch::{BatchQuery, BatchScorer};
-pub use self::rounded::{ROUNDED_TERMS_BYTES, RoundedQuery, round_point};
+pub use self::rounded::{ROUNDED_TERMS_BYTES, RoundedQuery, ScoredAnchor, round_point};
 pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};

@@ -1,11 +1,13 @@
 //! Scores codes of any anchors with a query that is prepared once.
 //!
-//! The query and the anchors are rounded to a byte a component, each with its own unit. A score then
-//! takes three integer products instead of one, but nothing is kept for an anchor. That suits a walk,
-//! which meets hundreds of anchors, most for a code or two.
+//! The query and the anchors are rounded to a byte a component, each with its own unit. A code then
+//! takes two integer products instead of one, but an anchor needs only one more, and no weights. That suits
+//! a walk, which meets hundreds of anchors, most for a code or two.
 //!
 //! The rounding moves a code's point, so it serves only codes that err by much more than that. The
 //! others are left to a [`ScorerSet`](super::ScorerSet).
+
+use std::iter::zip;
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
@@ -34,6 +36,18 @@ struct Terms {
     square: f32,
     /// Its bytes' product with the levels of a residual of zero.
     middle_sum: f32,
+}
+
+/// What scoring a code needs of its rounded anchor besides the bytes, for one query.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct ScoredAnchor {
+    terms: Terms,
+    score: f32,
+}
+
+impl ScoredAnchor {
+    pub const NONE: Self = transmute!([0u32; 4]);
 }
 
 /// Writes a rounded point, which is as long as two rows. Each half has a head, and then the
@@ -87,13 +101,41 @@ impl RoundedQuery {
         self.sigma = QuickSigma::new(scoring, query.len(), self.terms.square.sqrt());
     }
 
-    /// Scores a run of `count` rows. Given a group's first position and a row's length, `rows` returns a
-    /// function that gives each row of the group, and a rounded anchor. The last group must be padded.
+    /// Scores each rounded anchor, into the place that comes with it.
+    #[inline(always)]
+    pub fn score_anchors<'a>(&self, each: impl Iterator<Item = (&'a [u8], &'a mut ScoredAnchor)>) {
+        with_kernel(
+            self.bytes.len() / 2,
+            #[inline(always)]
+            |kernel| {
+                let (query, bytes) = (self.terms, HEAD_BYTES + kernel.bytes());
+                let own = &self.lines.as_bytes()[..2 * bytes];
+                for (anchor, scored) in each {
+                    let (terms, _) = Terms::read_from_prefix(anchor).expect("a rounded point");
+                    let mut sum = 0;
+                    for half in [HEAD_BYTES..bytes, HEAD_BYTES + bytes..2 * bytes] {
+                        for (&q, &a) in zip(&own[half.clone()], &anchor[half]) {
+                            sum += i32::from(q as i8) * i32::from(a as i8);
+                        }
+                    }
+                    let product = query.unit * terms.unit * sum as f32;
+                    let score = match self.scoring {
+                        Scoring::L2 => query.square + terms.square - 2.0 * product,
+                        Scoring::Dot => -product,
+                    };
+                    *scored = ScoredAnchor { terms, score };
+                }
+            },
+        );
+    }
+
+    /// Scores a run of `count` rows. Given a group's first position and a row's length, `rows` returns a function
+    /// that gives each row of the group, with its anchor both rounded and scored. The last group must be padded.
     ///
     /// Returns a bit for each row that it could not score. Either its code is too fine, or the last
     /// byte before the code is not zero, which says that the code has another anchor.
     #[inline(always)]
-    pub fn estimate<'a, Group: Fn(usize) -> (&'a [u8], &'a [u8])>(
+    pub fn estimate<'a, Group: Fn(usize) -> (&'a [u8], &'a [u8], &'a ScoredAnchor)>(
         &self,
         count: usize,
         rows: impl Fn(usize, usize) -> Group,
@@ -121,9 +163,9 @@ impl RoundedQuery {
                         query,
                         #[inline(always)]
                         |nth| {
-                            let (row, anchor) = row(nth);
+                            let (row, anchor, scored) = row(nth);
                             codes[nth].copy_from_slice(&row[..HEAD_BYTES]);
-                            anchors[nth].copy_from_slice(&anchor[..HEAD_BYTES]);
+                            anchors[nth] = transmute!(*scored);
                             (&row[..bytes], &anchor[..2 * bytes])
                         },
                     );
@@ -135,9 +177,8 @@ impl RoundedQuery {
                 for group in 0..count.div_ceil(LANES) {
                     let codes = kernel.transpose(&out.codes.as_chunks().0[group]);
                     let anchors = kernel.transpose(&out.anchors.as_chunks().0[group]);
-                    let [a, b, c] = &out.sums;
-                    let sums =
-                        [a.as_chunks().0[group], b.as_chunks().0[group], c.as_chunks().0[group]];
+                    let [a, b] = &out.sums;
+                    let sums = [a.as_chunks().0[group], b.as_chunks().0[group]];
                     let [scores, sigmas, excess] = match self.scoring {
                         Scoring::L2 => self.finish_lanes(Scoring::L2, &codes, &anchors, &sums),
                         Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, &sums),
@@ -158,23 +199,22 @@ impl RoundedQuery {
         scoring: Scoring,
         codes: &[[u32; LANES]; 4],
         anchors: &[[u32; LANES]; 4],
-        [by_query, by_anchor, both]: &[[i32; LANES]; 3],
+        [by_query, by_anchor]: &[[i32; LANES]; 2],
     ) -> [[f32; LANES]; 3] {
         let (query, [mut scores, mut sigmas, mut excess]) = (self.terms, [[0.0; LANES]; 3]);
         for at in 0..LANES {
-            let anchor: Terms = transmute!([anchors[0][at], anchors[1][at], anchors[2][at]]);
+            let ScoredAnchor { terms: anchor, score: base } =
+                transmute!([anchors[0][at], anchors[1][at], anchors[2][at], anchors[3][at]]);
             let code = Scalars::at_end_of([codes[1][at], codes[2][at], codes[3][at]]);
             let of_query = query.unit * (by_query[at] as f32 - query.middle_sum);
             let of_anchor = anchor.unit * (by_anchor[at] as f32 - anchor.middle_sum);
-            let product = query.unit * anchor.unit * both[at] as f32;
             let (score, from_query) = match scoring {
                 Scoring::L2 => (
-                    (query.square + anchor.square - 2.0 * product)
-                        + (code.squared_length - 2.0 * code.step * (of_query - of_anchor)),
+                    base + (code.squared_length - 2.0 * code.step * (of_query - of_anchor)),
                     self.rounding * query.unit * query.unit,
                 ),
                 Scoring::Dot => (
-                    -product - code.step * of_query,
+                    base - code.step * of_query,
                     self.relative_rounding * (anchor.square + code.squared_length),
                 ),
             };

@@ -46,10 +46,11 @@ pub struct Estimates {
     /// The heads of the rows and of their anchors, and their products.
     pub(super) codes: [[u8; HEAD_BYTES]; Self::RUN],
     pub(super) anchors: [[u8; HEAD_BYTES]; Self::RUN],
-    pub(super) sums: [[i32; Self::RUN]; 3],
+    pub(super) sums: [[i32; Self::RUN]; 2],
     pub scores: [f32; Self::RUN],
-    sigmas: [f32; Self::RUN],
-    pub(super) passed: u64,
+    pub sigmas: [f32; Self::RUN],
+    /// A bit for each row that has passed the cut.
+    pub passed: u64,
     /// Rows that score under this are *within reach*, whether or not they pass the cut.
     pub reach: f32,
     pub reached: u64,

@@ -1,7 +1,7 @@
 //! How far an estimated score may be from the true one.
 
 use super::{AnchorTerms, Scorer};
-use crate::code::Scalars;
+use crate::code::{Scalars, code_bytes};
 use crate::distance::Scoring;
 
 /// A code whose squared error is over this share of its residual's has clipped one large component,
@@ -58,6 +58,24 @@ impl Scorer {
             Scoring::Dot => LEAST_PER_AXIS * self.dim as f32,
         };
         self.sigma(code, estimate) + from_points
+    }
+
+    /// The position of each of these codes that may score under `limit`, with the best score that is within
+    /// `sigmas` standard deviations of its estimate.
+    pub fn better_than(&self, codes: &[u8], (limit, sigmas): (f32, f32)) -> Vec<(usize, f32)> {
+        let (each, mut scores) = (codes.chunks_exact(code_bytes(self.dim)), Vec::new());
+        self.scan(codes, code_bytes(self.dim), &mut scores);
+        let mut worst = WorstCode::NONE;
+        each.clone().for_each(|code| worst.include(Scalars::of(code)));
+        // No sigma is larger, and it rules most codes out for far less than their own would cost.
+        let largest = match self.scoring {
+            Scoring::L2 => self.sigma_of_worst(worst, scores.iter().copied().fold(0.0, f32::max)),
+            Scoring::Dot => self.sigma_of_worst(worst, 0.0),
+        };
+        let is_hopeless = |score: f32| score - sigmas * largest >= limit;
+        let open = each.zip(scores).enumerate().filter(|&(_, (_, score))| !is_hopeless(score));
+        let best = open.map(|(at, (code, score))| (at, score - sigmas * self.sigma(code, score)));
+        best.filter(|&(_, best)| best < limit).collect()
     }
 
     /// The most that the sigma of any of these codes can be, at this score.

@@ -37,6 +37,9 @@ impl Engine {
         if is_own {
             self.coordinator.record_hand_off(baton.query.ticket, server);
         }
+        if is_own && !stays {
+            self.coordinator.record_departure(view, now);
+        }
         if is_own || stays {
             return;
         }

@@ -3,9 +3,8 @@
 //! only once.
 //!
 //! A baton that is lost is replaced. One that is overdue is hedged with a second, if the [`Hedger`]
-//! allows. Holders report their hand-offs only while the coordinator is *tracking*, which it does
-//! for a while after any baton was overdue. Without those reports it cannot tell at which server a
-//! baton stopped, so it counts the delay against none.
+//! allows. Holders report their hand-offs only while the coordinator is [tracking](Tracking). Without those
+//! reports it cannot tell at which server a baton stopped, so it counts the delay against none.
 
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use crate::baton::result_set::ResultSet;
 use crate::consistency::findings::Findings;
 use crate::request::SearchError;
 use crate::schedule::timers::{Timer, Timers};
+use crate::schedule::tracking::Tracking;
 use crate::view::View;
 
 /// The shortest wait after which a baton is overdue, however quick other searches have been.
@@ -26,8 +26,6 @@ pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
 /// The longest wait after which a client's baton is overdue, however slow searches have become.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const HEDGE_BURST: u32 = 24;
-/// How long the coordinator tracks hand-offs after a baton was overdue or a connection broke.
-const TRACKING_FOR: Duration = Duration::from_secs(1);
 /// How much longer an ejected server is avoided if nothing is heard from it. A coordinator sends no
 /// probes, so it has to retry the server with real batons. It is still tracking by then, so a
 /// single overdue baton ejects the server again.
@@ -38,7 +36,7 @@ pub(crate) struct Coordinator {
     searches: FxHashMap<SearchTicket, CoordinatedSearch>,
     pub detector: FailureDetector,
     hedger: Hedger,
-    tracking_until: Moment,
+    tracking: Tracking,
     /// How long searches take.
     latency: LatencyEstimate,
 }
@@ -76,10 +74,10 @@ pub(crate) type Ended = (Box<Baton>, Result<ResultSet, SearchError>);
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
-        let (searches, tracking_until, latency) = Default::default();
+        let (searches, tracking, latency) = Default::default();
         let (detector, hedger) =
             (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
-        Self { me, searches, detector, hedger, tracking_until, latency }
+        Self { me, searches, detector, hedger, tracking, latency }
     }
 
     pub fn len(&self) -> usize {
@@ -99,7 +97,7 @@ impl Coordinator {
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, timers: &mut Timers, now: Moment) {
         self.hedger.record_request();
-        baton.progress.report_hand_offs = now < self.tracking_until;
+        baton.progress.report_hand_offs = self.tracking.is_on(now);
         let deadline = now + baton.progress.time_left;
         let alarm = deadline.min(now + self.hedge_delay(baton));
         timers.set(Timer::Search(baton.query.ticket), alarm);
@@ -121,6 +119,14 @@ impl Coordinator {
     pub fn record_hand_off(&mut self, ticket: SearchTicket, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&ticket).filter(|search| !search.is_abandoned) {
             search.holder = to;
+        }
+    }
+
+    /// Counts one of this thread's own batons that leaves for another server. While a server is ejected none
+    /// counts, so that the first batons to try it again are tracked.
+    pub fn record_departure(&mut self, view: &View, now: Moment) {
+        if self.tracking.is_on(now) && self.detector.ejected(now).next().is_none() {
+            self.tracking.count_baton(view.loads.len());
         }
     }
 
@@ -215,7 +221,7 @@ impl Coordinator {
 
     /// Gives up every baton that was last seen on `server`.
     pub fn record_lost(&mut self, server: ServerId, timers: &mut Timers, now: Moment) {
-        self.tracking_until = now + TRACKING_FOR;
+        self.tracking.renew(now);
         self.detector.eject(server, now);
         let held = self.searches.iter().filter(|(_, search)| search.holder == server);
         for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
@@ -275,7 +281,7 @@ impl Coordinator {
         if !self.hedger.try_hedge(diagnosis) {
             return None;
         }
-        self.tracking_until = now + TRACKING_FOR;
+        self.tracking.renew(now);
         search.baton.progress.replaces_lost = is_lost;
         search.baton.progress.is_spare = !is_lost;
         search.batons_out += u32::from(!is_lost);

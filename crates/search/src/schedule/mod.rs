@@ -9,3 +9,4 @@ pub(crate) mod shares;
 pub(crate) mod shedding;
 pub(crate) mod slices;
 pub(crate) mod timers;
+mod tracking;

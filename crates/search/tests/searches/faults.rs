@@ -60,6 +60,24 @@ fn a_server_that_keeps_swallowing_batons_is_avoided() {
 }
 
 #[test]
+fn hand_offs_are_reported_until_enough_batons_have_left_since_the_last_ejection() {
+    let (mut rig, coordinator) = (rig_of(&BUILT), ServerId(1));
+    let messages_for_all_queries = |rig: &mut Rig| {
+        let before = rig.messages_sent;
+        queries().for_each(|query| _ = rig.search_via(coordinator, request(query, 10)).unwrap());
+        rig.messages_sent - before
+    };
+    let usual = messages_for_all_queries(&mut rig);
+    let engine = rig.engines.get_mut(&coordinator).unwrap();
+    engine.handle_peer_lost(&rig.views[&coordinator], ServerId(2), rig.now);
+    messages_for_all_queries(&mut rig);
+
+    rig.now += Duration::from_millis(500);
+    assert!(messages_for_all_queries(&mut rig) > usual, "the first retries are not tracked");
+    assert_eq!(messages_for_all_queries(&mut rig), usual);
+}
+
+#[test]
 fn a_stall_of_every_disk_adds_no_reads_to_those_that_it_has_held_up() {
     let reads_after = |stall| {
         let mut rig = rig_of(&BUILT);

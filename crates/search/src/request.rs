@@ -10,6 +10,7 @@ use trellis_store::PayloadWish;
 use trellis_types::format::Since;
 use trellis_types::{Address, CollectionId, Fence, PartitionId, PointKey, ServerId};
 
+use crate::PartTimes;
 use crate::ladder::rung::Rung;
 use crate::ladder::signs::Signs;
 use crate::rerank::payloads::CarriedPayload;
@@ -80,6 +81,8 @@ pub struct Answer {
     pub trace: Trace,
     /// That of a replica whose lease was confirmed during the search, if any was read.
     pub fence: Option<Fence>,
+    /// Its time on the coordinator, if the host has filled that in.
+    pub times: Option<Box<PartTimes>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What clients and servers saw during a trial, and the report that is made of it.
 
 mod backlog;
+mod breakdown;
 mod bursts;
 mod conditions;
 mod distribution;
@@ -10,6 +11,7 @@ mod report;
 mod servers;
 mod table;
 mod tally;
+mod thread_states;
 mod times;
 
 pub use backlog::Backlogs;

@@ -11,6 +11,7 @@ use trellis_api::ClusterStatus;
 
 use super::bursts::Evidence;
 use super::pauses::{MachinePauses, PauseProbes};
+use super::thread_states::StateWatch;
 use super::times::{MINUTE, TimesReading};
 use super::{Backlogs, Latencies};
 use crate::load::RunningTrial;
@@ -28,6 +29,7 @@ pub struct Monitor {
     pub round_trips: Latencies,
     /// One reading at the end of the warm-up, one after each minute, and one at the end.
     pub times: Vec<TimesReading>,
+    pub states: StateWatch,
     pub machine: MachinePauses,
     /// What the servers' slow-search logs have shown.
     pub evidence: Evidence,
@@ -67,6 +69,7 @@ impl Monitor {
             peak_rss_bytes: BTreeMap::new(),
             round_trips,
             times: Vec::new(),
+            states: StateWatch::default(),
             machine: MachinePauses::default(),
             evidence: Evidence::default(),
             read_until_us: BTreeMap::new(),
@@ -84,8 +87,10 @@ impl Monitor {
         let start_us = start.saturating_sub(began.elapsed()).as_micros() as u64;
         loop {
             let (over, now) = (is_over(), began.elapsed());
-            if over || now >= trial.warm_up + MINUTE * self.times.len() as u32 {
-                self.read_times(&target.control, now);
+            let ends_minute = over || now >= trial.warm_up + MINUTE * self.times.len() as u32;
+            if ends_minute || now >= next_look {
+                let reading = self.read_times(&target.control, now);
+                self.times.extend(ends_minute.then_some(reading));
             }
             if over || now >= next_look {
                 next_look = now + LOOK_EVERY;
@@ -110,11 +115,13 @@ impl Monitor {
         }
     }
 
-    fn read_times(&mut self, control: &BenchClient, at: Duration) {
+    fn read_times(&mut self, control: &BenchClient, at: Duration) -> TimesReading {
         let own_cpu = own_cpu(&self.probes);
         let answers = control.runtime.block_on(control.client.times()).into_iter();
-        let servers = answers.filter_map(|(id, times)| Some((id, times.ok()?))).collect();
-        self.times.push(TimesReading { at, own_cpu, servers });
+        let servers: BTreeMap<_, _> =
+            answers.filter_map(|(id, times)| Some((id, times.ok()?))).collect();
+        servers.iter().for_each(|(&id, times)| self.states.record(id, at.as_secs_f64(), times));
+        TimesReading { at, own_cpu, servers }
     }
 
     /// Reads what is new in the servers' slow-search logs. They are bounded, so this cannot wait

@@ -6,12 +6,14 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::backlog::Trend;
+use super::breakdown::Breakdown;
 use super::bursts::{Bursts, Cause};
 use super::conditions;
 use super::distribution::Spread;
 use super::pauses::MachinePauses;
 use super::servers::{Costs, ratio};
 use super::tally::{IntervalTally, MOMENT, WINDOW};
+use super::thread_states::ServerStates;
 use super::times::{Minute, TimesPerSearch};
 use super::{Latency, Monitor, SearchTally, WriteTally};
 use crate::answers::{AnswerBreaches, Grade, RecallScorer, WriteHistory};
@@ -46,6 +48,11 @@ pub struct TrialReport {
     pub generator: Generator,
     pub network_round_trip_ms: Latency,
     pub times_per_search: TimesPerSearch,
+    pub states_by_server: BTreeMap<u32, ServerStates>,
+    pub typical_search: Breakdown,
+    pub slowest_hundredth: Breakdown,
+    /// Of the tenth of the scored searches whose true results lie farthest from their queries.
+    pub sparsest_recall: Option<RecallFigures>,
     pub machine: MachinePauses,
     /// A search is slow if it takes `p99_under_ms` or more.
     pub bursts: Bursts,
@@ -83,6 +90,8 @@ pub struct SearchFigures {
     pub error_reasons: BTreeMap<String, u64>,
     pub full_per_s: f64,
     pub latency_ms: Latency,
+    /// How many ended at each rung.
+    pub rungs: BTreeMap<u32, u64>,
     pub handoffs: Spread,
     pub steps: Spread,
     pub scanned: Spread,
@@ -152,6 +161,12 @@ impl RecallFigures {
         let standard_error = squares.sqrt() / samples as f64;
         (samples > 0).then_some(Self { mean, standard_error, samples })
     }
+
+    fn of_sparsest_tenth(grades: &[Grade], radii: &[f32]) -> Option<Self> {
+        let mut graded = Vec::from_iter(radii.iter().zip(grades));
+        graded.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        Self::of(graded[..graded.len() / 10].iter().map(|&(_, grade)| grade))
+    }
 }
 
 impl Observed {
@@ -173,7 +188,7 @@ impl Observed {
     pub fn without_recall(&self, target: &Target, queries: &Queries) -> TrialReport {
         let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
         let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
-        report.figures.recall = None;
+        (report.figures.recall, report.sparsest_recall) = (None, None);
         report.windows.iter_mut().for_each(|window| window.recall = None);
         report.unmet = conditions::unmet(&report.figures, report.p99_under_ms);
         report
@@ -226,6 +241,10 @@ impl Observed {
             },
             network_round_trip_ms: round_trips.in_ms(),
             times_per_search: TimesPerSearch::between(&times[0], &times[times.len() - 1], per_s),
+            states_by_server: monitor.states.by_server(),
+            typical_search: searches.parts.typical(),
+            slowest_hundredth: searches.parts.slowest(),
+            sparsest_recall: RecallFigures::of_sparsest_tenth(&grades, radii),
             machine: monitor.machine.clone(),
             bursts: self.bursts(per_s),
             minutes: Minute::all(&searches.windows, times, self.measured),
@@ -258,6 +277,7 @@ impl Observed {
             error_reasons: tally.error_reasons.clone(),
             full_per_s: ratio((all.sent - all.partial - all.errors) as f64, seconds),
             latency_ms: all.latencies.in_ms(),
+            rungs: tally.rungs.clone(),
             handoffs: tally.handoffs.spread(),
             steps: tally.steps.spread(),
             scanned: tally.scanned.spread(),

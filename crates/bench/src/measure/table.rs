@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::backlog::Backlogs;
+use super::breakdown::Breakdown;
 use super::bursts::{Burst, Bursts, Cause, PartsMs};
 use super::distribution::{Latency, Spread};
 use super::pauses::MachinePauses;
 use super::report::{Figures, Generator, RecallFigures, ReportWindow, TrialReport};
 use super::servers::Costs;
+use super::thread_states::{ServerStates, ThreadStates};
 use super::times::{Minute, ThreadsUs, TimesPerSearch};
 use crate::answers::AnswerBreaches;
 use crate::load::Pace;
@@ -45,8 +47,15 @@ impl Display for TrialReport {
         if let Some(recall) = recall {
             row!(f, format!("recall@{k}"), "{recall} over {} searches", recall.samples)?;
         }
+        if let Some(recall) = self.sparsest_recall {
+            row!(f, "  sparsest tenth", "{recall}")?;
+        }
         row!(f, "wrong answers", "{wrong_answers}")?;
         row!(f, "search latency", "{}", searches.latency_ms)?;
+        row!(f, "  typical search", "{}", self.typical_search)?;
+        row!(f, "  slowest 1%", "{}", self.slowest_hundredth)?;
+        let rung = |(rung, &count)| format!("{rung}: {:.1}%", 100.0 * count as f64 / sent as f64);
+        row!(f, "rungs", "{}", Vec::from_iter(searches.rungs.iter().map(rung)).join(", "))?;
         row!(f, "hand-offs", "{}", searches.handoffs)?;
         row!(f, "vertices expanded", "{}", searches.steps)?;
         row!(f, "codes scanned", "{}", searches.scanned)?;
@@ -77,6 +86,7 @@ impl Display for TrialReport {
         if let Pace::Open { .. } = pace {
             row!(f, "conditions", "{}", verdict(&self.unmet))?;
         }
+        write_states(f, &self.states_by_server)?;
         if self.windows.len() > 1 {
             writeln!(f, "\nsecond  searches  partial   errors  p99 ms  recall")?;
             self.windows.iter().try_for_each(|window| writeln!(f, "{window}"))?;
@@ -145,6 +155,36 @@ impl Display for TimesPerSearch {
             row!(f, format!("  {kind} threads"), "{cpu}; {runnable_us:.0} waiting for a core")?;
         }
         row!(f, "a search on servers", "{} µs", by_size(&self.parts_us, 0))
+    }
+}
+
+impl Display for Breakdown {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { ms, handoffs, steps, parts_ms } = self;
+        let parts = by_size(parts_ms, 2);
+        write!(f, "{ms:.2} ms: {parts}; {handoffs:.2} hand-offs, {steps:.0} steps")
+    }
+}
+
+/// A row for each kind of thread over all servers, and then one for each server.
+fn write_states(f: &mut Formatter, servers: &BTreeMap<u32, ServerStates>) -> fmt::Result {
+    writeln!(f, "\nthreads that are   user  kernel  runnable  on disk  asleep  machine sends")?;
+    let mut kinds = BTreeMap::<&str, ThreadStates>::new();
+    for (kind, states) in servers.values().flat_map(|server| &server.threads) {
+        kinds.entry(kind).and_modify(|sum| *sum = sum.plus(*states)).or_insert(*states);
+    }
+    kinds.iter().try_for_each(|(kind, states)| writeln!(f, "{kind:<16}{states}"))?;
+    servers.iter().try_for_each(|(id, server)| {
+        let all = server.threads.values().copied().fold(Default::default(), ThreadStates::plus);
+        let (mb, packets) = (server.sent_bytes_per_s / 1e6, server.sent_packets_per_s);
+        writeln!(f, "server {id:<9}{all}  {mb:.1} MB/s in {packets:.0} packets/s")
+    })
+}
+
+impl Display for ThreadStates {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { user, kernel, runnable, on_disk, asleep } = self;
+        write!(f, "{user:>7.2}{kernel:>8.2}{runnable:>10.2}{on_disk:>9.2}{asleep:>8.2}")
     }
 }
 

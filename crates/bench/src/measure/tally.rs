@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use trellis_api::{Outcome, Trace};
 
+use super::breakdown::PartsByLatency;
 use super::bursts::{MIN_STALL_MS, SlowGroup, SlowTally};
 use super::distribution::{Counts, Latencies};
 use crate::answers::{AnswerBreach, AnswerBreaches, Sample};
@@ -96,6 +97,9 @@ pub struct SearchTally {
     pub lateness: Latencies,
     pub loop_lag: LoopLag,
     pub slow: SlowTally,
+    pub parts: PartsByLatency,
+    /// How many searches ended at each rung.
+    pub rungs: BTreeMap<u32, u64>,
     pub handoffs: Counts,
     pub steps: Counts,
     pub scanned: Counts,
@@ -151,6 +155,8 @@ impl SearchTally {
         }
         let failure = match &ending {
             Ending::Replied { trace, .. } => {
+                self.parts.record(in_ms(latency), in_ms(unsent), Some(trace));
+                trace.rung.iter().for_each(|&rung| *self.rungs.entry(rung).or_default() += 1);
                 self.handoffs.record(trace.handoffs);
                 self.steps.record(trace.steps);
                 self.scanned.record(trace.scanned);
@@ -165,6 +171,7 @@ impl SearchTally {
             // A failure counts as taking the whole deadline, so that quick refusals cannot improve
             // the latency.
             latency = latency.max(self.deadline);
+            self.parts.record(in_ms(latency), in_ms(unsent), None);
         }
         self.window(periods_in(measured, WINDOW)).record(latency, &ending);
         self.moment(periods_in(measured, MOMENT)).record(latency, &ending);
@@ -208,6 +215,10 @@ impl SearchTally {
         self.loop_lag.delays.merge(&other.loop_lag.delays);
         self.loop_lag.stalls.extend(other.loop_lag.stalls);
         self.slow.merge(other.slow);
+        self.parts.merge(&other.parts);
+        for (rung, count) in other.rungs {
+            *self.rungs.entry(rung).or_default() += count;
+        }
         self.handoffs.merge(&other.handoffs);
         self.steps.merge(&other.steps);
         self.scanned.merge(&other.scanned);

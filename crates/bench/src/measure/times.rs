@@ -59,7 +59,8 @@ impl TimesPerSearch {
                 sum.kernel_us += us(from.kernel_seconds, to.kernel_seconds);
                 sum.runnable_us += us(from.runnable_seconds, to.runnable_seconds);
             }
-            let [from, to] = [from, to].map(|times| times.searches.unwrap_or_default().named());
+            let [from, to] =
+                [from, to].map(|times| times.searches.unwrap_or_default().with_leases_apart());
             for ((part, from_ms), (_, to_ms)) in from.into_iter().zip(to) {
                 *times.parts_us.entry(part).or_default() += us(from_ms / 1e3, to_ms / 1e3);
             }
@@ -116,8 +117,8 @@ mod tests {
     use super::*;
 
     fn reading(at_s: u64, user_seconds: f64) -> TimesReading {
-        let used = CpuTimes { user_seconds, kernel_seconds: at_s as f64, runnable_seconds: 0.0 };
-        let times = Times { threads: [("search".to_owned(), used)].into(), searches: None };
+        let used = CpuTimes { user_seconds, kernel_seconds: at_s as f64, ..Default::default() };
+        let times = Times { threads: [("search".to_owned(), used)].into(), ..Times::default() };
         let at = Duration::from_secs(at_s);
         TimesReading { at, own_cpu: at / 2, servers: [(1, times)].into() }
     }

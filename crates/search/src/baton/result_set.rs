@@ -108,7 +108,7 @@ impl ResultSet {
         let partial = self.is_partial();
         let Self { hits, payloads, missing_partitions, trace, fence, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
-        Answer { hits, payloads, partial, missing_partitions, trace, fence }
+        Answer { hits, payloads, partial, missing_partitions, trace, fence, times: None }
     }
 
     pub fn add_ranked(&mut self, k: usize) {

@@ -11,3 +11,4 @@ pub mod pauses;
 pub mod priority;
 #[allow(unsafe_code)]
 pub mod signals;
+pub mod traffic;

@@ -12,6 +12,7 @@ use trellis_types::{IdType, PointKey};
 use super::plan::{Plan, Round};
 use crate::handle::from_node;
 use crate::reads::{PAYLOAD_COPIES, unpack};
+use crate::search_threads::spans;
 
 /// The memory of a hit with its JSON, apart from its text and its vector.
 pub const HIT_BYTES: usize = 96;
@@ -153,7 +154,7 @@ impl<'a> Collector<'a> {
     }
 
     /// The result, given the last round's answer.
-    pub fn finish(self, Answer { partial, missing_partitions, trace, .. }: Answer) -> Found {
+    pub fn finish(self, Answer { partial, missing_partitions, trace, times, .. }: Answer) -> Found {
         let Self { query, groups, mut hits, mut beside, .. } = self;
         if !hits.is_sorted_by_key(|hit| hit.distance) && !beside.is_empty() {
             let mut points = Vec::from_iter(hits.into_iter().zip(beside));
@@ -171,6 +172,7 @@ impl<'a> Collector<'a> {
             steps: trace.steps,
             scanned: trace.scanned,
             rung: trace.rung.map(|rung| rung.index() as u32),
+            parts: times.map(|times| spans::in_ms(*times)),
             reads: trace.reads,
             cache_hits: trace.cache_hits,
             servers: trace.servers.iter().map(|server| server.0).collect(),

@@ -15,8 +15,8 @@ use trellis_api::{Result, SlowLog};
 
 use crate::gateway::call::Call;
 use crate::gateway::grpc::GrpcResult;
-use crate::host::cpu_times;
 use crate::host::memory::resident_bytes;
+use crate::host::{cpu_times, traffic};
 use crate::net::transport::Transport;
 use crate::service::Service;
 
@@ -53,7 +53,9 @@ impl Service {
 
     pub async fn times(&self, call: &Call) -> Result<Times> {
         let threads = call.offload(cpu_times::by_kind_of_thread).await?;
-        Ok(Times { searches: Some(self.handle.searchers().search_times()), threads })
+        let (machine_sent_bytes, machine_sent_packets) = call.offload(traffic::sent).await?;
+        let searches = Some(self.handle.searchers().search_times());
+        Ok(Times { searches, threads, machine_sent_bytes, machine_sent_packets })
     }
 
     pub async fn slow_log(&self, call: &Call, since_us: u64) -> Result<SlowLog> {

@@ -20,7 +20,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 use trellis_node::Input;
 use trellis_search::{
-    Answer, Engine, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId, View,
+    Answer, Engine, Output, Part, Read, RecordReadId, SearchError, SearchTicket, ThreadId, View,
 };
 use trellis_store::Reader;
 use trellis_types::Moment;
@@ -30,7 +30,7 @@ use self::waiting::take_events;
 use super::date_watch::Reading;
 use super::disk_shares::DiskShares;
 use super::links::{self, Links};
-use super::spans::{Part, Spans};
+use super::spans::Spans;
 use super::stalls::StallWatch;
 use super::workers::Lent;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, drivers_among, random_seed};
@@ -303,7 +303,7 @@ impl Driver {
                 Output::Wake { thread } => self.shared.handle.searchers().drivers
                     [usize::from(thread)]
                 .send(SearcherEvent::Probed),
-                Output::Confirming(ticket) => spans.switch(ticket, Part::HandOff, mark),
+                Output::Confirming(ticket) => spans.switch(ticket, Part::Lease, mark),
                 Output::Read { id, record } => {
                     spans.switch(id.ticket(), Part::Disk, mark);
                     let first = !self.reader.is_reading(&record);
@@ -311,11 +311,11 @@ impl Driver {
                     let since = if goes_first { Moment::ZERO } else { id.began() };
                     self.reader.request(record, since, (id, first));
                 }
-                Output::Answer { ticket, result } => {
+                Output::Answer { ticket, mut result } => {
                     let name_of = |id| {
                         Some(self.shared.handle.metadata().ok()?.collections.get(&id)?.name.clone())
                     };
-                    spans.answer(ticket, &result, mark(), name_of);
+                    spans.answer(ticket, &mut result, mark(), name_of);
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
             }

@@ -9,7 +9,7 @@ mod driver;
 pub mod gate;
 mod links;
 mod pool;
-mod spans;
+pub mod spans;
 mod stalls;
 mod workers;
 
@@ -25,8 +25,8 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_search::{
-    Answer, EngineRequest, KeyTag, KeyTags, Probes, SearchError, SearchMessage, ThreadId,
-    WorkCounts,
+    Answer, EngineRequest, KeyTag, KeyTags, PartTimes, Probes, SearchError, SearchMessage,
+    ThreadId, WorkCounts,
 };
 use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
@@ -37,7 +37,6 @@ use self::gate::WalkGate;
 pub use self::links::BATON_PREFIX;
 use self::pool::Pool;
 pub use self::spans::Delays;
-use self::spans::PartTimes;
 use self::workers::{Lent, Returned};
 use crate::Handle;
 use crate::gateway::connections::ConnectionPermit;
@@ -292,7 +291,7 @@ impl Searchers {
     /// The sum of the spans of all clients' searches so far.
     pub fn search_times(&self) -> SearchParts {
         let times = self.drivers.iter().map(|thread| thread.report.lock().times);
-        times.fold(PartTimes::default(), PartTimes::plus).in_ms()
+        spans::in_ms(times.fold(PartTimes::default(), PartTimes::plus))
     }
 
     fn next(&self, round_robin: &AtomicUsize) -> &Searcher {

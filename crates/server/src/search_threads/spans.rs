@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_api::{SearchParts, Span};
 use trellis_filter::Filter;
-use trellis_search::{Answer, EngineRequest, SearchError, SearchTicket, ThreadId};
+use trellis_search::{Answer, EngineRequest, Part, PartTimes, SearchError, SearchTicket, ThreadId};
 use trellis_types::{CollectionId, Moment};
 
 use crate::reports::slow_log::SlowLogger;
@@ -45,29 +45,15 @@ impl Delays {
     }
 }
 
-/// The fields of [`SearchParts`].
-#[derive(Clone, Copy, PartialEq)]
-pub enum Part {
-    Queue,
-    Gate,
-    Walk,
-    Disk,
-    HandOff,
-}
-
-/// A time for each [`Part`].
-#[derive(Clone, Copy, Default)]
-pub struct PartTimes([Duration; 5]);
-
-impl PartTimes {
-    pub fn plus(self, other: Self) -> Self {
-        Self(std::array::from_fn(|part| self.0[part] + other.0[part]))
-    }
-
-    pub fn in_ms(self) -> SearchParts {
-        let [queue_ms, gate_ms, walk_ms, disk_ms, handoff_ms] =
-            self.0.map(|time| time.as_secs_f64() * 1e3);
-        SearchParts { queue_ms, gate_ms, walk_ms, disk_ms, handoff_ms }
+pub fn in_ms(times: PartTimes) -> SearchParts {
+    let ms = |part| times[part].as_secs_f64() * 1e3;
+    SearchParts {
+        queue_ms: ms(Part::Queue),
+        gate_ms: ms(Part::Gate),
+        walk_ms: ms(Part::Walk),
+        disk_ms: ms(Part::Disk),
+        handoff_ms: ms(Part::HandOff) + ms(Part::Lease),
+        lease_ms: ms(Part::Lease),
     }
 }
 
@@ -107,12 +93,12 @@ impl OpenSpan {
     fn switch(&mut self, part: Part, now: Mark) {
         let mut spent = now.at - self.since.at;
         // A baton that is on another server does not wait for this server's gate.
-        if self.part != Part::HandOff {
+        if !matches!(self.part, Part::HandOff | Part::Lease) {
             let gated = spent.min(now.gated.saturating_sub(self.since.gated));
-            self.times.0[Part::Gate as usize] += gated;
+            self.times[Part::Gate] += gated;
             spent -= gated;
         }
-        self.times.0[self.part as usize] += spent;
+        self.times[self.part] += spent;
         // A search's second baton may have been queued before its first took its last step.
         (self.part, self.since) = (part, Mark { at: now.at.max(self.since.at), ..now });
     }
@@ -177,17 +163,19 @@ impl Spans {
         }
     }
 
+    /// Ends a search's span, and puts its times in the answer.
     pub fn answer(
         &mut self,
         ticket: SearchTicket,
-        result: &Result<Answer, SearchError>,
+        result: &mut Result<Answer, SearchError>,
         now: Mark,
         name_of: impl FnOnce(CollectionId) -> Option<String>,
     ) {
         let Some((took, OpenSpan { times, asked: Some(asked), .. })) = self.end(ticket, now) else {
             return;
         };
-        let waited = times.0[Part::Queue as usize] + times.0[Part::Gate as usize];
+        result.iter_mut().for_each(|answer| answer.times = Some(times.into()));
+        let waited = times[Part::Queue] + times[Part::Gate];
         self.delays.searches += 1;
         match result {
             _ if asked.deadline < LEAST_DEADLINE => {}
@@ -217,7 +205,7 @@ impl Spans {
         let mut span = self.open.remove(&ticket)?;
         span.switch(span.part, now);
         self.totals = self.totals.plus(span.times);
-        Some((span.times.0.iter().sum(), span))
+        Some((span.times.total(), span))
     }
 
     fn entry(&self, ticket: SearchTicket, times: PartTimes, outcome: &str, end_us: u64) -> Span {
@@ -227,7 +215,7 @@ impl Spans {
             thread: self.me.thread.into(),
             end_us,
             outcome: outcome.to_owned(),
-            parts: Some(times.in_ms()),
+            parts: Some(in_ms(times)),
             ..Span::default()
         }
     }
@@ -279,7 +267,7 @@ mod tests {
             spans.depart(ticket, mark(118, 56));
             spans.begin_visit(ticket, ME, mark(138, 66));
             spans.switch(ticket, Part::Walk, || mark(140, 66));
-            spans.answer(ticket, &full(), mark(141, 66), |_| None);
+            spans.answer(ticket, &mut full(), mark(141, 66), |_| None);
         });
         assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
         assert!(log.visits.is_empty());
@@ -287,14 +275,15 @@ mod tests {
 
     #[test]
     fn a_search_counts_as_held_up_or_refused_unless_it_allowed_no_time() {
-        let held_up = |(deadline_ms, part, result): (u64, Part, Result<Answer, SearchError>)| {
-            let (mut spans, ticket) = (Spans::new(ME, Arc::default()), SearchTicket::default());
-            let deadline = Duration::from_millis(deadline_ms);
-            spans.begin_search(ticket, Asked { deadline, ..asked() }, mark(0, 0));
-            spans.switch(ticket, part, || mark(0, 0));
-            spans.answer(ticket, &result, mark(15, 0), |_| None);
-            [spans.delays.held_up, spans.delays.refused]
-        };
+        let held_up =
+            |(deadline_ms, part, mut result): (u64, Part, Result<Answer, SearchError>)| {
+                let (mut spans, ticket) = (Spans::new(ME, Arc::default()), SearchTicket::default());
+                let deadline = Duration::from_millis(deadline_ms);
+                spans.begin_search(ticket, Asked { deadline, ..asked() }, mark(0, 0));
+                spans.switch(ticket, part, || mark(0, 0));
+                spans.answer(ticket, &mut result, mark(15, 0), |_| None);
+                [spans.delays.held_up, spans.delays.refused]
+            };
         let refused = || Err(SearchError::Overloaded);
         assert_eq!(
             [(40, Part::Queue, full()), (900, Part::Queue, refused())].map(held_up),
@@ -306,12 +295,25 @@ mod tests {
     }
 
     #[test]
+    fn an_answer_has_its_times_and_the_wait_for_leases_is_a_part_of_the_hand_off() {
+        let mut result = full();
+        logged(|spans, ticket| {
+            spans.begin_search(ticket, asked(), mark(0, 0));
+            spans.switch(ticket, Part::Lease, || mark(1, 0));
+            spans.depart(ticket, mark(3, 0));
+            spans.answer(ticket, &mut result, mark(8, 0), |_| None);
+        });
+        let parts = in_ms(*result.unwrap().times.unwrap());
+        assert_eq!([parts.queue_ms, parts.handoff_ms, parts.lease_ms], [1.0, 7.0, 2.0]);
+    }
+
+    #[test]
     fn a_quick_search_is_logged_only_if_it_fails() {
         let log = logged(|spans, ticket| {
-            for result in [full(), Err(SearchError::Overloaded)] {
+            for mut result in [full(), Err(SearchError::Overloaded)] {
                 spans.begin_search(ticket, asked(), mark(0, 0));
                 spans.switch(ticket, Part::Walk, || mark(1, 0));
-                spans.answer(ticket, &result, mark(9, 0), |_| None);
+                spans.answer(ticket, &mut result, mark(9, 0), |_| None);
             }
         });
         assert_eq!(Vec::from_iter(log.searches.iter().map(|span| &span.outcome)), ["overloaded"]);

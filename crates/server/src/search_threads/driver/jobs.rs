@@ -4,13 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_search::{Urgency, View};
+use trellis_search::{Part, Urgency, View};
 use trellis_types::Moment;
 
 use super::{Driver, TURN};
 use crate::host::clock::now;
 use crate::search_threads::SearcherEvent;
-use crate::search_threads::spans::Part;
 use crate::search_threads::workers::{self, Lent, Returned};
 
 /// The longest that sockets wait so that a key's walks need not.

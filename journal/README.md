@@ -6,6 +6,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, which says how the parts fit t
 
 A figure here was measured when its decision was made, often on a busy machine, and may be out of date. For the performance
 of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d7f54cc.md](runs-to-d7f54cc.md) has every run up to that release.
+- [where-the-time-goes-on-one-host.md](where-the-time-goes-on-one-host.md): the holds and imports at 10M and 100M, by part of a search and by thread, beside their limits.
 - [runs-of-b01cb7d9.md](runs-of-b01cb7d9.md): the rated load against 5b5237a6, three runs each.
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
 
@@ -44,6 +45,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [leased-summaries.md](leased-summaries.md): leasing the lists of long vectors, so that no full reply rests on a stale one.
 - [survey-of-changed-slabs.md](survey-of-changed-slabs.md): finding far groups at a cost that follows the writes, and not the size.
 - [evidence.md](evidence.md): earning rungs by trials against exact truth, with stored rows as queries, and why the evidence is not in the metadata.
+- [what-the-margin-buys.md](what-the-margin-buys.md): spending the recall above the target saves 6%, so the floor was made safer instead, and the fallback rarer at 100M.
 - [spread-of-misses.md](spread-of-misses.md): why the first evidence made no search cheaper, and earning rungs by how evenly the misses are spread.
 - [recall-monitor.md](recall-monitor.md): the monitor that this replaced, with one strictness for all searches.
 - [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
@@ -513,6 +515,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [leads-on-operations.md](leads-on-operations.md): what became of the suspicions about the chart, the unit and recoveries.
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
+- [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.

@@ -15,7 +15,7 @@ Each figure is the median of three runs. Rows 1 and 2 ran alternately, and so di
 Doing less work gained far more than doing it faster. We had expected the hot loop to be the largest gain, and the row that has its rewrite is the smallest.
 
 ## 100M
-[docs/benchmarks.md](../docs/benchmarks.md#100m) has the holds. Ten servers restarted in 41 s, and their caches took about 70 s more to fill. Searches alone then ran at 71,400 a second and 372 µs,
+Ten servers restarted in 41 s, and their caches took about 70 s more to fill. Searches alone then ran at 71,400 a second and 372 µs,
 with 155 steps and 0.32 hand-offs. With writes, 8 s at 30,000 a second gave a p99 of 11.9 ms, and at 35,000 of 29.7.
 
 So we expected 27,000 to hold, and it did not. Its p99 by minute was 30, 18, 21, 21, 12, 12, 12, 12, 14 and 18 ms. The machine paused 6,538 times, and the bad minutes were mostly those in which its host took the most time from it.
@@ -75,5 +75,5 @@ A search's CPU time was 630 to 695 µs in most minutes, but 460 in two. We guess
 
 ## Ten minutes, at e97e8a9e
 The guess was right: [those minutes follow the host's pauses](waits-in-series.md). With each server kept to a few cores, 8 s at 38,000 gave a p99 of 9.5 ms, and at 45,000 of 10.1. At 10M, short trials
-had overstated the rated load by up to a sixth, so the one hold that there was time for ran at 40,000. [It passed](../docs/benchmarks.md#100m), with a p99 by minute of 6.7 to 8.6 ms and 19 cores busy in the servers.
+had overstated the rated load by up to a sixth, so the one hold that there was time for ran at 40,000. It passed, with a recall of 0.973, 148 of 24M partial or failed, 474 µs a search, a p99 by minute of 6.7 to 8.6 ms and 19 cores busy in the servers.
 So the limit is probably higher. The two holds were hours apart, and we cannot say how much of the gain is a quieter host. The import's CPU time was back near its earlier figure.

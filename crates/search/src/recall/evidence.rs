@@ -39,7 +39,9 @@ const AIM: f32 = 0.5;
 /// At the floor, the root mean square of queries' chances to miss a result is at most this share of what
 /// is allowed. A kind that makes up a share s of the trials then misses at most that over the root of s.
 const SPREAD_AIM: f32 = 0.64;
-/// Blends are a mixture too, of which only the faintest are hard.
+/// The same for their cubic mean, which shows a rarer kind that misses more.
+const SKEW_AIM: f32 = 1.0;
+/// Blends are a mixture too, of which only the faintest are hard. So they may miss only this share.
 const BLENDS_AIM: f32 = 0.1;
 /// No target allows fewer misses than this, since no number of trials could prove it.
 const LEAST_ALLOWED: f32 = 1e-3;
@@ -115,6 +117,17 @@ impl SearchKind {
         if self.is_blend() { BLENDS_FADE } else { 1.0 }
     }
 
+    /// A search falls back, and does not just check, if its rare bins are under this.
+    fn strange(self) -> f32 {
+        match self.k {
+            // A search for one result has no others to make up for its miss.
+            1 => COMMON,
+            10 => RARE,
+            // The same share of fewer trials, so that no more of the usual searches fall back.
+            _ => RARE / COSTLY_KIND_DIVISOR as f32,
+        }
+    }
+
     pub fn k(self) -> usize {
         self.k.into()
     }
@@ -156,6 +169,8 @@ struct Counts {
     /// The sums of their misses at each rung, and of the squares of those.
     misses: [f32; Rung::COUNT],
     squares: [f32; Rung::COUNT],
+    /// The sums of the chances that three results, drawn at random, are all missed.
+    triples: [f32; Rung::COUNT],
 }
 
 impl Evidence {
@@ -177,16 +192,15 @@ impl Evidence {
             return table.lowest_unrefuted(Rung::USUAL, signs, allowed);
         }
         let under = |share| bins.iter().filter(|bin| bin.trials * allowed < share).count();
-        // A search for one result has no others to make up for its miss.
-        let rare = if kind.k == 1 { COMMON } else { RARE };
-        let mut rung = match (under(rare), under(COMMON)) {
-            (STRANGE_BINS.., _) => Rung::FALLBACK,
-            (_, 1..) => self.floor(kind, allowed).raised(ABOVE_FLOOR).max(Rung::TRIGGERED),
+        let mut rung = match (under(kind.strange()), under(RARE), under(COMMON)) {
+            (STRANGE_BINS.., ..) => Rung::FALLBACK,
+            (_, STRANGE_BINS.., _) => Rung::SCANNING,
+            (.., 1..) => self.floor(kind, allowed).raised(ABOVE_FLOOR).max(Rung::TRIGGERED),
             _ => self.floor(kind, allowed),
         };
         let blends = self.table(kind.blended());
         if blends.is_likelier(signs, table) {
-            rung = blends.whole.lowest_unrefuted(rung, allowed, BLENDS_AIM);
+            rung = blends.whole.lowest_for_blends(rung, allowed);
         }
         let earned = bins.into_iter().map(|bin| bin.earned(allowed)).fold(rung, Rung::max);
         // No stored row stands for a scan, so one that has not been tried keeps the usual effort.
@@ -217,6 +231,7 @@ impl Evidence {
         let is_even = |&rung: &Rung| {
             self.table(kind).whole.mean_miss(rung) <= AIM * allowed
                 && self.table(several).whole.spread(rung, several.k) <= SPREAD_AIM * allowed
+                && self.table(several).whole.skew(rung) <= SKEW_AIM * allowed
         };
         Rung::all().take_while(|&rung| rung < Rung::USUAL).find(is_even).unwrap_or(Rung::USUAL)
     }
@@ -254,8 +269,7 @@ impl Evidence {
         let factor = (allowed_misses(target) / allowed_misses(self.target)).max(1.0);
         for Table { whole, bins } in self.tables.values_mut() {
             for counts in bins.values_mut().chain([whole]) {
-                counts.misses = counts.misses.map(|sum| counts.trials.min(sum * factor));
-                counts.squares = counts.squares.map(|sum| counts.trials.min(sum * factor * factor));
+                counts.scale_misses(factor);
             }
         }
         self.target = target;
@@ -320,20 +334,37 @@ impl Table {
 }
 
 impl Counts {
-    const NONE: Self =
-        Self { trials: 0.0, misses: [0.0; Rung::COUNT], squares: [0.0; Rung::COUNT] };
+    const NONE: Self = {
+        let none = [0.0; Rung::COUNT];
+        Self { trials: 0.0, misses: none, squares: none, triples: none }
+    };
+
+    /// Each array of sums, with the power of the misses by which it grows.
+    fn sums(&mut self) -> [(&mut [f32; Rung::COUNT], i32); 3] {
+        [(&mut self.misses, 1), (&mut self.squares, 2), (&mut self.triples, 3)]
+    }
 
     fn add(&mut self, trial: &Trial) {
         self.trials += 1.0;
+        let each = 1.0 / f32::from(trial.kind.k.max(10));
         for (at, miss) in trial.misses.into_iter().enumerate() {
+            let after = |missed: f32| (miss - missed * each).max(0.0) / (1.0 - missed * each);
             self.misses[at] += miss;
             self.squares[at] += miss * miss;
+            self.triples[at] += miss * after(1.0) * after(2.0);
         }
     }
 
     fn fade(&mut self, factor: f32) {
         self.trials *= factor;
-        self.misses.iter_mut().chain(&mut self.squares).for_each(|sum| *sum *= factor);
+        self.sums().into_iter().flat_map(|(sums, _)| sums).for_each(|sum| *sum *= factor);
+    }
+
+    fn scale_misses(&mut self, factor: f32) {
+        let trials = self.trials;
+        for (sums, power) in self.sums() {
+            *sums = sums.map(|sum| trials.min(sum * factor.powi(power)));
+        }
     }
 
     fn earned(&self, allowed: f32) -> Rung {
@@ -352,6 +383,15 @@ impl Counts {
         Rung::all().filter(|&rung| rung >= least).find(is_unrefuted).unwrap_or(Rung::EXACT)
     }
 
+    /// The lowest rung from `least` on at which blends miss next to nothing. Any far query misses a result now
+    /// and then, and in a large collection the fallback cannot finish. So above the rungs that check, it
+    /// is the squares of the misses that must be so small: few blends may lose much of their answers.
+    fn lowest_for_blends(&self, least: Rung, allowed: f32) -> Rung {
+        let checking = self.lowest_unrefuted(least, allowed, BLENDS_AIM).min(Rung::SCANNING);
+        let least = self.lowest_unrefuted(least.max(checking), allowed, AIM);
+        Self { misses: self.squares, ..*self }.lowest_unrefuted(least, allowed, BLENDS_AIM)
+    }
+
     fn mean_miss(&self, rung: Rung) -> f32 {
         self.misses[rung.index()] / self.trials
     }
@@ -368,6 +408,11 @@ impl Counts {
         let (at, each) = (rung.index(), 1.0 / f32::from(k));
         let pairs = (self.squares[at] - each * self.misses[at]).max(0.0) / (1.0 - each);
         ((pairs + UNSEEN_MISS.powi(2)) / self.trials).sqrt()
+    }
+
+    /// The cubic mean of those chances.
+    fn skew(&self, rung: Rung) -> f32 {
+        (self.triples[rung.index()] / self.trials).cbrt()
     }
 }
 

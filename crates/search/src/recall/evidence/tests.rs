@@ -162,3 +162,36 @@ fn a_broad_filter_takes_the_rung_of_no_filter_until_its_own_trials_refute_that()
     evidence.add(&[Trial { kind: filtered, ..trial(COMMON, 0.1, 2) }; 30]);
     assert_eq!(evidence.rung_if_broad(filtered, &COMMON, 0.95).index(), 2);
 }
+
+/// The trials of a stream in which one in `period` misses this share below a rung.
+fn one_in(period: usize, missing: Trial, count: usize) -> Vec<(usize, Trial)> {
+    let perfect = Trial { misses: Default::default(), ..missing };
+    [(1, missing), (period - 1, perfect)].repeat(count / period)
+}
+
+#[test]
+fn one_search_in_500_that_misses_half_of_its_results_raises_the_floor() {
+    let rung_for =
+        |period, miss| rung(&after(&one_in(period, trial(COMMON, miss, 3), 4000)), COMMON);
+    assert_eq!([rung_for(500, 0.5).index(), rung_for(40, 0.2).index()], [3, 0]);
+}
+
+#[test]
+fn blends_that_miss_a_result_now_and_then_call_for_no_fallback_and_a_few_that_miss_all_do() {
+    let rung_for = |period, miss| {
+        let blend = Trial { kind: TEN.blended(), ..trial(unlike(4), miss, 7) };
+        let usual = vec![(300, trial(unlike(4), 0.0, 0)), (4000, trial(COMMON, 0.0, 0))];
+        rung(&after(&[usual, one_in(period, blend, 150)].concat()), unlike(4))
+    };
+    assert_eq!([rung_for(10, 0.1), rung_for(75, 1.0)], [Rung::SCANNING, Rung::FALLBACK]);
+}
+
+#[test]
+fn no_more_searches_for_a_hundred_fall_back_for_its_having_fewer_trials() {
+    let hundred = SearchKind::of(100, false);
+    let rung_after = |count| {
+        let tried = |signs, count| (count, Trial { kind: hundred, ..trial(signs, 0.0, 0) });
+        after(&[tried(COMMON, 1500), tried(unlike(2), count)]).rung(hundred, &unlike(2), 0.95)
+    };
+    assert_eq!([5, 15].map(rung_after), [Rung::FALLBACK, Rung::SCANNING]);
+}

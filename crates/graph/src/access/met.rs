@@ -1,4 +1,4 @@
-//! The slabs that a query has met, each with what finding and scoring its rows takes.
+//! The slabs on this server that a query has met, each with what finding and scoring its rows takes.
 //!
 //! A slab's card is three dependent loads away: its cell's owner, that graph's index, and the card. A walk
 //! meets a dozen vertices for each slab, so it makes those loads once, and gives the slab a small number.
@@ -8,7 +8,7 @@ use trellis_vector::{RoundedQuery, ScoredAnchor};
 
 use crate::cells::cards::{Card, Cards};
 use crate::graph::Graph;
-use crate::slab::{Row, SlabId, VertexKey};
+use crate::slab::{Row, Slab, SlabId, VertexKey};
 
 /// The most slabs that are known at once. If a batch may need more, all are forgotten.
 const MOST_SLABS: usize = 1 << 10;
@@ -35,10 +35,10 @@ pub(super) struct MetSlab<'a> {
     /// The address of its rows, and how many of them are at their slots' indexes.
     pub rows: usize,
     pub slots: u64,
-    /// It is blank if the slab is elsewhere, is absent, or has none.
+    /// It is blank if the slab is absent, or has none.
     pub card: Card<'a>,
-    /// Its partition's cards, if that is here.
-    pub partition: Option<&'a Cards>,
+    /// Its partition's cards.
+    partition: Option<&'a Cards>,
 }
 
 /// The slab with the number zero, which has no vertices.
@@ -104,7 +104,7 @@ impl<'a> MetSlabs<'a> {
         |key| places[first_place(key)]
     }
 
-    /// The number of a vertex's slab. A new one has no card until [`Self::read_cards`].
+    /// The number of the slab of a vertex whose cell is here. A new one has no card until [`Self::read_cards`].
     #[inline(always)]
     pub fn number(&mut self, graphs: Graphs<'a>, key: VertexKey) -> u16 {
         let (mut place, first) = (first_place(key), key.ordinal() - key.index() as u64);
@@ -115,6 +115,7 @@ impl<'a> MetSlabs<'a> {
             place = (place + 1) % PLACES;
         }
         let (number, partition) = (self.slabs.len() as u16, self.open(graphs, key.slab().cell));
+        partition.inspect(|cards| cards.prefetch(key.slab().cell));
         self.slabs.push(MetSlab { first, partition, ..NO_SLAB });
         self.places[place] = number;
         number
@@ -143,31 +144,43 @@ impl<'a> MetSlabs<'a> {
         Row::bytes(self.dim)
     }
 
-    /// The cards of a cell's partition, if that is here. This locks it, and prefetches the cell's part of its index.
-    #[inline]
-    fn open(&mut self, graphs: Graphs<'a>, cell: CellId) -> Option<&'a Cards> {
+    /// The cards of a cell's partition, if that is here. This locks it.
+    #[inline(always)]
+    pub fn open(&mut self, graphs: Graphs<'a>, cell: CellId) -> Option<&'a Cards> {
         let owner = *graphs.owners.get(cell.0 as usize)?;
-        let known = &mut self.partitions[owner as usize % PARTITIONS_REMEMBERED];
-        if known.0 != owner {
-            let graph = (graphs.of)(cell).inspect(|graph| assert_eq!(graph.dim(), self.dim));
-            *known = (owner, graph.map(Graph::cards));
+        match self.partitions[owner as usize % PARTITIONS_REMEMBERED] {
+            (known, cards) if known == owner => cards,
+            _ => self.ask(graphs, cell, owner),
         }
-        known.1.inspect(|cards| cards.prefetch(cell))
     }
 
-    /// A slab's card, or a blank one if it is absent or elsewhere. It is `None` if only `graphs` can tell.
+    #[cold]
+    fn ask(&mut self, graphs: Graphs<'a>, cell: CellId, owner: u32) -> Option<&'a Cards> {
+        let graph = (graphs.of)(cell).inspect(|graph| assert_eq!(graph.dim(), self.dim));
+        self.partitions[owner as usize % PARTITIONS_REMEMBERED] = (owner, graph.map(Graph::cards));
+        graph.map(Graph::cards)
+    }
+
+    /// A slab, if it is here.
     #[inline(always)]
-    pub fn card(&self, graphs: Graphs, id: SlabId) -> Option<Card<'a>> {
+    pub fn slab(&self, graphs: Graphs<'a>, id: SlabId) -> Option<&'a Slab> {
         let key = VertexKey::new(id, 0);
         let likely = &self.slabs[usize::from(self.likely_numbers()(key))];
-        if likely.first == key.ordinal() && likely.slots > 0 {
-            return Some(likely.card);
+        match likely.first == key.ordinal() && likely.slots > 0 {
+            true => likely.card.slab(),
+            false => self.unnumbered_slab(graphs, id),
         }
-        let owner = *graphs.owners.get(id.cell.0 as usize)?;
-        match self.partitions[owner as usize % PARTITIONS_REMEMBERED] {
-            (known, _) if known != owner => None,
-            (_, Some(cards)) => cards.has_all().then(|| cards.of(id)),
-            (_, None) => Some(Card::BLANK),
+    }
+
+    #[inline(never)]
+    fn unnumbered_slab(&self, graphs: Graphs<'a>, id: SlabId) -> Option<&'a Slab> {
+        let owner = graphs.owners.get(id.cell.0 as usize);
+        let known =
+            owner.map(|&owner| (owner, self.partitions[owner as usize % PARTITIONS_REMEMBERED]));
+        match known.and_then(|(owner, (known, cards))| (known == owner).then_some(cards)) {
+            Some(None) => None,
+            Some(Some(cards)) if cards.has_all() => cards.of(id).slab(),
+            _ => (graphs.of)(id.cell)?.slab(id),
         }
     }
 }

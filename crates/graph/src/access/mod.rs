@@ -139,7 +139,9 @@ impl<'a> Accessor<'a> {
         let met = &mut self.buffers.met;
         let first = met.begin_batch(BATCH);
         for cell in cells.take(BATCH) {
-            met.number(self.graphs, VertexKey::new(SlabId { cell, number: 0 }, 0));
+            if met.open(self.graphs, cell).is_some() {
+                met.number(self.graphs, VertexKey::new(SlabId { cell, number: 0 }, 0));
+            }
         }
         met.read_cards(first);
         met.by_number()[first..].iter().filter_map(|slab| slab.card.slab()).for_each(prefetch);
@@ -197,12 +199,9 @@ impl<'a> Accessor<'a> {
     }
 
     /// The slab that would have a vertex, if that is here. This reads none of it.
-    #[inline]
+    #[inline(always)]
     pub fn slab_of(&self, address: Address) -> Option<&'a Slab> {
-        match self.buffers.met.card(self.graphs, SlabId::of(address).0) {
-            Some(card) => card.slab(),
-            None => (self.graphs.of)(address.cell)?.slab(SlabId::of(address).0),
-        }
+        self.buffers.met.slab(self.graphs, SlabId::of(address).0)
     }
 
     /// The slab and index of a vertex, unless it is absent or elsewhere.

@@ -6,7 +6,6 @@
 
 #![allow(unsafe_code)]
 
-use std::hint::select_unpredictable;
 use std::iter::zip;
 use std::ops::Range;
 use std::ptr::with_exposed_provenance;
@@ -19,9 +18,10 @@ use super::met::{BATCH, Graphs, MetSlab, MetSlabs};
 use crate::cells::cards::Card;
 use crate::slab::{Row, VertexKey};
 
-/// A batch of rows this wide would not fit in the L1 cache. They are prefetched only so many ahead.
-const WIDE_BYTES: usize = 144;
-const AHEAD: usize = 16;
+/// About so many bytes of rows are prefetched ahead of the kernel, within these limits on their number. The kernel
+/// prefetches the rest as it goes, so that its arithmetic overlaps their wait.
+const AHEAD_BYTES: usize = 4096;
+const AHEAD_ROWS: (usize, usize) = (16, 64);
 const ROOM: usize = BATCH + Estimates::GROUP;
 
 /// Buffers for dividing one batch.
@@ -31,9 +31,8 @@ pub(super) struct RowQueue {
     keys: [VertexKey; ROOM],
     rows: [usize; ROOM],
     slabs: [u16; ROOM],
-    /// The positions in the batch of the others, and their slabs' numbers. In the end these are those that are elsewhere.
+    /// The positions in the batch of the others. In the end these are those that are elsewhere.
     others: [u16; BATCH],
-    others_slabs: [u16; BATCH],
 }
 
 impl Default for RowQueue {
@@ -53,7 +52,7 @@ pub(super) struct Queued<'q, 'a> {
 }
 
 impl RowQueue {
-    /// Queues those of up to [`BATCH`] vertices that are here, and prefetches their rows. Any that has no card
+    /// Queues those of up to [`BATCH`] vertices that are here, and prefetches the first rows. Any that has no card
     /// goes to `cardless` instead.
     ///
     /// Most are on known slabs, and are queued first. Their rows come while the new slabs' cards do, and they
@@ -67,14 +66,15 @@ impl RowQueue {
     ) -> Queued<'q, 'a> {
         let (first_new, row_bytes) = (met.begin_batch(batch.len()), met.row_bytes());
         let known = self.queue_known(met, batch);
-        let rest = batch.len() - known;
-        for (&at, number) in zip(&self.others[..rest], &mut self.others_slabs) {
-            *number = met.number(graphs, batch[usize::from(at)]);
+        let (here, others) = self.divide_others(met, graphs, batch, known);
+        for (&key, number) in zip(&self.keys[known..here], &mut self.slabs[known..]) {
+            *number = met.number(graphs, key);
         }
-        self.prefetch(0..known, row_bytes);
+        let ahead = rows_ahead(row_bytes);
+        prefetch_rows(&self.rows[..known.min(ahead)], row_bytes);
         met.read_cards(first_new);
-        let (len, others) = self.queue_rest(met, (batch, known), cardless);
-        self.prefetch(known..len, row_bytes);
+        let len = self.find_rows(met, known..here, cardless);
+        prefetch_rows(&self.rows[known.min(ahead)..len.min(ahead)], row_bytes);
         met.score_anchors(first_new, query);
         let (row, slab) = (self.rows[0], self.slabs[0]);
         self.rows[len..][..Estimates::GROUP].fill(row);
@@ -108,41 +108,47 @@ impl RowQueue {
         len
     }
 
-    /// Queues those of the others that are here. Returns how many are then queued, and how many are elsewhere.
+    /// Puts the keys of the others that are here after the `known`. Returns where those end, and how many are elsewhere.
     #[inline(never)]
-    fn queue_rest(
+    fn divide_others<'a>(
+        &mut self,
+        met: &mut MetSlabs<'a>,
+        graphs: Graphs<'a>,
+        batch: &[VertexKey],
+        known: usize,
+    ) -> (usize, usize) {
+        let (mut here, mut elsewhere) = (known, 0);
+        for nth in 0..BATCH.min(batch.len() - known) {
+            let at = self.others[nth];
+            let key = batch[usize::from(at)];
+            let is_here = usize::from(met.open(graphs, key.slab().cell).is_some());
+            (self.keys[here % BATCH], self.others[elsewhere % BATCH]) = (key, at);
+            (here, elsewhere) = (here + is_here, elsewhere + 1 - is_here);
+        }
+        (here, elsewhere)
+    }
+
+    /// Finds the rows of these numbered vertices, drops any that has none, and returns where they then end.
+    #[inline(always)]
+    fn find_rows(
         &mut self,
         met: &MetSlabs,
-        (batch, known): (&[VertexKey], usize),
+        numbered: Range<usize>,
         cardless: &mut Vec<VertexKey>,
-    ) -> (usize, usize) {
-        let (slabs, row_bytes, mut len, mut others) = (met.by_number(), met.row_bytes(), known, 0);
-        for nth in 0..BATCH.min(batch.len() - known) {
-            let (at, number) = (self.others[nth], self.others_slabs[nth]);
-            let (key, slab) = (batch[usize::from(at)], &slabs[usize::from(number)]);
-            let is_here = slab.partition.is_some();
+    ) -> usize {
+        let (slabs, row_bytes, mut len) = (met.by_number(), met.row_bytes(), numbered.start);
+        for at in numbered {
+            let (key, number) = (self.keys[at], self.slabs[at]);
+            let slab = &slabs[usize::from(number)];
             let mut row = slab.rows + key.index() * row_bytes;
-            if key.index() as u64 >= select_unpredictable(is_here, slab.slots, u64::MAX) {
+            if key.index() as u64 >= slab.slots {
                 let Some(packed) = row_out_of_order(slab.card, key, cardless) else { continue };
                 row = packed.0.as_ptr().expose_provenance();
             }
-            let to = len % BATCH;
-            (self.keys[to], self.slabs[to], self.rows[to]) = (key, number, row);
-            self.others[others % BATCH] = at;
-            (len, others) = (len + usize::from(is_here), others + usize::from(!is_here));
+            (self.keys[len], self.slabs[len], self.rows[len]) = (key, number, row);
+            len += 1;
         }
-        (len, others)
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, queued: Range<usize>, row_bytes: usize) {
-        let ahead = AHEAD.saturating_sub(queued.start);
-        let rows = self.rows[queued].iter().copied();
-        match row_bytes {
-            32 | 64 => rows.for_each(|row| prefetch_line(with_exposed_provenance(row))),
-            ..WIDE_BYTES => rows.for_each(|row| prefetch_addresses(row..row + row_bytes)),
-            _ => rows.take(ahead).for_each(|row| prefetch_addresses(row..row + row_bytes)),
-        }
+        len
     }
 }
 
@@ -155,6 +161,19 @@ fn row_out_of_order<'a>(
 ) -> Option<Row<'a>> {
     cardless.extend(card.slab().is_none().then_some(key));
     card.slab().filter(|slab| key.index() < slab.slots()).map(|slab| slab.row(key.index()))
+}
+
+#[inline(always)]
+fn rows_ahead(row_bytes: usize) -> usize {
+    (AHEAD_BYTES / row_bytes).clamp(AHEAD_ROWS.0, AHEAD_ROWS.1)
+}
+
+#[inline(always)]
+fn prefetch_rows(rows: &[usize], row_bytes: usize) {
+    match row_bytes {
+        32 | 64 => rows.iter().for_each(|&row| prefetch_line(with_exposed_provenance(row))),
+        _ => rows.iter().for_each(|&row| prefetch_addresses(row..row + row_bytes)),
+    }
 }
 
 impl<'q, 'a> Queued<'q, 'a> {
@@ -189,9 +208,9 @@ impl<'q, 'a> Queued<'q, 'a> {
         row_bytes: usize,
     ) -> impl Fn(usize) -> (&'q [u8], &'q [u8], &'q ScoredAnchor) {
         assert!(first < self.len && row_bytes == self.row_bytes);
-        if row_bytes >= WIDE_BYTES {
-            let later = self.queue.rows[..self.len].iter().skip(first + AHEAD);
-            later.take(Estimates::GROUP).for_each(|&row| prefetch_addresses(row..row + row_bytes));
+        let later = first + rows_ahead(row_bytes);
+        if later < self.len {
+            prefetch_rows(&self.queue.rows[later..][..Estimates::GROUP], row_bytes);
         }
         let rows = &self.queue.rows[first..][..Estimates::GROUP];
         let numbers = &self.queue.slabs[first..][..Estimates::GROUP];

@@ -405,7 +405,7 @@ impl Slab {
         list_bytes(self.max_degree, self.edge_bits)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn list(&self, index: usize) -> &[u8] {
         &self.lists.as_bytes()[self.position(index) * self.list_bytes()..][..self.list_bytes()]
     }

@@ -208,6 +208,32 @@ fn every_slab_is_found_as_cells_come_and_go_and_clones_diverge() {
 }
 
 #[test]
+fn a_long_batch_is_divided_among_more_slabs_and_partitions_than_are_remembered() {
+    let (rng, scratch) = (&mut StdRng::seed_from_u64(4), &mut AccessScratch::default());
+    let (mut graph, mut scored) = (Graph::new(8, 2), Scored::default());
+    let owners = Vec::from_iter((0..3000u32).map(|cell| cell % 200));
+    let is_here = |cell: CellId| !owners[cell.0 as usize].is_multiple_of(3);
+    let mut all = Vec::new();
+    for cell in (0..3000).flat_map(|cell| [CellId(cell); 2]) {
+        let point = near(&[0.0; 8], 1.0, rng);
+        all.push(if is_here(cell) {
+            graph.insert(cell, &point, 0)
+        } else {
+            Address { cell, slot: 0 }
+        });
+    }
+    all.shuffle(rng);
+    let graphs = Graphs { owners: &owners, of: &|cell| is_here(cell).then_some(&graph) };
+    Accessor::new(Scoring::L2, &[1.0; 8], graphs, scratch).score(&all, Cut::NONE, &mut scored);
+    let elsewhere = (0..).zip(&all).filter(|(_, vertex)| !is_here(vertex.cell));
+    assert_eq!(scored.elsewhere, Vec::from_iter(elsewhere.map(|(position, _)| position)));
+    assert_eq!(scored.live.len(), graph.counts().live());
+    for hit in scored.live {
+        assert_precise(&graph, hit.address, (Scoring::L2, &[1.0; 8]), [hit.score, hit.sigma]);
+    }
+}
+
+#[test]
 fn a_slab_that_is_too_late_for_a_card_is_scored_all_the_same() {
     let (rng, scratch) = (&mut StdRng::seed_from_u64(3), &mut AccessScratch::default());
     let (mut graph, mut scored) = (Graph::new(4, 2), Scored::default());

@@ -78,11 +78,13 @@ const SIGHTING_BITS: u32 = 4;
 const MOST_SIGHTINGS: u8 = (1 << SIGHTING_BITS) - 1;
 
 impl Words<3> for Candidate {
+    #[inline]
     fn to_words(self) -> [u32; 3] {
         let sightings = u32::from(self.sightings.min(MOST_SIGHTINGS));
         [self.address.cell.0, self.address.slot << SIGHTING_BITS | sightings, self.score.to_bits()]
     }
 
+    #[inline]
     fn from_words([cell, slot, score]: [u32; 3]) -> Self {
         let address = Address::from_words([cell, slot >> SIGHTING_BITS]);
         Self { address, score: f32::from_bits(score), sightings: slot as u8 & MOST_SIGHTINGS }

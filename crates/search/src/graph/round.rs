@@ -55,9 +55,10 @@ impl Round {
         access.score_within(new, cut, reach, scored);
         if !scored.elsewhere.is_empty() {
             self.number_sources();
-            remote.extend(scored.elsewhere.iter().map(|&at| Candidate {
+            let (scores, sources) = (&self.scores[..], &self.source_of_new[..new.len()]);
+            remote.extend(scored.elsewhere.iter().map(move |&at| Candidate {
                 address: new[at as usize].address(),
-                score: self.scores[usize::from(self.source_of_new[at as usize])],
+                score: scores[usize::from(sources[at as usize])],
                 sightings: 1,
             }));
         }
@@ -67,9 +68,9 @@ impl Round {
         const MOST_EDGES: usize = *Graph::DEGREES.end();
         let (numbers, mut start) = (&mut self.source_of_new, 0);
         numbers.resize(numbers.len().max(self.new + MOST_EDGES), 0);
-        for (position, &end) in (0..=u8::MAX).zip(&self.ends) {
+        for (position, &end) in self.ends.iter().enumerate() {
             // A fixed length takes no branch, and the next source overwrites the surplus.
-            numbers[start..start + MOST_EDGES].fill(position);
+            numbers[start..start + MOST_EDGES].fill(position as u8);
             start = end as usize;
         }
     }

@@ -49,7 +49,7 @@ pub(crate) struct Visited {
 struct Run {
     /// The word and the bits of each.
     words: [u32; 256],
-    bits: [u32; 256],
+    bits: [[u8; 4]; 256],
     /// The new targets, and how many of them come before each edge.
     new: [VertexKey; 256],
     before: [u8; 256],
@@ -57,7 +57,7 @@ struct Run {
 
 impl Default for Run {
     fn default() -> Self {
-        Self { words: [0; _], bits: [0; _], new: [VertexKey(0); _], before: [0; _] }
+        Self { words: [0; _], bits: [[0; 4]; _], new: [VertexKey(0); _], before: [0; _] }
     }
 }
 
@@ -147,7 +147,7 @@ impl Visited {
             probe_all(keys, self.shift, &mut self.run);
             for ((&word, &bits), &own) in self.run.words.iter().zip(&self.run.bits).zip(repeats) {
                 let at = word as usize;
-                self.words[at] |= bits;
+                self.words[at] |= u32::from_ne_bytes(bits);
                 self.repeats[at] = self.repeats[at].max(own);
             }
         }
@@ -238,7 +238,7 @@ fn sift(edges: &[VertexKey], run: &mut Run, words: &mut [u32], repeats: &mut [u8
     assert!(edges.len() <= RUN);
     for (at, &edge) in edges.iter().enumerate() {
         let word = run.words[at] as usize & mask;
-        let (old, new) = (words[word], words[word] | run.bits[at]);
+        let (old, new) = (words[word], words[word] | u32::from_ne_bytes(run.bits[at]));
         words[word] = new;
         (run.new[usize::from(count)], run.before[at]) = (edge, count);
         count = count.wrapping_add(u8::from(old < new));
@@ -254,12 +254,20 @@ fn hash(Address { cell, slot }: Address) -> u32 {
     cell.0.wrapping_mul(0x85eb_ca6b).wrapping_add(slot).wrapping_mul(0x9e37_79b9)
 }
 
-/// The four bits of a hash in its word.
+/// The bits of a hash in its word, one in each byte.
 #[inline(always)]
 fn bits_of(hash: u32) -> u32 {
-    let mixed = (hash ^ hash >> 15).wrapping_mul(0xc2b2_ae35);
-    let bit = |shift: u32| 1 << (mixed >> shift & 31);
-    bit(12) | bit(17) | bit(22) | bit(27)
+    u32::from_ne_bytes(mixed(hash).to_ne_bytes().map(bit_of))
+}
+
+#[inline(always)]
+fn mixed(hash: u32) -> u32 {
+    (hash ^ hash >> 15).wrapping_mul(0xc2b2_ae35)
+}
+
+#[inline(always)]
+fn bit_of(byte: u8) -> u8 {
+    1 << (byte >> 5)
 }
 
 widest! {
@@ -273,8 +281,10 @@ widest! {
             // Otherwise the keys' width would halve that of the registers for all that follows.
             let hashes = std::hint::black_box(std::array::from_fn::<_, LANES, _>(|at| hash(keys[at].address())));
             for at in 0..LANES {
-                (words[at], bits[at]) = (hashes[at] >> (shift % 32), bits_of(hashes[at]));
+                (words[at], bits[at]) = (hashes[at] >> (shift % 32), mixed(hashes[at]).to_ne_bytes());
             }
+            // As bytes, these take one table lookup for a whole register.
+            std::hint::black_box(bits).as_flattened_mut().iter_mut().for_each(|byte| *byte = bit_of(*byte));
         }
     }
 }

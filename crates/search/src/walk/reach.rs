@@ -131,8 +131,8 @@ impl Walk<'_, '_> {
     /// One over the harmonic mean of the best vertices' sightings.
     pub(super) fn rarity(&self) -> f32 {
         let best = &self.notes.beam.best;
-        let sample = best.iter().step_by((best.len() / SAMPLED).max(1));
-        self.notes.visited.mean_rarity(sample.map(|found| found.address)).min(1.0)
+        let sample = best.chunks((best.len() / SAMPLED).max(1));
+        self.notes.visited.mean_rarity(sample.map(|run| run[0].address)).min(1.0)
     }
 
     /// In few dimensions, few vertices are within the slack, so few edges vouch for any result. Such a walk

@@ -55,6 +55,24 @@ fn estimates_are_unbiased_and_err_by_about_their_sigma() {
 }
 
 #[test]
+fn ruling_codes_out_by_the_largest_error_loses_none_that_its_own_error_keeps() {
+    let (rng, anchor) = (&mut StdRng::seed_from_u64(2), [1.0; 40]);
+    let mut points = Vec::from_iter((0..200).map(|nth| near(&anchor, 0.01 * nth as f32, rng)));
+    // These are clipped, which triples their errors.
+    points.iter_mut().step_by(7).for_each(|point| point[3] += 30.0);
+    let codes = Vec::from_iter(points.iter().map(|point| code_of(point, &anchor)));
+    for scoring in [Scoring::L2, Scoring::Dot] {
+        let scorer = Scorer::new(scoring, &near(&anchor, 2.0, rng), &anchor);
+        let best =
+            |code: &Vec<u8>| scorer.score(code) - 3.0 * scorer.sigma(code, scorer.score(code));
+        for limit in codes.iter().map(|code| best(code).next_up()) {
+            let under = codes.iter().map(best).enumerate().filter(|&(_, best)| best < limit);
+            assert_eq!(scorer.better_than(&codes.concat(), (limit, 3.0)), Vec::from_iter(under));
+        }
+    }
+}
+
+#[test]
 fn after_rotation_even_a_single_spike_is_coded_well() {
     for dim in [1, 2, 3, 31, 96, 127, 784, 4096] {
         let (space, origin) = (space(dim), vec![0.0; dim]);

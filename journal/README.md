@@ -29,6 +29,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [walk-machinery.md](walk-machinery.md): cards, a Bloom filter and where to prefetch, with each one's own gain and the roofline.
 - [query-rounded-once.md](query-rounded-once.md): scoring with no state for a slab, the beam in registers, and why that gained an eighth and not two thirds.
 - [lean-visit.md](lean-visit.md): one round for searches and linking, what each trim gained, and why better entries and strides gain nothing.
+- [met-slabs.md](met-slabs.md): a table of the slabs that a walk meets, where a visit's work is beside its limit, and why scoring fewer codes gains nothing.
 - [width.md](width.md): a search's CPU by rows, dimensions, k and metric, and beside SymphonyQG.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
 - [ladder.md](ladder.md): one ladder of effort, what each rung costs, and how lost partitions are judged on it.

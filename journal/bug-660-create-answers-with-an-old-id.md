@@ -12,7 +12,10 @@ A write that the snapshot held could also have been sent a second time.
 **The fix.** A boot that is waiting for its witnesses begins a *run* when it first trusts a clock. The run's id mixes in the heartbeats that it has heard, so it differs between two runs from one snapshot.
 The server then does what it does on waking: it gives up the changes that it holds, and draws new numbers. Passes name the run, so peers drop whatever they were holding back from before it.
 
-**Cost.** A write or a change that reaches a restarted server before its first round trip to a peer ends unknown or refused. Such a server is not ready yet.
+**Cost.** A change to the metadata that reaches a restarted server before its first round trip to a peer ends unknown or refused. Writes [wait](bug-629-writes-before-the-first-heartbeats.md) for the run to begin, for up to 0.8 s.
+
+**What is left.** A write that is waiting like that when the snapshot is taken is made again after the revert, unless the server wakes or finds its disk old. It does neither only if it restarted again before the revert,
+and no witness saw it write its log in between. Refusing such writes would mend it, and undo 629. This is by reading, and has not been seen.
 
 ## What failed
 
@@ -21,5 +24,6 @@ The server then does what it does on waking: it gives up the changes that it hol
 | Add the time to each ticket | Not built. It mends this case alone, and would still send a held write twice. |
 | A whole new boot at the first trust | Not built. Peers would see two boots for each start, and the witnesses would be asked twice. |
 | Let the run's id replace the boot id everywhere outside Raft | Eleven simulator tests failed, with every search partial. The boot id also names the clock by which leases end. |
+| Give up early writes too, and describe the server again only at its next review | Two tests of real processes failed: the first write through a restarted server ended unknown, and a drain overtook the record of a new certificate. |
 
 **Test.** `two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ`. The seed passes too.

@@ -19,6 +19,11 @@ impl Groups {
         self.continuity.run_of(self.boot_id).0
     }
 
+    /// Whether [`run_id`](Self::run_id) will stay as it is until the next boot.
+    pub fn has_begun_run(&self) -> bool {
+        self.is_admitted() || self.continuity.trusts_any()
+    }
+
     /// What the host must send with a message that would do harm if this server had gone back to a snapshot.
     /// If [`run_id`](Self::run_id) changes, the host must send nothing of that kind that it had prepared.
     pub fn pass_for(&self, to: ServerId) -> Option<Pass> {

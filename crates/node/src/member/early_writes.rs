@@ -3,7 +3,8 @@
 //! A server that starts counts every peer as down until their heartbeats have crossed, and would
 //! refuse writes for want of a majority that is there. Clients come as soon as any one peer calls it
 //! up. So writes wait until every partition has a majority in sight, or until the missing servers
-//! have been silent for long enough to be taken for dead.
+//! have been silent for long enough to be taken for dead. They also wait for the server's run to begin,
+//! since it then gives up the writes under way. See `passes`.
 
 use std::time::Duration;
 
@@ -45,7 +46,8 @@ impl EarlyWrites {
         }
         self.ticks += u32::from(is_tick);
         self.is_over = self.ticks >= SILENCE_TICKS
-            || cx.metadata.partitions.keys().all(|&id| has_majority_up(cx, id));
+            || cx.groups.has_begun_run()
+                && cx.metadata.partitions.keys().all(|&id| has_majority_up(cx, id));
         let due = self.held.extract_if(.., |(.., deadline)| self.is_over || *deadline <= cx.now);
         for (id, collection, operation, deadline) in due {
             let timeout = deadline.max(cx.now) - cx.now;
@@ -55,6 +57,13 @@ impl EarlyWrites {
 
     pub fn next_timeout(&self) -> Moment {
         self.held.iter().map(|&(.., deadline)| deadline).min().unwrap_or(Moment::NEVER)
+    }
+
+    /// Waits as after a restart. The server may have gone back to a snapshot, and made these writes already.
+    pub fn begin_boot(&mut self, cx: &mut MemberContext) {
+        for (id, ..) in std::mem::take(self).held {
+            cx.fail(id, Error::TimedOut("the write may have taken effect".into()));
+        }
     }
 
     pub fn fail_all(&mut self, cx: &mut MemberContext) {

@@ -29,6 +29,8 @@ pub struct Messenger {
     me: ServerId,
     endpoint: Endpoint,
     boot_id: u64,
+    /// The id before this boot's run began. A peer may hear an envelope with it last, and answer that.
+    started_as: u64,
     metadata: Arc<Metadata>,
     peers: BTreeMap<ServerId, PeerChannel>,
     open: BTreeMap<Destination, Vec<u8>>,
@@ -67,6 +69,7 @@ impl Messenger {
             me,
             endpoint,
             boot_id,
+            started_as: boot_id,
             metadata,
             peers: BTreeMap::new(),
             open: BTreeMap::new(),
@@ -77,7 +80,12 @@ impl Messenger {
 
     /// Goes on as a restarted server would, so that no envelope that was meant for the last boot counts as new.
     pub fn begin_boot(&mut self, boot_id: u64) {
-        self.boot_id = boot_id;
+        (self.boot_id, self.started_as) = (boot_id, boot_id);
+    }
+
+    /// Sends under a new id, so that peers take no envelope for one that another run of this boot has sent.
+    pub fn begin_run(&mut self, run_id: u64) {
+        self.boot_id = run_id;
     }
 
     pub fn set_metadata(&mut self, metadata: Arc<Metadata>) {
@@ -209,7 +217,7 @@ impl Messenger {
         peer.running_until = now + KEEP_TO_PEER_FOR;
         // An envelope that was addressed to an earlier boot of this server may have been handled by
         // that boot.
-        let is_for_this_boot = header.to_boot_id == self.boot_id;
+        let is_for_this_boot = [self.boot_id, self.started_as].contains(&header.to_boot_id);
         if known.is_none() {
             self.greet(header.from);
         }

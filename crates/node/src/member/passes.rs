@@ -12,13 +12,14 @@ use super::{Member, MemberContext};
 use crate::wire::{Change, Message, MetadataMessage};
 
 pub struct Passes {
+    boot_id: u64,
     run_id: u64,
     held: HeldBack<Change>,
 }
 
 impl Passes {
     pub fn new(cx: &MemberContext) -> Self {
-        Self { run_id: cx.groups.run_id(), held: HeldBack::default() }
+        Self { boot_id: cx.groups.boot_id(), run_id: cx.groups.run_id(), held: HeldBack::default() }
     }
 }
 
@@ -59,16 +60,23 @@ impl Member {
 
     /// Call this after each of Raft's packets, and before any of its outputs is carried out.
     pub(super) fn follow_boot(&mut self) {
-        let (cx, run_id) = (&mut self.cx, self.passes.run_id);
-        if run_id != cx.groups.run_id() {
-            self.passes = Passes::new(cx);
-            let seed = self.passes.run_id;
-            cx.messenger.begin_boot(seed);
-            cx.partitions.begin_boot(seed);
-            self.changes.begin_boot(cx, seed);
-            self.lookups.begin_boot(seed);
-            self.witnesses.require(cx);
-            cx.is_stale = true;
+        let cx = &mut self.cx;
+        if self.passes.run_id == cx.groups.run_id() {
+            return;
         }
+        let last = std::mem::replace(&mut self.passes, Passes::new(cx));
+        let seed = self.passes.run_id;
+        if last.boot_id == self.passes.boot_id {
+            cx.messenger.begin_run(seed);
+        } else {
+            cx.messenger.begin_boot(seed);
+            self.early_writes.begin_boot(cx);
+        }
+        cx.partitions.begin_boot(seed);
+        self.changes.begin_boot(cx, seed);
+        self.changes.describe_self(cx);
+        self.lookups.begin_boot(seed);
+        self.witnesses.require(cx);
+        cx.is_stale = true;
     }
 }

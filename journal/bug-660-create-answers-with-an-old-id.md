@@ -25,5 +25,6 @@ and no witness saw it write its log in between. Refusing such writes would mend 
 | A whole new boot at the first trust | Not built. Peers would see two boots for each start, and the witnesses would be asked twice. |
 | Let the run's id replace the boot id everywhere outside Raft | Eleven simulator tests failed, with every search partial. The boot id also names the clock by which leases end. |
 | Give up early writes too, and describe the server again only at its next review | Two tests of real processes failed: the first write through a restarted server ended unknown, and a drain overtook the record of a new certificate. |
+| Answer only to the run's id | Two servers that began their runs at once took each other for rivals, and greeted each other without end. Six fuzz tests found them spinning. |
 
 **Test.** `two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ`. The seed passes too.

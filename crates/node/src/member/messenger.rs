@@ -173,7 +173,11 @@ impl Messenger {
         // A server that has restarted soon hears of this boot. A copy that only claims the server's
         // address never does.
         let is_same_boot = peer.boot_ids.front().is_some_and(|&(boot, _)| boot == header.boot_id);
-        !is_same_boot && header.to_boot_id != self.boot_id
+        !is_same_boot && !self.is_for_this_boot(header)
+    }
+
+    fn is_for_this_boot(&self, header: &Header) -> bool {
+        [self.boot_id, self.started_as].contains(&header.to_boot_id)
     }
 
     /// Learns where a server is from an envelope that it meant for another, and tells it where this
@@ -217,7 +221,7 @@ impl Messenger {
         peer.running_until = now + KEEP_TO_PEER_FOR;
         // An envelope that was addressed to an earlier boot of this server may have been handled by
         // that boot.
-        let is_for_this_boot = [self.boot_id, self.started_as].contains(&header.to_boot_id);
+        let is_for_this_boot = self.is_for_this_boot(header);
         if known.is_none() {
             self.greet(header.from);
         }

@@ -86,3 +86,10 @@ The aim at 100M is 900 s. The import took 37,400 s of CPU, which 32 cores need 1
 
 - **The collection ages.** After the first run's writes a search took 165 steps and 0.54 hand-offs, up from 159 and 0.50, and 4% more CPU. The earlier runs had written several times as much.
 - **p99 is erratic near the limit.** Probes of 4 s gave 20.4 ms at 31,800 and 10.1 at 32,800, and 34 and then 12 at 37,900. Each trial has another hot region, and the 1.6% of long searches straddle the 99th percentile.
+
+## What stands in the way
+
+- **The rated load comes with over a third of the cores idle.** It is set by the queues that the long searches meet in series, and not by the CPU.
+- **A search cannot be asked to do much less.** [Cheaper rungs](what-the-margin-buys.md) save 6%, and the sparsest tenth rules out more than 17%.
+- **The generator was left as it is.** It takes 1.6 cores at 10M, and its lateness is 0.6 of the slowest searches' 13.9 ms. In one profile on a busy host, making queries was its largest part at about a tenth, and no other function had over 5%.
+  Its probes for the machine's pauses, which are not counted as its CPU, there took as much as its connections did.

@@ -55,3 +55,16 @@ Of 1,200 fresh seeds, at about 15 s of CPU each, four failed. None lost a write.
 | 50001447 | A partition never recovers. |
 | 50000351 | An edge points at a free slot (bug 637). |
 | 50000699, 50001202 | A search is partial by its deadline of 70 ms. |
+
+## At 949c0c3d
+
+Of 1,093 fresh seeds from 70000000, ten failed. None lost a write or gave a wrong answer. That is about twice the share of the runs above, and the difference was not traced.
+The build had the [first form of the fix for 660](bug-660-create-answers-with-an-old-id.md), which could delay servers that started together.
+
+| Seeds | What the checker said | Now |
+|---|---|---|
+| 70000457 | The metadata has no majority. | Fixed: [661](bug-661-two-voters-while-a-move-is-put-off.md). |
+| 70000253, 70000557; by its message also 70000763 | A lookup is refused. | It was sent within the grace period, to a server whose syncs had been failing, and which retries its disk once a second. The promises allow that, so the checker seems too strict. It has not been changed. |
+| 70000632 | Three servers wait for a running one, which had twice started on a bare mount point. | It looks like [628](bug-628-once-unmounted-witness.md). Not confirmed. |
+| 70000366, 70000489, 70000544, 70000861 | A write, a get or a search misses a short deadline after the grace period. | Not traced. They resemble [630](bug-630-writes-stall-after-grace.md). |
+| 70000841 | A partition stays down while two servers of four are. | Not traced. |

@@ -80,7 +80,7 @@ The switches are in [met-slabs-trials.patch](met-slabs-trials.patch), against 4f
 
 A step costs about as much as nine codes, so the fourth row is dearer than half the slack.
 
-**Smaller code.** With an L2 cache of 256 KB, a search misses 6,200 lines of instructions, as many as of the data that it reads. So we compiled the search crate for size. It took 21% longer.
+**Smaller code.** In callgrind's model of an L2 cache of 256 KB, a search misses 6,200 lines of instructions, as many as of the data that it reads. So we compiled the search crate for size. It took 21% longer.
 
 **Other prefetches.** On the busy host `prefetchnta` for rows changed nothing. Without the prefetches of dictionary entries, a search took 2.5% longer there, and 2.5% less on the idle one.
 
@@ -104,7 +104,7 @@ No part is large, so halving a search means halving all of them. This is a profi
 | The filter | 5 | |
 | The beam, the frontier and the reach | 10 | |
 | Gains | 6 | 1 |
-| Some 200 functions, none over 3%: the start, the trigger, scans, the rerank, batons and the engine | 45 | not known |
+| Some 200 functions, none much over 3%: the start, the trigger, scans, the rerank, batons and the engine | 45 | not known |
 
 The same build takes 157 µs on a calm core and 260 to 300 on one whose other thread is busy. Of instructions, what is left to gain in the steps is about 1% at a time. The waits for lists, dictionaries, centroids and records are still bursts that nothing overlaps, as the rows' were. Fewer visits and fewer steps are worth more:
 a search that stays on one server and scans nothing costs half of the mean.

@@ -63,6 +63,17 @@ pub(crate) struct Rounds {
     trips: LatencyEstimate,
     /// The threads that wait for answers.
     sleepers: Vec<u16>,
+    last_cover: Cover,
+}
+
+/// A choice of servers to probe. A busy server's rounds nearly all pose the same problem, so the last is kept.
+#[derive(Default)]
+struct Cover {
+    /// The servers that are asked in any case.
+    given: Vec<ServerId>,
+    /// How many answers each quorum needs, and who can give them.
+    quorums: Vec<(usize, SmallVec<[ServerId; 4]>)>,
+    added: Vec<ServerId>,
 }
 
 #[derive(Default)]
@@ -281,7 +292,7 @@ impl Rounds {
 
     /// Chooses few servers whose answers can confirm all that is wanted: prompt ones if possible, and
     /// of those the ones that help the most quorums.
-    fn cover(&self, me: ServerId, view: &View, now: Moment) -> Vec<ServerId> {
+    fn cover(&mut self, me: ServerId, view: &View, now: Moment) -> Vec<ServerId> {
         let is_prompt = |server| {
             view.loads.contains_key(&server)
                 && !view.distant.contains(&server)
@@ -301,9 +312,13 @@ impl Rounds {
         }
         chosen.sort_unstable();
         chosen.dedup();
-        // Each server breaks ties in its own way, which spreads the probes.
-        let quorums = quorums.iter().map(|(needed, prompt)| (*needed, &prompt[..]));
-        chosen.extend(fewest_to_ask(quorums, &chosen, |server| server.0.wrapping_sub(me.0)));
+        if (&chosen, &quorums) != (&self.last_cover.given, &self.last_cover.quorums) {
+            let each = quorums.iter().map(|(needed, prompt)| (*needed, &prompt[..]));
+            // Each server breaks ties in its own way, which spreads the probes.
+            let added = fewest_to_ask(each, &chosen, |server| server.0.wrapping_sub(me.0));
+            self.last_cover = Cover { given: chosen.clone(), quorums, added };
+        }
+        chosen.extend(&self.last_cover.added);
         chosen
     }
 }

@@ -77,6 +77,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.
 - [standing-replicas.md](standing-replicas.md): read replicas of bordering partitions, so that more servers make no more hand-offs.
 - [fewer-probes.md](fewer-probes.md): placing replicas so that few peers confirm all of a server's leases, and what a hand-off costs.
+- [price-of-distribution.md](price-of-distribution.md): bounds on what cheaper leases, hand-offs and placement could gain, and what was tried for each.
 - [hot-regions.md](hot-regions.md): choosing among replicas, and adding read replicas where searches concentrate.
 
 ## Writing

@@ -29,6 +29,8 @@ const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
 /// How many of a peer's links must be reported to keep spiking before it counts as slow. A single one
 /// may be bad in itself, or because of its other end.
 const BAD_LINKS: usize = 2;
+/// In a large cluster every server has a few bad links at times, so it takes one in so many.
+const PEERS_PER_BAD_LINK: usize = 16;
 /// A neighbour that has been silent for this many ticks has missed two heartbeats.
 const STALLING_TICKS: u32 = 3;
 /// A link has stalled once the peer has echoed the same heartbeat in this many further ticks. Both
@@ -292,13 +294,25 @@ impl Peers {
     /// The peers that these reports show to keep spiking. A server that loses packets finds sound
     /// ones to spike, so a report shows only that a link is bad. That counts against the end whose
     /// zone has more bad links, or else which has more itself, or else which more servers report.
+    /// A zone counts only if it has an end of most bad links. Amid noise one zone always has the most,
+    /// and a third of the cluster would be blamed, and then another third.
     fn to_blame_for(&self, reports: &[(ServerId, ServerId)]) -> BTreeSet<ServerId> {
         let mut links = BTreeMap::<ServerId, BTreeSet<ServerId>>::new();
         for (one, other) in reports.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
             links.entry(one).or_default().insert(other);
         }
+        let mut by_zone = BTreeMap::<_, usize>::new();
+        for (one, other) in reports {
+            let ends =
+                BTreeSet::from_iter([one, other].into_iter().flat_map(|id| self.zones.get(id)));
+            ends.into_iter().for_each(|zone| *by_zone.entry(zone).or_default() += 1);
+        }
+        by_zone.retain(|_, bad| 5 * *bad >= 4 * reports.len());
+        let may_be_zone = !by_zone.is_empty();
+        let are_together =
+            |one, other| one == other || may_be_zone && self.are_together(one, other);
         let weigh = |&server: &ServerId| {
-            let zone = links.iter().filter(|&(&id, _)| self.are_together(id, server));
+            let zone = links.iter().filter(|&(&id, _)| are_together(id, server));
             let against = reports.iter().filter(|&&(_, named)| named == server).count();
             (server, [zone.map(|(_, ends)| ends.len()).sum(), links[&server].len(), against])
         };
@@ -307,10 +321,11 @@ impl Peers {
             links[server].iter().filter(|other| weights[other] <= weights[server]).count()
         };
         let others = links.keys().copied().filter(|&server| server != self.me);
-        let agreed = Vec::from_iter(others.clone().filter(|server| blame(server) >= BAD_LINKS));
+        let enough = BAD_LINKS.max(self.peers.len() / PEERS_PER_BAD_LINK);
+        let agreed = Vec::from_iter(others.clone().filter(|server| blame(server) >= enough));
         // One link is enough against another server in such a server's zone.
         let is_known = |server: &ServerId| {
-            blame(server) > 0 && agreed.iter().any(|&id| self.are_together(id, *server))
+            blame(server) > 0 && agreed.iter().any(|&id| are_together(id, *server))
         };
         others.filter(is_known).collect()
     }
@@ -680,6 +695,22 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_zone_is_blamed_for_its_own_bad_links_and_not_for_having_the_most_amid_noise() {
+        let (mut peers, servers) = (Peers::new(ServerId(0)), (0..144).map(ServerId));
+        peers.set_listed(&Vec::from_iter(servers.clone()));
+        peers.zones = servers.map(|id| (id, (id.0 % 3).to_string())).collect();
+        let blamed = |reports: Vec<(u32, u32)>| {
+            let reports = reports.into_iter().map(|(by, of)| (ServerId(by), ServerId(of)));
+            Vec::from_iter(peers.to_blame_for(&Vec::from_iter(reports)).iter().map(|id| id.0))
+        };
+        let noise = || (1..142).flat_map(|id| [(id, id + 1), (id, (id * 7 + 2) % 144)]);
+        let against = |id| (1..40).filter(move |by| by % 3 != id % 3).map(move |by| (by, id));
+        assert_eq!(blamed(noise().collect()), [0; 0]);
+        assert_eq!(blamed(noise().chain(against(100)).collect()), [100]);
+        assert_eq!(blamed(against(100).chain([(50, 103)]).collect()), [100, 103]);
+    }
 
     #[test]
     fn in_a_large_cluster_neighbours_hear_of_each_change_at_once_and_others_of_all_together() {

@@ -5,9 +5,12 @@
 //!    slots, and a checksum that shows whether the directory agrees with the records.
 //! 3. **Tally.** Each leader is sent the bits of the slabs that it points into, and counts edges.
 //!
-//! Every response says how many entries the replica had applied. If a replica has applied more than
-//! its leader had when it drained, something has been written meanwhile and the check starts again.
-//! So a report describes the whole collection at one moment.
+//! Every response says how many entries the replica had applied, and how many clients' writes it had begun.
+//! If a client has written since the partition drained, the check starts again. So a report describes
+//! the whole collection at one moment.
+//!
+//! Among hundreds of partitions some always elect a leader meanwhile, which adds entries. The check
+//! goes on, but is *disturbed*: it may have seen work in progress, so it starts again if it finds a fault.
 //!
 //! If clients keep writing, nothing drains. Leaders then **watch** in place of step 1, and after step 3
 //! say what has changed meanwhile. A partition's replicas are compared at an entry that is yet to come.
@@ -120,6 +123,7 @@ pub(crate) struct Check {
     leaderless: Option<(PartitionId, Moment)>,
     subjects: BTreeMap<PartitionId, Subject>,
     is_sealed: bool,
+    is_disturbed: bool,
 }
 
 impl Check {
@@ -140,6 +144,7 @@ impl Check {
             leaderless: None,
             subjects,
             is_sealed: false,
+            is_disturbed: false,
         }
     }
 
@@ -163,6 +168,7 @@ impl Check {
         let ready = |mark| Subject {
             leader: from,
             entries,
+            writes,
             seen: (entries, cx.now),
             mark,
             ..Subject::default()
@@ -170,6 +176,14 @@ impl Check {
         match (answer, self.subjects.get_mut(&partition)) {
             (CheckResult::Sealed, _) => self.is_sealed = true,
             (CheckResult::Interrupted, _) => return self.start_again(cx),
+            (CheckResult::Busy, Some(subject))
+                if starting
+                    && !beside_writes
+                    && subject.leader != from
+                    && subject.writes == writes =>
+            {
+                return self.is_disturbed = true;
+            }
             (CheckResult::Busy, _) if starting => {
                 self.subjects.remove(&partition);
                 let before = self.busy_at.insert(partition, entries);
@@ -191,8 +205,12 @@ impl Check {
             (CheckResult::Busy, Some(subject)) if beside_writes => {
                 return subject.follow(from, entries, cx.now);
             }
-            (_, Some(subject)) if subject.entries < entries && !beside_writes => {
+            (_, Some(subject)) if subject.writes < writes && !beside_writes => {
                 return self.start_again(cx);
+            }
+            (CheckResult::Busy, Some(subject)) if subject.entries < entries => {
+                (subject.entries, self.is_disturbed) = (entries, true);
+                return subject.digests.clear();
             }
             (CheckResult::Inventoried { digest, census }, Some(subject))
                 if subject.entries == entries =>
@@ -201,6 +219,7 @@ impl Check {
                 subject.census = subject.census.take().or(census);
             }
             (CheckResult::Tallied(tally), Some(subject)) if subject.entries <= entries => {
+                self.is_disturbed |= subject.entries < entries && !beside_writes;
                 subject.tally.get_or_insert(tally);
                 self.next_poll = cx.now;
             }
@@ -228,7 +247,11 @@ impl Check {
         }
         self.next_poll = cx.now + REPEAT;
         cx.wake_at(self.next_poll);
-        if self.subjects.values().any(|subject| !cx.topology.is_up(subject.leader)) {
+        let beside_writes = self.is_beside_writes();
+        let is_needed = |it: &&Subject| {
+            beside_writes || it.tally.is_none() || !it.digests.contains_key(&it.leader)
+        };
+        if self.subjects.values().filter(is_needed).any(|it| !cx.topology.is_up(it.leader)) {
             self.start_again(cx);
         }
         if self.is_sealed {
@@ -251,7 +274,14 @@ impl Check {
         }
         let is_audited = !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
         let done = !self.ask_watches(cx, is_audited) && is_audited;
-        done.then(|| Ok(WritePathReply::Report(self.findings().report(self.is_beside_writes()))))
+        let report = done.then(|| self.findings().report(self.is_beside_writes()))?;
+        let faults =
+            [report.dangling, report.unreachable, report.diverged_replicas, report.unlisted];
+        if self.is_disturbed && faults != [0; 4] {
+            self.start_again(cx);
+            return None;
+        }
+        Some(Ok(WritePathReply::Report(report)))
     }
 
     fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {
@@ -276,6 +306,7 @@ impl Check {
     fn start_again(&mut self, cx: &mut WriteContext) {
         self.attempt = cx.number();
         self.subjects.clear();
+        self.is_disturbed = false;
     }
 
     /// Sends the requests of step 1. Like the other `ask_` methods, returns whether its step is

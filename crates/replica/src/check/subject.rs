@@ -19,6 +19,8 @@ pub(super) struct Subject {
     pub leader: ServerId,
     /// The entry after which its replicas are compared.
     pub entries: u64,
+    /// How many clients' writes its directory had begun when it drained.
+    pub writes: u64,
     pub digests: BTreeMap<ServerId, u64>,
     pub census: Option<Census>,
     pub tally: Option<EdgeTally>,

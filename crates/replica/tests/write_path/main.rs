@@ -1,5 +1,6 @@
 //! The write path's behaviour, on a cluster of five servers in virtual time.
 
+mod checks_beside_elections;
 mod checks_beside_writes;
 mod cluster;
 mod edits;

@@ -12,9 +12,10 @@ use trellis_replica::WriteLayout;
 use trellis_search::FormerLayout;
 use trellis_store::{BlobId, Blobs, Error};
 use trellis_types::format;
-use trellis_types::{CollectionId, PartitionId, Phase, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
 
 use super::MemberContext;
+use super::router_tiers::earlier_tier;
 use super::transfer::{self, TransferPurpose};
 use crate::Lane;
 use crate::job::JobResult;
@@ -31,6 +32,8 @@ pub struct Routers {
     failed: BTreeSet<CollectionId>,
     /// The collections whose router files may be damaged, and so are verified by the next fetch.
     suspect: BTreeSet<CollectionId>,
+    /// When this server first looked for each import's router.
+    first_sought: BTreeMap<CollectionId, Moment>,
 }
 
 /// A collection's layout, in the forms that writes and searches want.
@@ -55,6 +58,8 @@ pub enum Done {
     /// The fetch has ended. A failure is not reported here, but shows when the blob cannot be read.
     /// It was of the second blob, if there is one, which is the router's difference from the present one.
     Fetched(BlobId, Option<BlobId>),
+    /// The servers that should have an import's router before this one do not have it yet.
+    TooEarly,
     Read(BlobId, Result<Arc<Router>, Error>),
     Removed(Result<(), Error>),
 }
@@ -139,6 +144,7 @@ impl Routers {
             cx.partitions.remove_collection(id);
         }
         self.loaded.retain(|id, _| is_kept(id));
+        self.first_sought.retain(|id, _| is_kept(id));
     }
 
     /// Returns a router if it is in memory. Otherwise starts to fetch it, or only its `difference`
@@ -155,18 +161,40 @@ impl Routers {
         if known.is_some() || self.failed.contains(&id) || !self.busy.insert(id) {
             return known.map(|(_, router)| router.clone());
         }
-        let sources = source.into_iter().chain(cx.liveness.live_servers()).collect();
+        let earlier = self.earlier_sources(cx, id, blob);
+        let may_be_early = earlier.is_some();
+        let sources = earlier
+            .unwrap_or_else(|| source.into_iter().chain(cx.liveness.live_servers()).collect());
         let is_suspect = self.suspect.contains(&id);
         let purpose = if is_suspect { TransferPurpose::Repair } else { TransferPurpose::Start };
         let difference = difference.filter(|_| !is_suspect);
-        let then = move |_| JobResult::Collection(id, Done::Fetched(blob, difference));
+        let then = move |outcome| match outcome {
+            Err(_) if may_be_early => JobResult::Collection(id, Done::TooEarly),
+            _ => JobResult::Collection(id, Done::Fetched(blob, difference)),
+        };
         let wanted = vec![difference.unwrap_or(blob)];
         transfer::fetch(cx, Metadata::router_owner(id), wanted, sources, purpose, then);
         None
     }
 
+    /// The servers that are to pass an import's router on to this one, unless they have had their time.
+    fn earlier_sources(
+        &mut self,
+        cx: &MemberContext,
+        id: CollectionId,
+        router: BlobId,
+    ) -> Option<Vec<ServerId>> {
+        let importer = cx.metadata.collections.get(&id)?.importer?.server;
+        let mut others = cx.liveness.live_servers();
+        others.retain(|&server| server != importer);
+        let tier = earlier_tier(cx.me, &others, router.len)?;
+        (cx.now < *self.first_sought.entry(id).or_insert(cx.now) + tier.patience)
+            .then_some(tier.sources)
+    }
+
     pub fn handle_done(&mut self, cx: &mut MemberContext, id: CollectionId, done: Done) {
         match done {
+            Done::TooEarly => _ = self.failed.insert(id),
             Done::Fetched(blob, difference) => {
                 let blobs = cx.blobs(Metadata::router_owner(id));
                 let present = cx.collections.get(&id).map(|open| open.layout.router.clone());

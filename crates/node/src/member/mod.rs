@@ -52,6 +52,7 @@ pub mod replicas;
 mod report;
 mod resource_monitor;
 mod roll_call;
+mod router_tiers;
 pub mod scrub;
 mod sizes;
 mod standing;

@@ -24,6 +24,10 @@ impl TrialBudget {
         self.paid_at = self.paid_at.max(now) + pause;
         self.paid_at
     }
+
+    pub fn paid_at(&self) -> Moment {
+        self.paid_at
+    }
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use trellis_types::{Address, CollectionId, Moment};
 use super::calls::{BRIEF, RecallCall, call_each};
 use super::keeper::{Findings, holders};
 use super::rows::{self, Census};
-use super::truth;
+use super::{random_below, truth};
 use crate::Handle;
 use crate::host::clock::now;
 
@@ -36,6 +36,8 @@ const TIME_PER_READ: Duration = Duration::from_micros(10);
 /// How often an idle monitor looks for work, and how often a sample that waits is renewed.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
+/// About how long it takes for a batch that one server begins to reach the others.
+const TURN: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Pace {
@@ -96,6 +98,11 @@ pub async fn keep_trying(handle: &Arc<Handle>) {
         let Ok(metadata) = handle.metadata() else { continue };
         let is_finalized = metadata.format() >= FormatVersion::EVIDENCE;
         for (id, _) in metadata.visible_collections().filter(|_| is_finalized) {
+            let is_sampled = handle.recall.samples.lock().by_collection.contains_key(&id);
+            if !is_sampled && kinds_lacking(handle, id).is_empty() {
+                continue;
+            }
+            await_turn(handle).await;
             let sampler = handle.recall.samples.lock().by_collection.remove(&id);
             let (live, weight) = sampler.unwrap_or_default().take();
             let room = if live.is_empty() { BATCH } else { BATCH / 2 };
@@ -109,13 +116,32 @@ pub async fn keep_trying(handle: &Arc<Handle>) {
             let pace = if is_thin { Pace::Brisk } else { Pace::Steady };
             let paid_at = Batch::new(handle, id, pace).run((live, weight), &wanted).await;
             has_worked |= now() < paid_at;
-            while now() + REFRESH_EVERY < paid_at {
-                sleep(REFRESH_EVERY).await;
-                handle.recall.samples.lock().by_collection.values_mut().for_each(Sampler::refresh);
-            }
-            sleep(paid_at - now()).await;
+            rest_until(handle, paid_at).await;
         }
     }
+}
+
+/// Waits for a moment, chosen at random, at which this server is not scanning and has paid for its scans.
+/// A batch has all servers scan, so each can tell that another has begun one. If all began together,
+/// each would have to scan for all of them in a row, which in a large cluster takes minutes.
+async fn await_turn(handle: &Handle) {
+    let paid_at = || handle.recall.budget.lock().paid_at();
+    loop {
+        rest_until(handle, paid_at()).await;
+        sleep(TURN * random_below(handle.view().loads.len().max(1)) as u32).await;
+        let _no_scan = handle.recall.scan_turn.lock().await;
+        if paid_at() <= now() {
+            return;
+        }
+    }
+}
+
+async fn rest_until(handle: &Handle, end: Moment) {
+    while now() + REFRESH_EVERY < end {
+        sleep(REFRESH_EVERY).await;
+        handle.recall.samples.lock().by_collection.values_mut().for_each(Sampler::refresh);
+    }
+    sleep(end - now()).await;
 }
 
 /// The kinds of search for which this server should try its stored rows.

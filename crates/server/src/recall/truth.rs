@@ -22,6 +22,8 @@ use crate::host::panics::contain;
 
 /// A scan of a large collection takes seconds, and may wait for every other server's.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(120);
+/// After an import all servers' scans come at once, and the import has its own limit.
+const HURRIED_SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// A server's scans are this far apart for each query, and at least [`LEAST_SPACING`]. So a cheap
 /// collection has at most 250 trials a second, which renew its evidence in half a minute.
 const SPACING_PER_QUERY: Duration = Duration::from_millis(4);
@@ -65,13 +67,14 @@ pub async fn find(
     let (mut left, mut shunned) = (partitions(handle, id), BTreeSet::new());
     shunned.extend(handle.view().relays.keys());
     let (asked, mut rows) = (Vec::from_iter(left.iter().map(|partition| partition.id)), 0);
+    let patience = if pace == Pace::Hurried { HURRIED_SCAN_TIMEOUT } else { SCAN_TIMEOUT };
     while let shares = share_out(&left, &shunned)
         && !shares.is_empty()
     {
         let scans = shares.iter().map(|(&server, partitions)| {
             let request =
                 ScanRequest { partitions: partitions.clone(), queries: queries.clone(), pace };
-            let reply = call(handle, (server, id), RecallCall::Scan(request), SCAN_TIMEOUT);
+            let reply = call(handle, (server, id), RecallCall::Scan(request), patience);
             async { (reply.await, now()) }
         });
         for ((&server, share), (reply, at)) in shares.iter().zip(join_all(scans).await) {

@@ -162,7 +162,7 @@ impl RecallFigures {
         (samples > 0).then_some(Self { mean, standard_error, samples })
     }
 
-    fn of_sparsest_tenth(grades: &[Grade], radii: &[f32]) -> Option<Self> {
+    pub fn of_sparsest_tenth(grades: &[Grade], radii: &[f32]) -> Option<Self> {
         let mut graded = Vec::from_iter(radii.iter().zip(grades));
         graded.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         Self::of(graded[..graded.len() / 10].iter().map(|&(_, grade)| grade))

@@ -37,6 +37,7 @@ struct Score {
     file: PathBuf,
     pace: Pace,
     recall: Option<RecallFigures>,
+    sparsest_recall: Option<RecallFigures>,
     /// The recall of each 10 s.
     windows: Vec<Option<RecallFigures>>,
     wrong_answers: AnswerBreaches,
@@ -108,6 +109,7 @@ pub fn run(files: &[PathBuf]) -> Result<Scores> {
             file: files[at].clone(),
             pace: trial.pace,
             recall: RecallFigures::of(grades.iter()),
+            sparsest_recall: RecallFigures::of_sparsest_tenth(&grades, &radii),
             windows: (0..trial.duration.div_duration_f64(WINDOW).ceil() as u32)
                 .map(window)
                 .collect(),
@@ -125,14 +127,15 @@ impl WorkloadReport for Scores {
 
 impl Display for Scores {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        for Score { file, pace, recall, windows, wrong_answers } in &self.0 {
+        for Score { file, pace, recall, sparsest_recall, windows, wrong_answers } in &self.0 {
             let (file, recall) = (file.display(), recall.unwrap_or_default());
+            let sparsest = sparsest_recall.unwrap_or_default();
             let worst = windows.iter().flatten().map(|window| window.mean).fold(1.0, f64::min);
             let verdict = if recall.mean < MIN_RECALL { " (NOT met)" } else { "" };
             writeln!(
                 f,
-                "{file}: {pace}, recall {recall}{verdict}, {worst:.4} in its worst 10 s, \
-                 wrong answers: {wrong_answers}"
+                "{file}: {pace}, recall {recall}{verdict}, {sparsest} in the sparsest tenth, \
+                 {worst:.4} in its worst 10 s, wrong answers: {wrong_answers}"
             )?;
         }
         Ok(())

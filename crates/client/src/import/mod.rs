@@ -5,12 +5,14 @@ mod role;
 mod session;
 mod source;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
+use parking_lot::Mutex;
 pub use trellis_api::proto::Imported as ImportSummary;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::proto::import_event::Event;
@@ -206,9 +208,13 @@ async fn send_rows(
 ) -> Result<()> {
     let total = source.len();
     let batch_rows = source.batch_rows().max(1);
-    let first = sender.range_of(servers.len() as u64).start;
+    let first = sender.range_of(servers.len() as u64).start as usize;
+    let in_flight = (2 * servers.len() / sender.count as usize).clamp(6, 48);
+    // A server gets another turn only once it has answered, so a slow one is sent fewer rows.
+    let turns = servers.iter().cycle().skip(first).take(in_flight.next_multiple_of(servers.len()));
+    let turns = &Mutex::new(VecDeque::from_iter(turns.cloned()));
     let send = |batch: u64| {
-        let mut server = servers[(first + batch) as usize % servers.len()].clone();
+        let mut server = turns.lock().pop_front().expect("a turn for each in flight");
         let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);
         async move {
             let count = range.end - range.start;
@@ -218,10 +224,10 @@ async fn send_rows(
                 send_batch(&mut server, SendRowsRequest { import, round, rows: Some(rows) })
                     .await?;
             }
+            turns.lock().push_back(server);
             Ok::<_, Error>(count)
         }
     };
-    let in_flight = (2 * servers.len() / sender.count as usize).clamp(6, 48);
     let mut sent =
         stream::iter(0..total.div_ceil(batch_rows)).map(send).buffer_unordered(in_flight);
     let mut done = 0;

@@ -171,6 +171,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [packets.md](packets.md): piggybacking acknowledgements, batching writes into fewer packets, and why batons are not batched.
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more in a larger cluster.
 - [many-peers.md](many-peers.md): what a hand-off costs, fewer partitions, and heartbeats in slots among 200 servers.
+- [two-billion.md](two-billion.md): what had to change before 2B could be imported on 144 machines.
 - [separate-machines.md](separate-machines.md): what a message costs between machines, and 100M on 10, 20 and 40 of them.
 - [rivals.md](rivals.md): one graph compared with independent shards on the same engine, searching all shards or only the nearest.
 - [baseline.md](baseline.md): the throughput of the first complete version, and what limited it.

@@ -7,7 +7,9 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trellis_import::{Builder, BuilderPeers, Delivery, Error, Plan, Result, Wanted};
+use trellis_import::{
+    Builder, BuilderPeers, Delivery, Errand, Error, Pending, Plan, Result, Wanted,
+};
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::{PartitionId, ServerId};
 
@@ -62,12 +64,22 @@ impl Loopback<'_> {
 }
 
 impl BuilderPeers for Loopback<'_> {
-    fn deliver(&self, _: ServerId, Delivery { payload, runs, bytes }: Delivery) -> Result<()> {
-        let (payload, runs, bytes) = self.carry((payload, runs, bytes))?;
-        self.builder.accept(&Delivery { payload, runs, bytes })
+    fn deliver(&self, _: ServerId, Delivery { payload, runs, bytes }: Delivery) -> Pending<()> {
+        let accept =
+            |(payload, runs, bytes)| self.builder.accept(&Delivery { payload, runs, bytes });
+        self.carry((payload, runs, bytes)).and_then(accept).into()
     }
 
-    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
-        self.carry(self.builder.codes(&self.carry(wanted.to_vec())?)?.into())
+    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
+        let codes = self.carry(wanted.to_vec()).and_then(|wanted| self.builder.codes(&wanted));
+        codes.and_then(|codes| self.carry(codes.into())).into()
+    }
+
+    fn send_errand(&self, _: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        let errand = self.carry((errand, body));
+        errand
+            .and_then(|(errand, body)| self.builder.run_errand(&errand, &body))
+            .map(Bytes::from)
+            .into()
     }
 }

@@ -12,10 +12,11 @@ use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
 use trellis_types::{Address, PointKey};
 use zerocopy::IntoBytes;
 
-use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload, split_row};
+use crate::builder::{BackEdgeOffer, Builder, CellBuild, split_row};
 use crate::error::{Error, Result, expect};
 use crate::link::Edges;
 use crate::payloads;
+use crate::peers::Payload;
 use crate::seal::{SealedSlot, SpooledDirectory};
 use crate::spool::Spool;
 
@@ -256,7 +257,7 @@ impl Builder {
     /// The final edges and the radius of each of a cell's distinct vertices.
     fn neighbours(&self, linked: CellBuild) -> Result<Vec<(Vec<Address>, Radius)>> {
         let CellBuild { build, cell, position, .. } = linked;
-        let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
+        let numbering = self.numbering()?;
         let edges: Vec<Edges> = build.edges.read(position)?;
         expect(edges.len() == numbering.size(cell), "linking has not ended")?;
         let mut offers: Vec<BackEdgeOffer> = build.offers.read(position)?;

@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use trellis_store::{Disk, directory_share};
 use trellis_types::{CellId, PointKey, Schema, ServerId};
 use trellis_vector::Space;
@@ -16,8 +15,11 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U128, Unal
 
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
-use crate::link::{EDGES_OFFERED, PackedNumber, VertexNumbering, useful_bytes_per_row};
+use crate::link::{
+    Backlog, EDGES_OFFERED, Edges, PackedNumber, VertexNumbering, useful_bytes_per_row,
+};
 use crate::payloads;
+use crate::peers::{BuilderPeers, Delivery, Payload, Pending, Wanted};
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
@@ -27,48 +29,6 @@ use crate::spool::Spool;
 pub(crate) const MESSAGE_BYTES: usize = 256 << 10;
 const ROUTED_AT_ONCE: usize = 256;
 pub(crate) const KEY_BYTES: usize = size_of::<u128>();
-
-/// How a builder sends requests to the other builders, and to itself. Calls block, and come from
-/// many threads.
-pub trait BuilderPeers: Sync {
-    /// Has `server` call [`Builder::accept`].
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()>;
-
-    /// Has `server` call [`Builder::codes`].
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes>;
-}
-
-/// What a delivery holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Payload {
-    /// Rows, each a key and a stored vector. They are keyed by cell.
-    Rows,
-    /// Directory entries, each a key and an address. They are keyed by partition.
-    DirEntries,
-    /// Offers of back-edges, to the targets of the edges that linking chose. They are keyed by
-    /// cell.
-    Offers,
-    /// The payloads of rows, keyed by cell. A row whose key is wide has one too, if only an empty one.
-    PointPayloads,
-}
-
-/// Records for cells or partitions that one server builds.
-#[derive(Clone, Debug)]
-pub struct Delivery {
-    pub payload: Payload,
-    /// `bytes` is divided into runs. For each run, this has the number of its cell or partition,
-    /// and its length.
-    pub runs: Vec<(u32, u32)>,
-    pub bytes: Bytes,
-}
-
-/// A request for the codes of some of a cell's slots, or, if `slots` is `None`, of all its distinct
-/// vertices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Wanted {
-    pub cell: CellId,
-    pub slots: Option<Vec<u32>>,
-}
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -132,9 +92,10 @@ pub(crate) struct CellBuild<'a> {
 
 /// Builds the partitions that a plan gives to one server. Dropping it removes its temporary files.
 ///
-/// Its stages use the current `rayon` pool. [`Self::accept`] and [`Self::codes`] never do, so two
-/// builders whose pools are waiting for each other cannot deadlock.
+/// Its stages use the current `rayon` pool. [`Self::accept`], [`Self::codes`] and [`Self::run_errand`] never do,
+/// so two builders whose pools are waiting for each other cannot deadlock.
 pub struct Builder {
+    pub(crate) me: ServerId,
     pub(crate) plan: Arc<Plan>,
     pub(crate) space: Space,
     pub(crate) disk: Arc<dyn Disk>,
@@ -146,6 +107,7 @@ pub struct Builder {
     /// collection. It is dropped when assembling begins.
     pub(crate) codes: Mutex<Option<Arc<Spool>>>,
     pub(crate) numbering: OnceLock<VertexNumbering>,
+    pub(crate) backlog: Mutex<Backlog>,
     /// How many bytes each cell's bucket may buffer before it writes to disk.
     pub(crate) buffer_bytes: usize,
     /// The digest of the sealing by which the spooled edges are numbered.
@@ -191,6 +153,8 @@ impl Builder {
         }
         let own_cells: usize = builds.values().map(|build| build.cells.len()).sum();
         Ok(Self {
+            me,
+            backlog: Mutex::default(),
             space: plan.router.space(schema),
             disk: disk.clone(),
             memory_bytes,
@@ -295,7 +259,8 @@ impl Builder {
         let mut rows: Vec<_> = rows.map(home).collect::<Result<_>>()?;
         rows.retain(|&(cell, ..)| !self.is_filled[self.plan.owners[cell as usize] as usize]);
         rows.sort_by_key(|&(cell, ..)| cell);
-        self.send(Payload::Rows, rows.iter().map(|(cell, row, _)| (*cell, &row[..])), peers)?;
+        self.send(Payload::Rows, rows.iter().map(|(cell, row, _)| (*cell, &row[..])), peers)
+            .wait()?;
 
         let framed = Vec::from_iter(rows.iter().filter_map(|&(cell, _, row)| {
             let (key, payload) = points.get(row)?;
@@ -303,7 +268,7 @@ impl Builder {
             (!is_plain).then(|| (cell, payloads::framed(*key, payload)))
         }));
         let framed = framed.iter().map(|(cell, bytes)| (*cell, &bytes[..]));
-        self.send(Payload::PointPayloads, framed, peers)
+        self.send(Payload::PointPayloads, framed, peers).wait()
     }
 
     /// Spools the records that another builder has sent.
@@ -322,12 +287,14 @@ impl Builder {
             let build = self.partition_build(*owner)?;
             let spool = match payload {
                 Payload::Rows => &build.rows,
+                Payload::Edges => Edges::check(run, self.numbering()?).map(|()| &build.edges)?,
                 Payload::PointPayloads => {
                     payloads::for_each(run, |_, _| ()).map(|()| &build.payloads)?
                 }
                 _ => &build.offers,
             };
-            spool.append(self.positions[key as usize] as usize, run, self.buffer_bytes)?;
+            let buffer_bytes = if *payload == Payload::Edges { 0 } else { self.buffer_bytes };
+            spool.append(self.positions[key as usize] as usize, run, buffer_bytes)?;
         }
         Ok(())
     }
@@ -361,7 +328,7 @@ impl Builder {
         payload: Payload,
         records: impl IntoIterator<Item = (u32, &'a [u8])>,
         peers: &dyn BuilderPeers,
-    ) -> Result<()> {
+    ) -> Pending<()> {
         let mut open = BTreeMap::<ServerId, (Vec<(u32, u32)>, Vec<u8>)>::new();
         let mut full = Vec::new();
         for (key, record) in records {
@@ -380,16 +347,17 @@ impl Builder {
             }
         }
         full.extend(open);
-        full.into_par_iter().try_for_each(|(server, (runs, bytes))| {
+        let sent = full.into_par_iter().map(|(server, (runs, bytes))| {
             peers.deliver(server, Delivery { payload, runs, bytes: bytes.into() })
-        })
+        });
+        Pending::from_iter(sent.collect::<Vec<_>>())
     }
 
     pub(crate) fn send_dir_entries(
         &self,
         entries: &[DirectoryRow],
         peers: &dyn BuilderPeers,
-    ) -> Result<()> {
+    ) -> Pending<()> {
         let share = |key: U128<LE>| {
             directory_share(PointKey::from_bits(key.get()), self.plan.placement.len()) as u32
         };
@@ -420,6 +388,10 @@ impl Builder {
         self.positions[cell.0 as usize] as usize
     }
 
+    pub(crate) fn numbering(&self) -> Result<&VertexNumbering> {
+        self.numbering.get().ok_or(Error::Malformed("linking has not begun"))
+    }
+
     pub(crate) fn code_spool(&self) -> Result<Arc<Spool>> {
         self.codes.lock().clone().ok_or(Error::Malformed("linking is over"))
     }
@@ -430,6 +402,7 @@ impl Builder {
             Payload::DirEntries => size_of::<DirectoryRow>(),
             Payload::Offers => size_of::<BackEdgeOffer>(),
             Payload::PointPayloads => 1,
+            Payload::Edges => size_of::<Edges>(),
         }
     }
 

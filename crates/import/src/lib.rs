@@ -25,14 +25,16 @@ mod link;
 mod local;
 mod pack;
 mod payloads;
+mod peers;
 mod plan;
 mod seal;
 mod spool;
 
 pub use assemble::Assembled;
-pub use builder::{Builder, BuilderPeers, Delivery, Payload, Wanted};
+pub use builder::Builder;
 pub use error::{Error, Result};
 pub use link::MAX_ROWS;
 pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
+pub use peers::{BuilderPeers, Delivery, Errand, Payload, Pending, Wanted};
 pub use plan::{AdvancePlan, Plan, PlanOptions, Reader, Shape, Tolerance, graph_bytes};
 pub use seal::{Sealed, SpooledDirectory};

@@ -11,8 +11,9 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, Schema, ServerId};
 
 use crate::assemble::Assembled;
-use crate::builder::{Builder, BuilderPeers, Delivery, Wanted};
+use crate::builder::Builder;
 use crate::error::{Result, expect};
+use crate::peers::{BuilderPeers, Delivery, Errand, Pending, Wanted};
 use crate::plan::{Plan, Shape};
 use crate::seal::Sealed;
 
@@ -122,11 +123,15 @@ fn plan(options: &BuildOptions, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
 struct Builders(BTreeMap<ServerId, Builder>);
 
 impl BuilderPeers for Builders {
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
-        self.0[&server].accept(&delivery)
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Pending<()> {
+        self.0[&server].accept(&delivery).into()
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
-        self.0[&server].codes(wanted).map(Bytes::from)
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
+        self.0[&server].codes(wanted).map(Bytes::from).into()
+    }
+
+    fn send_errand(&self, server: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        self.0[&server].run_errand(&errand, &body).map(Bytes::from).into()
     }
 }

@@ -12,15 +12,13 @@ use trellis_vector::compact_runs;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
-use crate::builder::{
-    BackEdgeOffer, Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload,
-    split_row,
-};
+use crate::builder::{BackEdgeOffer, Builder, CellBuild, DirectoryRow, PartitionBuild, split_row};
 use crate::codes::{code_bytes, set_block};
 use crate::dense::BLOCK;
 use crate::duplicates::{self, CellRows};
 use crate::error::{Error, Result};
 use crate::pack::pack;
+use crate::peers::{BuilderPeers, Payload, Pending};
 use crate::spool::records;
 
 /// How many cells are sealed before their ids are sent to the directories.
@@ -108,7 +106,7 @@ impl Builder {
             self.advance(entries.len())?;
             Ok((cell, codes.len() / size, entries))
         };
-        let mut digest = 0;
+        let (mut digest, mut sent) = (0, Pending::from(Ok(())));
         for (first, cells) in (0..).step_by(CELLS_PER_SEND).zip(cells.chunks(CELLS_PER_SEND)) {
             let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
             let mut entries = Vec::new();
@@ -117,10 +115,12 @@ impl Builder {
                 digest ^= xxh3_64_with_seed(more.as_bytes(), distinct as u64);
                 entries.extend(more);
             }
-            entries
-                .chunks(ENTRIES_PER_SEND)
-                .try_for_each(|some| self.send_dir_entries(some, peers))?;
+            for some in entries.chunks(ENTRIES_PER_SEND) {
+                sent.wait()?;
+                sent = self.send_dir_entries(some, peers);
+            }
         }
+        sent.wait()?;
         Ok(Sealed { rows: rows as u64, sizes, digest })
     }
 

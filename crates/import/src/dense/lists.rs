@@ -55,7 +55,7 @@ impl Lists {
     }
 
     #[inline]
-    pub(super) fn prefetch(&self, row: usize) {
+    pub fn prefetch(&self, row: usize) {
         self.list(row).iter().for_each(prefetch);
     }
 
@@ -75,8 +75,21 @@ impl Lists {
     #[inline]
     pub(super) fn lower_limit(&mut self, row: usize) -> f32 {
         let last = self.capacity - 1;
-        self.limits[row] = distance_of(self.list(row)[last / PER_LINE].0[last % PER_LINE]);
+        let distance = distance_of(self.list(row)[last / PER_LINE].0[last % PER_LINE]);
+        self.bound(row, distance)
+    }
+
+    /// Lowers a row's limit to at most `distance`, and returns it.
+    #[inline]
+    pub fn bound(&mut self, row: usize, distance: f32) -> f32 {
+        self.limits[row] = self.limits[row].min(distance);
         self.limits[row]
+    }
+
+    /// Adds a target that was scored elsewhere.
+    pub fn add(&mut self, row: usize, target: u64, distance: f32) {
+        self.offer(row, target, distance);
+        self.lower_limit(row);
     }
 
     #[inline]

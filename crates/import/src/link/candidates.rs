@@ -52,6 +52,15 @@ impl Candidates {
         party.compare(&cell.landmarks, &mut self.landmarks);
     }
 
+    /// The lists of the nearest, and of the landmarks.
+    pub fn lists(&self) -> [&Lists; 2] {
+        [&self.nearest, &self.landmarks]
+    }
+
+    pub fn lists_mut(&mut self) -> [&mut Lists; 2] {
+        [&mut self.nearest, &mut self.landmarks]
+    }
+
     /// The vertex's nearest candidates, nearest first. The list usually begins with the vertex
     /// itself.
     pub fn near(&self, slot: usize) -> impl Iterator<Item = u64> {

@@ -7,9 +7,10 @@ use trellis_types::CellId;
 use trellis_vector::{prefetch, widest};
 
 use super::Linker;
-use crate::builder::Wanted;
+use super::fetch::Fetch;
 use crate::codes::{code_bytes, decode};
 use crate::error::Result;
+use crate::peers::Wanted;
 
 const PAGE_WORDS: usize = 64;
 
@@ -102,7 +103,7 @@ impl<'a> Halo<'a> {
             wanted[home].slots.get_or_insert_default().push((number - numbers.start) as u32);
             homes.push(home as u32);
         });
-        let fetched = linker.fetch(wanted, |_, codes| codes)?.into_iter().zip(firsts);
+        let fetched = Fetch::start(linker, wanted).wait()?.into_iter().zip(firsts);
         let cells = fetched.map(|((cell, codes), first)| (cell, first, codes)).collect();
         Ok(Self { linker, members, homes, cells })
     }

@@ -1,43 +1,41 @@
 //! Chooses each vertex's edges, a batch of adjacent cells at a time.
 //!
-//! The cells near a batch pass through memory in groups called *waves*. Each wave is fetched from
-//! its builders while the previous one is scored against the vertices that visit it. Then the codes
-//! of only the best candidates are fetched again, for pruning. Candidates are treated alike,
-//! whichever partition they are in.
+//! A builder takes its batches from its `backlog`, and then from those of slower builders. The cells
+//! near a batch are compared with the vertices that visit them, in `waves`. Then the codes of only the
+//! best candidates are fetched, for pruning. Candidates are treated alike, whichever partition they are in.
 
+mod backlog;
 mod candidates;
+mod fetch;
 mod halo;
 mod numbering;
+mod sent_visits;
 mod sources;
 mod visit_plan;
+mod waves;
 
 use std::array::from_fn;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Radius, prune};
-use trellis_types::{Address, CellId, ServerId};
+use trellis_types::{Address, CellId};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign, Unaligned};
 
+pub(crate) use self::backlog::Backlog;
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
 pub use self::numbering::{MAX_ROWS, PackedNumber, VertexNumbering};
 use self::sources::Sources;
 use self::visit_plan::cells_visited;
-use crate::builder::{
-    BackEdgeOffer, Builder, BuilderPeers, MESSAGE_BYTES, PartitionBuild, Payload, Wanted,
-};
+use crate::builder::{BackEdgeOffer, Builder, PartitionBuild};
 use crate::codes::code_bytes;
 use crate::error::{Result, expect};
+use crate::peers::{BuilderPeers, Errand, Payload, Pending};
 use crate::seal::{Sealed, SpooledDirectory};
+use crate::spool::records;
 
-/// The size of a wave. Each ends with a wait for its slowest task, so they should not be many.
-const WAVE_BYTES: usize = 32 << 20;
-const TASKS_PER_THREAD: usize = 3;
 /// How many of a vertex's best edges have a back-edge offered to their targets.
 pub(crate) const EDGES_OFFERED: u32 = 16;
 /// How many bridges, or edges out of its clump, a vertex in a clump gets. They are ranked high
@@ -57,6 +55,12 @@ pub(crate) struct Edges {
 }
 
 impl Edges {
+    /// Fails unless all of these edges lead to vertices.
+    pub fn check(bytes: &[u8], numbering: &VertexNumbering) -> Result<()> {
+        let mut targets = records(bytes).iter().flat_map(Self::targets);
+        expect(targets.all(|number| numbering.all().contains(&number)), "an edge")
+    }
+
     pub fn targets(&self) -> impl Iterator<Item = u64> + Clone {
         self.targets.iter().take_while(|&&to| to != PackedNumber::default()).map(|to| to.get())
     }
@@ -77,20 +81,32 @@ impl Builder {
         // stage rather than after.
         builds.iter().try_for_each(|build| SpooledDirectory(build.clone()).read().map(drop))?;
 
-        let vertex_bytes = vertex_bytes(self.plan.router.dim(), sizes.len());
         self.discard_stale_edges(&builds, sealed);
+        let mut unlinked = Vec::new();
         for build in &builds {
             let is_linked = |cell: &&CellId| build.edges.len(self.position(**cell)) > 0;
-            let (linked, cells): (Vec<_>, Vec<_>) = build.cells.iter().partition(is_linked);
+            let (linked, cells): (Vec<_>, Vec<CellId>) = build.cells.iter().partition(is_linked);
             linker.offer_again(build, &linked)?;
-            let vertices: usize = cells.iter().map(|&cell| numbering.size(cell)).sum();
-            let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
-            for cells in cells.chunks(cells.len().div_ceil(batches).max(1)) {
-                let sources = linker.find_candidates(cells)?;
-                linker.choose_edges(build, &sources)?;
-            }
+            unlinked.extend(cells);
+        }
+        // A batch has two fifths of the memory, and what this builder's codes leave of their third.
+        let (dim, own) = (self.plan.router.dim(), builds.iter().flat_map(|build| &build.cells));
+        let codes_bytes = own.map(|&cell| numbering.size(cell)).sum::<usize>() * code_bytes(dim);
+        let room = self.memory_bytes * 2 / 5 + (self.memory_bytes / 3).saturating_sub(codes_bytes);
+        let room = room / vertex_bytes(dim, sizes.len());
+        let batch = linker.begin_backlog(unlinked, room, builds.len());
+        while let Some(cells) = linker.next_batch(batch)? {
+            linker.choose_edges(&linker.find_candidates(&cells)?)?;
         }
         Ok(())
+    }
+
+    /// Does what another builder has asked, and returns the answer.
+    pub fn run_errand(&self, errand: &Errand, body: &[u8]) -> Result<Vec<u8>> {
+        match errand {
+            Errand::Visit(cells) => self.host_visitors(cells, body),
+            Errand::Lend(vertices) => Ok(self.lend(*vertices)),
+        }
     }
 
     /// Keeps only the edges of whole cells, and only if every vertex still has the number that it had.
@@ -134,52 +150,9 @@ struct Run<'a> {
 }
 
 impl Linker<'_> {
-    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<Sources<'_>>> {
-        let tasks = TASKS_PER_THREAD * rayon::current_num_threads();
-        let tasks = cells.par_chunks(cells.len().div_ceil(tasks).min(Sources::MOST_CELLS));
-        let mut sources: Vec<Sources> = tasks
-            .with_max_len(1)
-            .map(|cells| Sources::start(self, cells))
-            .collect::<Result<_>>()?;
-        // The target cells are taken in hash order. That mixes cells with many visitors and cells
-        // with few, from all builders, so every wave has a similar amount of scoring and of
-        // fetching.
-        let targets: FxHashSet<CellId> = sources.iter().flat_map(Sources::targets).collect();
-        let targets: Vec<CellId> = targets.into_iter().collect();
-        let bytes = |&cell: &CellId| self.numbering.size(cell) * self.code_bytes();
-        let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
-        let fetch = |wave: &[CellId]| {
-            let wanted = wave.iter().map(|&cell| Wanted { cell, slots: None }).collect();
-            self.fetch(wanted, |cell, codes| self.visited(cell, &codes))
-        };
-
-        let vertices: usize = cells.iter().map(|&cell| self.numbering.size(cell)).sum();
-        let (mut arrived, mut passed, mut reported) = (Vec::new(), 0, 0);
-        for wave in split_by_size(&targets, wave_bytes, bytes) {
-            let (visited, next) =
-                rayon::join(|| self.visit(&mut sources, &arrived), || fetch(wave));
-            arrived = visited.and(next)?;
-            passed += wave.len();
-            let done = vertices * passed / targets.len();
-            self.builder.advance(done - std::mem::replace(&mut reported, done))?;
-        }
-        self.visit(&mut sources, &arrived)?;
-        self.builder.advance(vertices - reported)?;
-        Ok(sources)
-    }
-
-    fn visit(&self, sources: &mut [Sources], wave: &[(CellId, Visited)]) -> Result<()> {
-        sources.par_iter_mut().with_max_len(1).try_for_each(|sources| {
-            wave.iter().try_for_each(|(cell, visited)| {
-                sources.visit(*cell, visited);
-                self.builder.carry_on()
-            })
-        })
-    }
-
     /// Prunes the cells' candidates into edges, in groups of vertices whose candidates' codes fit in
     /// memory. A group may end within a cell, since one cell's candidates can be most of the collection.
-    fn choose_edges(&self, build: &PartitionBuild, sources: &[Sources]) -> Result<()> {
+    fn choose_edges(&self, sources: &[Sources]) -> Result<()> {
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
         let cells = sources.iter().flat_map(|sources| {
             sources.cells.iter().map(|(cell, rows)| (*cell, &sources.candidates, rows.clone()))
@@ -203,11 +176,19 @@ impl Linker<'_> {
                 }
             }
             let halo = Halo::fetch(self, members)?;
+            let mut sent = Pending::from(Ok(()));
             for runs in group.chunks(CELLS_PER_SEND) {
+                let edges = runs.par_iter().with_max_len(1).map(|run| self.prune(run, &halo));
+                let edges = edges.collect::<Result<Vec<_>>>()?;
                 let offers =
-                    runs.par_iter().with_max_len(1).map(|run| self.prune(build, run, &halo));
-                self.send(offers.collect::<Result<Vec<_>>>()?.concat())?;
+                    runs.par_iter().zip(&edges).map(|(run, it)| self.offers(run.first, it));
+                let offers = offers.collect::<Vec<_>>().concat();
+                let edges = runs.iter().zip(&edges).map(|(run, it)| (run.cell.0, it.as_bytes()));
+                sent.wait()?;
+                let edges = self.builder.send(Payload::Edges, edges, self.peers);
+                sent = Pending::from_iter([edges, self.send(offers)]);
             }
+            sent.wait()?;
         }
         Ok(())
     }
@@ -220,7 +201,7 @@ impl Linker<'_> {
             Ok(self.offers(self.numbering.of(cell).start, &edges))
         };
         cells.chunks(CELLS_PER_SEND).try_for_each(|cells| {
-            self.send(cells.par_iter().map(offers).collect::<Result<Vec<_>>>()?.concat())
+            self.send(cells.par_iter().map(offers).collect::<Result<Vec<_>>>()?.concat()).wait()
         })
     }
 
@@ -236,19 +217,14 @@ impl Linker<'_> {
         offers
     }
 
-    fn send(&self, mut offers: Vec<(CellId, BackEdgeOffer)>) -> Result<()> {
+    fn send(&self, mut offers: Vec<(CellId, BackEdgeOffer)>) -> Pending<()> {
         offers.par_sort_unstable_by_key(|&(cell, _)| cell);
         let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
         self.builder.send(Payload::Offers, offers, self.peers)
     }
 
-    /// Chooses and spools the edges of a cell's next vertices, and returns the offers of back-edges.
-    fn prune(
-        &self,
-        build: &PartitionBuild,
-        run: &Run,
-        halo: &Halo,
-    ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
+    /// Chooses the edges of a cell's next vertices.
+    fn prune(&self, run: &Run, halo: &Halo) -> Result<Vec<Edges>> {
         let mut all_edges = Vec::<Edges>::new();
         let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
@@ -271,42 +247,8 @@ impl Linker<'_> {
                 from_fn(|rank| chosen.get(rank).map(|&(to, _)| to.into()).unwrap_or_default());
             all_edges.push(Edges { targets, radius });
         }
-        build.edges.append(self.builder.position(run.cell), all_edges.as_bytes(), 0)?;
         self.builder.carry_on()?;
-        Ok(self.offers(run.first, &all_edges))
-    }
-
-    /// Fetches codes from their builders, and applies `convert` to each cell's codes. The results
-    /// are in the order of `wanted`.
-    fn fetch<T: Send>(
-        &self,
-        wanted: Vec<Wanted>,
-        convert: impl Fn(CellId, Bytes) -> T + Sync,
-    ) -> Result<Vec<(CellId, T)>> {
-        let bytes = |wanted: &Wanted| {
-            let all = self.numbering.size(wanted.cell);
-            wanted.slots.as_ref().map_or(all, Vec::len) * self.code_bytes()
-        };
-        let order: FxHashMap<_, usize> = wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();
-        let mut by_server = BTreeMap::<ServerId, Vec<Wanted>>::new();
-        for wanted in wanted {
-            let server = self.builder.plan.builder_of_cell(wanted.cell);
-            by_server.entry(server).or_default().push(wanted);
-        }
-        let requests = by_server.iter().flat_map(|(&server, wanted)| {
-            split_by_size(wanted, MESSAGE_BYTES, bytes).map(move |wanted| (server, wanted))
-        });
-        let fetch = |(server, wanted): (ServerId, &[Wanted])| {
-            let mut codes = self.peers.fetch(server, wanted)?;
-            expect(codes.len() == wanted.iter().map(bytes).sum::<usize>(), "the codes' length")?;
-            let pieces = wanted.iter().map(|wanted| (wanted.cell, codes.split_to(bytes(wanted))));
-            Ok(pieces.map(|(cell, codes)| (cell, convert(cell, codes))).collect())
-        };
-        let replies = requests.collect::<Vec<_>>().into_par_iter().map(fetch);
-        let replies: Vec<Vec<_>> = replies.collect::<Result<_>>()?;
-        let mut converted: Vec<_> = replies.into_iter().flatten().collect();
-        converted.sort_by_cached_key(|(cell, _)| order[cell]);
-        Ok(converted)
+        Ok(all_edges)
     }
 
     fn visited(&self, cell: CellId, codes: &[u8]) -> Visited<'_> {
@@ -320,21 +262,4 @@ impl Linker<'_> {
     fn code_bytes(&self) -> usize {
         code_bytes(self.builder.plan.router.dim())
     }
-}
-
-/// Splits `items` into runs that each end with the item that takes their size past `limit`.
-fn split_by_size<T>(
-    items: &[T],
-    limit: usize,
-    size: impl Fn(&T) -> usize,
-) -> impl Iterator<Item = &[T]> {
-    let mut total = 0;
-    items.split_inclusive(move |item| {
-        total += size(item);
-        let is_full = total > limit;
-        if is_full {
-            total = 0;
-        }
-        is_full
-    })
 }

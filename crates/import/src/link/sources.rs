@@ -9,9 +9,10 @@ use trellis_types::CellId;
 
 use super::Linker;
 use super::candidates::{Candidates, Visited};
+use super::fetch::Fetch;
 use super::visit_plan::VisitPlan;
 use crate::dense::{Party, Points};
-use crate::error::{Result, expect};
+use crate::error::Result;
 
 /// Some cells' vertices, numbered as *rows*, cell after cell.
 pub struct Sources<'a> {
@@ -40,10 +41,8 @@ impl<'a> Sources<'a> {
             homes: Vec::with_capacity(total),
             plan: VisitPlan::new(total),
         };
-        for (position, &cell) in (0..).zip(cells) {
+        for (position, (cell, codes)) in (0..).zip(Fetch::whole(linker, cells).wait()?) {
             linker.builder.carry_on()?;
-            let codes = linker.builder.code_spool()?.read(cell.0 as usize)?;
-            expect(codes.len() == size(cell) * linker.code_bytes(), "a cell's size")?;
             let rows = sources.homes.len()..sources.homes.len() + size(cell);
             sources.codes.extend(&codes);
             sources.homes.resize(rows.end, position);
@@ -58,9 +57,20 @@ impl<'a> Sources<'a> {
         Ok(sources)
     }
 
-    /// The cells that have yet to be visited.
-    pub fn targets(&self) -> impl Iterator<Item = CellId> {
-        self.plan.visitors.keys().copied()
+    /// The cells that are to be visited, and by how many rows.
+    pub fn targets(&self) -> impl Iterator<Item = (CellId, usize)> {
+        self.plan.visitors.iter().map(|(&cell, rows)| (cell, rows.len()))
+    }
+
+    pub fn visitors(&self, cell: CellId) -> &[u32] {
+        self.plan.visitors.get(&cell).map_or(&[], Vec::as_slice)
+    }
+
+    /// A row's cell, its reach and its code.
+    pub fn row(&self, row: usize) -> (CellId, f32, &[u8]) {
+        let size = self.codes.len() / self.homes.len();
+        let home = self.cells[self.homes[row] as usize].0;
+        (home, self.plan.reaches[row], &self.codes[row * size..][..size])
     }
 
     pub fn visit(&mut self, cell: CellId, visited: &Visited) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_import::{
-    Builder, BuilderPeers, Delivery, Error, Payload, Plan, Result, Sealed, Shape, Wanted,
+    Builder, BuilderPeers, Delivery, Errand, Error, Payload, Pending, Plan, Sealed, Shape, Wanted,
 };
 use trellis_store::{Blobs, Disk, MemoryDisk};
 use trellis_types::{CellId, Datatype, Metric, PartitionId, Schema, ServerId};
@@ -17,12 +17,16 @@ const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::
 struct Alone(Builder);
 
 impl BuilderPeers for Alone {
-    fn deliver(&self, _: ServerId, delivery: Delivery) -> Result<()> {
-        self.0.accept(&delivery)
+    fn deliver(&self, _: ServerId, delivery: Delivery) -> Pending<()> {
+        self.0.accept(&delivery).into()
     }
 
-    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
-        self.0.codes(wanted).map(Bytes::from)
+    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
+        self.0.codes(wanted).map(Bytes::from).into()
+    }
+
+    fn send_errand(&self, _: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        self.0.run_errand(&errand, &body).map(Bytes::from).into()
     }
 }
 
@@ -94,17 +98,21 @@ struct Watched {
 }
 
 impl BuilderPeers for Watched {
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Pending<()> {
         self.peak_bytes.fetch_max(self.held_bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
         self.alone.deliver(server, delivery)
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
-        let codes = self.alone.fetch(server, wanted)?;
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
+        let codes = self.alone.fetch(server, wanted).wait().unwrap();
         if wanted.iter().all(|wanted| wanted.slots.is_some()) {
             self.held_bytes.fetch_add(codes.len(), Ordering::Relaxed);
         }
-        Ok(codes)
+        Ok(codes).into()
+    }
+
+    fn send_errand(&self, server: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        self.alone.send_errand(server, errand, body)
     }
 }
 

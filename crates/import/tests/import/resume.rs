@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use trellis_import::{Builder, BuilderPeers, Delivery, Error, Plan, Result, Sealed, Shape, Wanted};
+use trellis_import::{
+    Builder, BuilderPeers, Delivery, Errand, Error, Pending, Plan, Result, Sealed, Shape, Wanted,
+};
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_store::{Blobs, Disk, MemoryDisk};
 use trellis_types::{Datatype, Metric, PartitionId, Schema, ServerId};
@@ -20,15 +22,19 @@ struct Team {
 }
 
 impl BuilderPeers for Team {
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
-        self.builders[&server].accept(&delivery)
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Pending<()> {
+        self.builders[&server].accept(&delivery).into()
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
         if self.fetches.fetch_add(1, Ordering::Relaxed) >= self.fail_at {
-            return Err(Error::Peer { server, reason: "it died".into() });
+            return Err(Error::Peer { server, reason: "it died".into() }).into();
         }
-        self.builders[&server].codes(wanted).map(Bytes::from)
+        self.builders[&server].codes(wanted).map(Bytes::from).into()
+    }
+
+    fn send_errand(&self, server: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        self.builders[&server].run_errand(&errand, &body).map(Bytes::from).into()
     }
 }
 

@@ -8,7 +8,7 @@ use tonic::transport::Channel;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::{Error, Result};
-use trellis_import::{Payload, Sealed, Wanted};
+use trellis_import::{Errand, Payload, Sealed, Wanted};
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, ServerId};
 
@@ -65,6 +65,8 @@ pub enum BuildTask {
     Accept { payload: Payload, runs: Vec<(u32, u32)> },
     /// Answered with the raw bytes of the codes.
     Codes(Vec<Wanted>),
+    /// From format 9 on.
+    Errand(Errand),
 }
 
 /// How much of an import's work a server has done so far.

@@ -9,12 +9,14 @@ mod commands;
 mod disk_watch;
 mod gathering;
 mod importer;
+mod lines;
 mod members;
 mod orchestrator;
 mod pace;
 mod reservation;
 mod room;
 mod senders;
+mod stage_log;
 mod worker;
 
 use std::collections::BTreeMap;

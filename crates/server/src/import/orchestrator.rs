@@ -21,6 +21,7 @@ use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, Wo
 use super::importer::RowSample;
 use super::reservation::Reservation;
 use super::senders::Senders;
+use super::stage_log::log_finishes;
 use super::{build_failed, members, room, worker};
 use crate::{Handle, recall};
 
@@ -255,7 +256,12 @@ impl Orchestrator {
 
     /// Has every worker do one stage, and returns their answers.
     async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>> {
-        self.watch(stage, self.command_all(ImportCommand::Work(self.spec.round, task))).await
+        let (order, began) = (&ImportCommand::Work(self.spec.round, task), Instant::now());
+        let timed = async |member| Ok((command(member, order).await?, began.elapsed()));
+        let answers = self.watch(stage, try_join_all(self.members.iter().map(timed))).await?;
+        let servers = self.members.iter().map(|member| member.server);
+        log_finishes(stage, answers.iter().map(|&(_, took)| took).zip(servers).collect());
+        Ok(answers.into_iter().map(|(answer, _)| answer).collect())
     }
 
     /// Waits for `work`, and meanwhile polls the workers and reports their progress. The polling

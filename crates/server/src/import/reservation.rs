@@ -4,6 +4,7 @@
 //! The import's orchestrator holds a [`Reservation`]. The workers on every server use the methods
 //! that this module adds to [`Handle`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -131,12 +132,19 @@ impl Reservation {
     /// Fails if full disks keep a partition from a majority for `room_timeout`.
     pub async fn served(&self, members: &[ServerId], room_timeout: Duration) -> Result<()> {
         let (mut had_room_at, mut had_majorities_at) = (Instant::now(), None);
+        let (mut started, mut all_started_at) = (BTreeSet::new(), None);
         let outcome = |status: &Status| {
             // A server says so only if each partition has a leader, and a replica has no vote before it
             // has its rows. So at least one must say so.
             let serves = |server: &ServerStatus| server.served.contains(&self.collection);
             let awaited = status.servers.iter().filter(|server| server.up && !server.disk_full);
             if status.servers.iter().any(serves) && awaited.clone().all(serves) {
+                return Some(Ok(()));
+            }
+            // Among thousands of replicas, some are always between leaders or without a lease.
+            if self.have_all_started(status, &mut started)
+                && all_started_at.get_or_insert_with(Instant::now).elapsed() >= OUTSIDER_TIMEOUT
+            {
                 return Some(Ok(()));
             }
             // Nor does any server say so while a live one lacks its replicas.
@@ -166,6 +174,29 @@ impl Reservation {
             }
             () = self.handle.import_ended(self.collection) => Err(gone()),
         }
+    }
+
+    /// Adds the replicas that answer searches now to `started`. Returns whether that has a majority of
+    /// each partition's, and all whose servers are up and have room.
+    fn have_all_started(
+        &self,
+        Status { metadata, servers, .. }: &Status,
+        started: &mut BTreeSet<(PartitionId, ServerId)>,
+    ) -> bool {
+        let view = self.handle.view();
+        let Some(collection) = view.collections.get(&self.collection) else { return false };
+        let partitions = || metadata.partitions_of(self.collection);
+        for partition in partitions() {
+            started
+                .extend(collection.layout.servers_of(partition).iter().map(|&it| (partition, it)));
+        }
+        let is_awaited =
+            |id: &ServerId| servers.iter().any(|it| it.id == *id && it.up && !it.disk_full);
+        partitions().all(|partition| {
+            let voters = metadata.voters(partition);
+            let mut late = voters.iter().filter(|&&voter| !started.contains(&(partition, voter)));
+            2 * late.clone().count() < voters.len() && !late.any(is_awaited)
+        })
     }
 
     /// Whether a majority of each partition's voters have its rows, and answer searches.

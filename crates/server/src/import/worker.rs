@@ -1,9 +1,7 @@
 //! One server's [`Builder`], with the threads, memory and connections that it needs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
@@ -13,13 +11,15 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Semaphore, oneshot};
 use trellis_api::proto::RowBatch;
 use trellis_api::{Error, ErrorCode, Result, unpack_vector};
-use trellis_import::{Builder, BuilderPeers, Delivery, Plan, Wanted};
+use trellis_import::{Builder, BuilderPeers, Delivery, Errand, Pending, Plan, Wanted};
 use trellis_replica::{WriteLayout, complete_first_checkpoint};
 use trellis_store::Manifest;
-use trellis_types::format::encode;
+use trellis_types::format::{FormatVersion, encode};
 use trellis_types::{CollectionId, PointSchema, ServerId};
 
-use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
+use super::commands::{BuildTask, ImportSpec, WorkDone};
+use super::lines::Lines;
+use super::stage_log::StageLog;
 use super::{build_failed, room};
 use crate::gateway::Call;
 use crate::{Handle, MemoryLoan};
@@ -48,6 +48,7 @@ pub struct Worker {
     builders: ArcSwap<RemoteBuilders>,
     pool: ThreadPool,
     requests: Semaphore,
+    stages: StageLog,
     /// How much of a batch of rows is routed at once, since that takes several copies.
     route_bytes: usize,
     loan: Mutex<Option<MemoryLoan>>,
@@ -58,10 +59,8 @@ struct RemoteBuilders {
     me: ServerId,
     round: u32,
     builder: Builder,
-    connections: BTreeMap<ServerId, ImportConnection>,
-    runtime: tokio::runtime::Handle,
-    /// Dropping this ends the thread that drives the connections.
-    stop: Arc<oneshot::Sender<()>>,
+    lines: Arc<Lines>,
+    run_errands: bool,
 }
 
 /// Borrows memory for work that has a use for so much, and returns how much the work may take.
@@ -131,29 +130,14 @@ impl Worker {
         let (memory_bytes, loan) = borrow(&handle, Builder::useful_bytes(me, &plan, threads));
         let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(threads))?;
 
-        // Gigabytes of codes come in over the connections to other builders, so those connections
-        // get a thread that serves no searches.
-        let driver = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let driver = driver.map_err(no_thread)?;
-        let runtime = driver.handle().clone();
-        let (stop, stopped) = oneshot::channel();
-        let drive = move || {
-            crate::host::cores::roam();
-            drop(driver.block_on(stopped))
-        };
-        thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
-        let connection = |(server, url): &(ServerId, String)| {
-            let _entered = runtime.enter();
-            Ok((*server, ImportConnection::new(&handle, collection, *server, url)?))
-        };
-        let connections = spec.servers.iter().map(connection).collect::<Result<_>>()?;
-
+        let run_errands = metadata.format() >= FormatVersion::EVIDENCE;
+        let lines = Arc::new(Lines::open(&handle, collection, &spec.servers)?);
         let (disk, paced) = (handle.disk.clone(), handle.clone());
         let open = move || Builder::new(me, schema, plan, &disk, memory_bytes);
         let builder = on_pool(&pool, open).await?.pausing(move || paced.import_pace.pause());
-        let (round, stop) = (spec.round, Arc::new(stop));
-        let builders = RemoteBuilders { me, round, builder, connections, runtime, stop };
-        let builders = ArcSwap::from_pointee(builders);
+        let builders = RemoteBuilders { me, round: spec.round, builder, lines, run_errands };
+        let (stages, builders) =
+            (StageLog::new(builders.lines.clone()), ArcSwap::from_pointee(builders));
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
         Ok(Arc::new(Self {
             handle,
@@ -165,6 +149,7 @@ impl Worker {
             builders,
             pool,
             requests,
+            stages,
             route_bytes: memory_bytes / 32,
             loan: Mutex::new(Some(loan)),
         }))
@@ -176,14 +161,8 @@ impl Worker {
         let (last, plan) = (self.builders.load_full(), plan(&self.layout, placement));
         let me = last.me;
         let builder = self.serve(&last, move |builder| builder.resume(me, plan, is_filled)).await?;
-        let next = Arc::new(RemoteBuilders {
-            me,
-            round,
-            builder,
-            connections: last.connections.clone(),
-            runtime: last.runtime.clone(),
-            stop: last.stop.clone(),
-        });
+        let next =
+            Arc::new(RemoteBuilders { me, round, builder, lines: last.lines.clone(), ..*last });
         self.builders.rcu(|now| if now.round < round { next.clone() } else { now.clone() });
         Ok(())
     }
@@ -222,25 +201,28 @@ impl Worker {
         let nothing = |()| Vec::new();
         match task {
             BuildTask::Seal => {
+                self.stages.finish("taking rows");
                 // Loans are ignored, so that imports that run together do not refuse each other.
                 let bytes = (self.handle.memory.unused_bytes() as usize).max(MIN_CELL_BYTES);
-                Ok(encode(
-                    &self
-                        .stage(builders, move |builder, peers| builder.seal_within(peers, bytes))
-                        .await?,
-                ))
+                let seal = self.stage(builders, move |it, peers| it.seal_within(peers, bytes));
+                Ok(encode(&self.stages.time("sealing", seal).await?))
             }
-            BuildTask::Link(sealed) => self
-                .stage(builders, move |builder, peers| builder.link(&sealed, peers))
-                .await
-                .map(nothing),
-            BuildTask::Write => self.write(builders).await.map(nothing),
+            BuildTask::Link(sealed) => {
+                let link = self.stage(builders, move |it, peers| it.link(&sealed, peers));
+                self.stages.time("linking", link).await.map(nothing)
+            }
+            BuildTask::Write => {
+                self.stages.time("writing", self.write(builders)).await.map(nothing)
+            }
             BuildTask::Accept { payload, runs } => {
                 let delivery = Delivery { payload, runs, bytes: body };
                 self.serve(builders, move |builder| builder.accept(&delivery)).await.map(nothing)
             }
             BuildTask::Codes(wanted) => {
                 self.serve(builders, move |builder| builder.codes(&wanted)).await
+            }
+            BuildTask::Errand(errand) => {
+                self.serve(builders, move |builder| builder.run_errand(&errand, &body)).await
             }
         }
     }
@@ -327,31 +309,29 @@ impl Worker {
     }
 }
 
-impl RemoteBuilders {
-    fn ask(&self, server: ServerId, task: BuildTask, body: Bytes) -> trellis_import::Result<Bytes> {
-        let failed = |reason: String| trellis_import::Error::Peer { server, reason };
-        let connection =
-            self.connections.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
-        let answer =
-            self.runtime.block_on(connection.call(&ImportCommand::Work(self.round, task), body));
-        answer.map_err(|error| failed(error.message))
-    }
-}
-
 impl BuilderPeers for RemoteBuilders {
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> trellis_import::Result<()> {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Pending<()> {
         if server == self.me {
-            return self.builder.accept(&delivery);
+            return self.builder.accept(&delivery).into();
         }
         let Delivery { payload, runs, bytes } = delivery;
-        self.ask(server, BuildTask::Accept { payload, runs }, bytes).map(drop)
+        let answer = self.lines.ask(server, self.round, BuildTask::Accept { payload, runs }, bytes);
+        Pending::new(|| answer.wait().map(drop))
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> trellis_import::Result<Bytes> {
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Pending<Bytes> {
         if server == self.me {
-            return self.builder.codes(wanted).map(Bytes::from);
+            return self.builder.codes(wanted).map(Bytes::from).into();
         }
-        self.ask(server, BuildTask::Codes(wanted.to_vec()), Bytes::new())
+        self.lines.ask(server, self.round, BuildTask::Codes(wanted.to_vec()), Bytes::new())
+    }
+
+    fn send_errand(&self, server: ServerId, errand: Errand, body: Bytes) -> Pending<Bytes> {
+        self.lines.ask(server, self.round, BuildTask::Errand(errand), body)
+    }
+
+    fn run_errands(&self) -> bool {
+        self.run_errands
     }
 }
 
@@ -360,7 +340,7 @@ fn plan(layout: &WriteLayout, placement: Vec<Vec<ServerId>>) -> Arc<Plan> {
     Arc::new(Plan { router, owners, placement })
 }
 
-fn no_thread(error: impl ToString) -> Error {
+pub fn no_thread(error: impl ToString) -> Error {
     Error::new(ErrorCode::Overloaded, format!("no thread could be started: {}", error.to_string()))
 }
 

@@ -146,7 +146,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.IntVar(&s.backups, "backups", 0, "keep backing up the collections of -filters and -census, and restore this many of the former's backups")
 	f.IntVar(&s.aliases, "aliases", 0, "aliases to keep switching, while clients use them through every server")
 	f.IntVar(&s.senders, "senders", 0, "keep importing collections, each from this many senders")
-	f.BoolVar(&s.races, "races", false, "keep racing writes by filter, imports that append, and shuffled feeds against other writers of their ids")
+	f.BoolVar(&s.races, "races", false, "keep racing writes by filter, imports that append, shuffled feeds and named vectors against other writers of their ids")
 	f.BoolVar(&s.balancer, "balancer", false, "add a client that goes only to servers that are ready")
 	f.BoolVar(&s.checks, "checks", false, "keep auditing the graphs while they are written")
 	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")

@@ -120,6 +120,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers still serve, and making a 404 linearizable.
+- [named-vectors.md](named-vectors.md): why a point's further vectors are in hidden collections, and sparse ones in columns.
 - [qdrant-grpc.md](qdrant-grpc.md): serving Qdrant's gRPC API by rewriting its requests.
 - [qdrant-api.md](qdrant-api.md): serving Qdrant's REST API, what its clients showed, and listing every match of a filter.
 - [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
@@ -521,5 +522,6 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
+- [bug-781-nested-new-field-was-dropped.md](bug-781-nested-new-field-was-dropped.md): a new field within a new field was not encoded.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
 - [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.

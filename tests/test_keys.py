@@ -144,3 +144,19 @@ def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) ->
     shop.file.write_text(lines.splitlines()[0])
     eventually(lambda: shop.call(key, "POST", "/v1/collections/own/search", QUERY)[0] == 401)
     assert shop.call(shop.admin, "DELETE", "/v1/collections/own")[0] == 200
+
+
+def test_a_key_searches_named_vectors_but_looks_up_nothing_beyond(shop: Shop) -> None:
+    key, path = shop.add_key("admin", "--collections=named"), "/collections/named"
+    dense, terms = {"size": 2, "distance": "Dot"}, {"indices": [1], "values": [1]}
+    settings = {"vectors": {"a": dense, "b": dense}, "sparse_vectors": {"s": {}}}
+    point = {"id": 1, "vector": {"b": [1, 0], "s": terms}, "payload": {"n": 1}}
+    assert shop.call(key, "PUT", path, settings)[0] == 200
+    assert shop.call(key, "PUT", f"{path}/points", {"points": [point]})[0] == 200
+    for query in [{"query": [1, 0], "using": "b"}, {"query": terms, "using": "s"}]:
+        assert '"id":1' in shop.call(key, "POST", f"{path}/points/query", query)[1]
+    for call, query in [
+        ("query", {"query": 1, "lookup_from": {"collection": "other", "vector": ""}}),
+        ("query/groups", {"query": [1, 0], "group_by": "n", "with_lookup": "other"}),
+    ]:
+        assert shop.call(key, "POST", f"{path}/points/{call}", query | {"using": "b"})[0] == 403

@@ -1,4 +1,4 @@
-// Package races runs the calls that write many points, writes by filter, `import --append` and feeds, against other
+// Package races runs the calls that write many points, writes by filter, `import --append`, feeds and named vectors, against other
 // writers of the same ids. Each race is set up so that every order of its writes leaves the same points.
 package races
 
@@ -44,18 +44,26 @@ type Clients struct {
 type track struct {
 	*Clients
 	name string
+	// inDoubt has the first ids of the rounds that can be judged only after the faults.
+	inDoubt *[]int
 }
 
 // Run goes on until ctx is done.
 func (c *Clients) Run(ctx context.Context) {
 	kinds := []struct {
-		name  string
-		race  func(t track, firstID int) (contested int)
-		pause time.Duration
-	}{{"by-filter", track.raceByFilter, 200 * time.Millisecond}, {"appends", track.raceAppend, time.Second}, {"feeds", track.raceFeed, time.Second}}
+		name     string
+		race     func(t track, firstID int) (contested int)
+		pause    time.Duration
+		settings any
+	}{
+		{"by-filter", track.raceByFilter, 200 * time.Millisecond, c.Space.Settings(history.Dim)},
+		{"appends", track.raceAppend, time.Second, c.Space.Settings(history.Dim)},
+		{"feeds", track.raceFeed, time.Second, c.Space.Settings(history.Dim)},
+		{"named", track.raceNamed, 200 * time.Millisecond, namedSettings()},
+	}
 	parallel.AtMost(len(kinds), len(kinds), func(i int) {
-		t, contested := track{c, c.Prefix + kinds[i].name}, 0
-		for ctx.Err() == nil && api.Call(http.MethodPut, t.anyURL(), patience, c.Space.Settings(history.Dim), nil) != nil {
+		t, contested := track{c, c.Prefix + kinds[i].name, new([]int)}, 0
+		for ctx.Err() == nil && api.Call(http.MethodPut, t.anyURL(), patience, kinds[i].settings, nil) != nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 		// Faults may spoil every round, so a few more may follow them.
@@ -65,7 +73,8 @@ func (c *Clients) Run(ctx context.Context) {
 			}
 			time.Sleep(kinds[i].pause)
 		}
-		if log.Printf("%d contested writes were judged in %s", contested, t.name); contested == 0 {
+		t.settleNamed()
+		if log.Printf("%d contested writes, and %d rounds in doubt, were judged in %s", contested, len(*t.inDoubt), t.name); contested == 0 {
 			c.Log.Unstaged(1, "no write was contested in "+t.name)
 		}
 	})

@@ -26,7 +26,8 @@ const JSON_MESSAGES: &[&str] = &[
     "Stall",
 ];
 /// The fields of a search that are optional in JSON, but not in protobuf.
-const SEARCH_FLAGS: &[&str] = &["vector", "trace", "exact", "with_payload", "exclude_groups"];
+const SEARCH_FLAGS: &[&str] =
+    &["vector", "trace", "exact", "with_payload", "exclude_groups", "indices"];
 const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype", "IdType", "FieldType"];
 /// The messages that have another shape in JSON, which the type of the same name in `json.rs` gives.
 const RESHAPED: &[&str] = &["Point", "PayloadChange", "StoredPoint", "Hit", "IdPage", "FacetValue"];

@@ -160,20 +160,15 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster, protocol):
     client, params = both.remote, models.VectorParams(size=8, distance="Dot")
     sparse = models.SparseVector(indices=[1], values=[1.0])
     for call in [
-        lambda c: client.create_collection("named", {"text": params}),
         lambda c: client.create_collection("l1", models.VectorParams(size=8, distance="Manhattan")),
-        lambda c: client.create_collection("s", params, {"s": models.SparseVectorParams()}),
         lambda c: client.create_payload_index(
             c, "title", models.TextIndexParams(type="text", tokenizer="prefix")
         ),
         lambda c: client.create_snapshot(c),
-        lambda c: client.query_points(c, sparse),
-        lambda c: client.query_points(c, QUERY, using="text"),
-        lambda c: client.query_points(c, QUERY, prefetch=models.Prefetch(query=OTHER)),
+        lambda c: client.query_points(c, [QUERY, OTHER]),
         lambda c: client.query_points(c, models.SampleQuery(sample="random")),
-        lambda c: client.upsert(c, [models.PointStruct(id=1, vector={"text": QUERY})]),
         lambda c: client.set_payload(c, {"price": None}, [1]),
-        lambda c: client.set_payload(c, {"name": "x"}, [1], key="maker"),
+        lambda c: client.set_payload(c, {"name": "x"}, [1], key="sizes[0]"),
     ]:
         status, message = refusal_of(partial(call, "refusals"))
         assert status == 400 and "not supported" in message
@@ -184,6 +179,9 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster, protocol):
         (404, lambda: client.query_points("absent", QUERY)),
         (400, lambda: client.upsert("refusals", [models.PointStruct(id="7", vector=QUERY)])),
         (400, lambda: client.upsert("refusals", [models.PointStruct(id=7, vector=[1.0])])),
+        (400, lambda: client.query_points("refusals", sparse)),
+        (400, lambda: client.query_points("refusals", QUERY, using="text")),
+        (400, lambda: client.upsert("refusals", [models.PointStruct(id=1, vector={"a": QUERY})])),
         (409, lambda: client.create_collection("refusals", params)),
     ]:
         assert refusal_of(call)[0] == status

@@ -47,6 +47,8 @@ FILTERS = [
     {"must": [matches("sizes[].eu", value=40), {"key": "maker.since", "range": {"gt": 1999}}]},
     {"must": [{"nested": {"key": "sizes", "filter": {"must": [matches("eu", value=38)]}}}]},
     {"must": [{"key": "tags", "values_count": {"gte": 2}}]},
+    {"must": [{"key": "tags", "is_empty": False}, {"key": "title", "is_null": True}]},
+    {"must": [{"slice": {"total": 3, "index": 1}}]},
     {"must": [{"key": "sizes[].eu", "values_count": {"lt": 2}}]},
     {
         "min_should": {

@@ -1,15 +1,25 @@
 //! Collections: their names, the settings that their owners choose, and how they are described.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use trellis_types::{
-    CollectionId, Datatype, FieldType, Fields, IdType, Metric, PointSchema, Schema,
+    CollectionId, Datatype, FieldType, Fields, IdType, Metric, NamedVectors, PointSchema, Schema,
+    Sparse,
 };
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
-use crate::{Error, Result, payload, proto};
+use crate::vectors::{self, by_name};
+use crate::{Error, Result, SparseSettings, VectorSettings, payload, proto};
+
+/// What the own graph of a collection with no dense vector is of. It holds only stand-ins.
+const NO_VECTOR: Schema = Schema {
+    dim: trellis_types::vectors::STAND_IN_AXES,
+    metric: Metric::L2,
+    datatype: Datatype::F16,
+};
 
 /// Checks a collection's name, which must be safe in a URL, a file name and a metric's label.
 pub fn validate_name(name: &str) -> Result<()> {
@@ -37,8 +47,9 @@ pub fn validate_reference(reference: &str) -> Result<()> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CollectionSettings {
-    /// The length of every vector.
-    #[schema(minimum = 1, maximum = 4096, example = 4)]
+    /// The length of the vector that has no name. Leave it out if there are only named ones.
+    #[serde(default)]
+    #[schema(maximum = 4096, example = 4)]
     pub dim: u32,
     #[serde(default, deserialize_with = "crate::search::or_default")]
     #[schema(nullable)]
@@ -62,6 +73,14 @@ pub struct CollectionSettings {
     #[schema(nullable)]
     #[schema(value_type = BTreeMap<String, proto::FieldType>)]
     pub fields: Fields,
+    /// Further dense vectors, by their names. Each has a graph of its own, and a point may lack any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "by_name")]
+    pub vectors: BTreeMap<String, VectorSettings>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "by_name")]
+    pub sparse_vectors: BTreeMap<String, SparseSettings>,
+    /// Whether points may lack a vector even though there are no named ones. Every search is then filtered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub optional_vector: bool,
 }
 
 impl CollectionSettings {
@@ -75,21 +94,86 @@ impl CollectionSettings {
             target_recall,
             id_type: IdType::default(),
             fields: Fields::new(),
+            vectors: BTreeMap::new(),
+            sparse_vectors: BTreeMap::new(),
+            optional_vector: false,
         }
     }
 
+    /// The settings of a collection whose own graph has this `schema`.
+    pub fn of(schema: Schema, target_recall: f32, points: &PointSchema) -> Self {
+        let unnamed = points.dense("", schema).map(VectorSettings::from);
+        let named = points.named.as_deref().cloned().unwrap_or_default();
+        let dense = named.dense.into_iter().filter(|(name, _)| !name.is_empty());
+        Self {
+            dim: unnamed.map_or(0, |it| it.dim),
+            metric: unnamed.map(|it| it.metric).unwrap_or_default(),
+            datatype: unnamed.map(|it| it.datatype).unwrap_or_default(),
+            target_recall,
+            id_type: points.id_type,
+            fields: points.fields.clone(),
+            vectors: dense.map(|(name, schema)| (name, schema.into())).collect(),
+            sparse_vectors: named
+                .sparse
+                .into_iter()
+                .map(|(name, Sparse { idf })| (name, SparseSettings { idf }))
+                .collect(),
+            optional_vector: points.has_bare
+                && (points.named.is_none()
+                    || points.named.as_deref() == Some(&NamedVectors::default())),
+        }
+    }
+
+    /// Whether every point has just the one vector with no name.
+    pub fn is_plain(&self) -> bool {
+        self.vectors.is_empty() && self.sparse_vectors.is_empty() && !self.optional_vector
+    }
+
     pub fn validate(&self) -> Result<()> {
-        limits::within("dim", self.dim, limits::DIM)?;
+        if self.dim > 0 || self.is_plain() {
+            limits::within("dim", self.dim, limits::DIM)?;
+        } else if (self.metric, self.datatype) != Default::default() {
+            return Err(Error::invalid(
+                "with no `dim`, give `metric` and `datatype` for each of the `vectors`",
+            ));
+        }
+        self.vectors
+            .values()
+            .try_for_each(|named| limits::within("dim", named.dim, limits::DIM))?;
+        vectors::validate_names(self.vectors.keys().chain(self.sparse_vectors.keys()))?;
         payload::validate_fields(&self.fields)?;
         limits::within("target_recall", self.target_recall, limits::TARGET_RECALL)
     }
 
-    pub fn point_schema(&self) -> PointSchema {
-        PointSchema { id_type: self.id_type, fields: self.fields.clone() }
+    /// Every dense vector, the unnamed first.
+    pub fn dense(&self) -> impl Iterator<Item = (&str, Schema)> {
+        let Self { dim, metric, datatype, .. } = *self;
+        let unnamed =
+            (dim > 0 || self.is_plain()).then_some(("", VectorSettings { dim, metric, datatype }));
+        let named = self.vectors.iter().map(|(name, &settings)| (&name[..], settings));
+        unnamed.into_iter().chain(named).map(|(name, settings)| (name, settings.into()))
     }
 
+    pub fn point_schema(&self) -> PointSchema {
+        let dense =
+            BTreeMap::from_iter(self.dense().map(|(name, schema)| (name.to_owned(), schema)));
+        let sparse = self
+            .sparse_vectors
+            .iter()
+            .map(|(name, &SparseSettings { idf })| (name.clone(), Sparse { idf }));
+        let named = NamedVectors { dense, sparse: sparse.collect() };
+        let is_only_unnamed = named.sparse.is_empty() && named.dense.keys().eq([""]);
+        PointSchema {
+            id_type: self.id_type,
+            fields: self.fields.clone(),
+            has_bare: named.dense.is_empty() || self.optional_vector && is_only_unnamed,
+            named: (!is_only_unnamed).then(|| Arc::new(named)),
+        }
+    }
+
+    /// That of the collection's own graph.
     pub fn schema(&self) -> Schema {
-        Schema { dim: self.dim as usize, metric: self.metric, datatype: self.datatype }
+        self.dense().next().map_or(NO_VECTOR, |(_, schema)| schema)
     }
 }
 
@@ -110,7 +194,13 @@ pub struct Collection {
     pub id_type: IdType,
     #[schema(value_type = BTreeMap<String, proto::FieldType>)]
     pub fields: Fields,
-    /// Live vectors.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "by_name")]
+    pub vectors: BTreeMap<String, VectorSettings>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "by_name")]
+    pub sparse_vectors: BTreeMap<String, SparseSettings>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub optional_vector: bool,
+    /// Live points.
     pub count: u64,
     /// False if some partition has no replica serving. `count` then includes only an old figure for
     /// that partition, or none.
@@ -141,6 +231,45 @@ impl Collection {
             target_recall,
             id_type,
             fields: self.fields.clone(),
+            vectors: self.vectors.clone(),
+            sparse_vectors: self.sparse_vectors.clone(),
+            optional_vector: self.optional_vector,
+        }
+    }
+
+    /// An empty collection with these settings.
+    pub fn new(name: String, id: u32, settings: CollectionSettings) -> Self {
+        let CollectionSettings {
+            dim,
+            metric,
+            datatype,
+            target_recall,
+            id_type,
+            fields,
+            vectors,
+            sparse_vectors,
+            optional_vector,
+        } = settings;
+        Self {
+            name,
+            id,
+            dim,
+            metric,
+            datatype,
+            target_recall,
+            id_type,
+            fields,
+            vectors,
+            sparse_vectors,
+            optional_vector,
+            count: 0,
+            count_is_current: true,
+            partitions: 0,
+            cells: 0,
+            rebalancing: false,
+            measured_recall: None,
+            measured_recall_error: None,
+            deleting: false,
         }
     }
 }
@@ -191,7 +320,34 @@ impl From<CollectionSettings> for proto::CollectionSettings {
             target_recall: Some(settings.target_recall),
             id_type: settings.id_type as i32,
             fields: settings.fields.into_iter().map(|(path, kind)| (path, kind as i32)).collect(),
+            vectors: settings.vectors.into_iter().map(|(name, it)| (name, it.into())).collect(),
+            sparse_vectors: settings
+                .sparse_vectors
+                .into_iter()
+                .map(|(name, SparseSettings { idf })| (name, proto::SparseSettings { idf }))
+                .collect(),
+            optional_vector: settings.optional_vector,
         }
+    }
+}
+
+impl From<VectorSettings> for proto::VectorSettings {
+    fn from(VectorSettings { dim, metric, datatype }: VectorSettings) -> Self {
+        Self { dim, metric: metric as i32, datatype: datatype as i32 }
+    }
+}
+
+impl TryFrom<proto::VectorSettings> for VectorSettings {
+    type Error = Error;
+
+    fn try_from(settings: proto::VectorSettings) -> Result<Self> {
+        let &metric = METRICS
+            .get(settings.metric as usize)
+            .ok_or_else(|| Error::invalid("`metric` must be l2, cosine or dot"))?;
+        let &datatype = DATATYPES
+            .get(settings.datatype as usize)
+            .ok_or_else(|| Error::invalid("`datatype` must be f32 or f16"))?;
+        Ok(Self { dim: settings.dim, metric, datatype })
     }
 }
 
@@ -199,18 +355,33 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
     type Error = Error;
 
     fn try_from(settings: proto::CollectionSettings) -> Result<Self> {
-        let &metric = METRICS
-            .get(settings.metric as usize)
-            .ok_or_else(|| Error::invalid("`metric` must be l2, cosine or dot"))?;
-        let &datatype = DATATYPES
-            .get(settings.datatype as usize)
-            .ok_or_else(|| Error::invalid("`datatype` must be f32 or f16"))?;
+        let proto::CollectionSettings { dim, metric, datatype, optional_vector, .. } = settings;
+        let VectorSettings { dim, metric, datatype } =
+            proto::VectorSettings { dim, metric, datatype }.try_into()?;
+        let vectors = settings
+            .vectors
+            .into_iter()
+            .map(|(name, it)| Ok((name, it.try_into()?)))
+            .collect::<Result<_>>()?;
+        let sparse = settings.sparse_vectors.into_iter();
+        let sparse_vectors =
+            sparse.map(|(name, it)| (name, SparseSettings { idf: it.idf })).collect();
         let target_recall = settings.target_recall.unwrap_or(DEFAULT_TARGET_RECALL);
         let &id_type = ID_TYPES
             .get(settings.id_type as usize)
             .ok_or_else(|| Error::invalid("`id_type` must be integer or string"))?;
         let fields = fields_of(settings.fields)?;
-        Ok(Self { dim: settings.dim, metric, datatype, target_recall, id_type, fields })
+        Ok(Self {
+            dim,
+            metric,
+            datatype,
+            target_recall,
+            id_type,
+            fields,
+            vectors,
+            sparse_vectors,
+            optional_vector,
+        })
     }
 }
 
@@ -246,17 +417,8 @@ impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
     fn try_from(collection: proto::Collection) -> Result<Self> {
-        let CollectionSettings { dim, metric, datatype, target_recall, id_type, fields } =
-            collection.settings.unwrap_or_default().try_into()?;
+        let settings = collection.settings.unwrap_or_default().try_into()?;
         Ok(Self {
-            name: collection.name,
-            id: collection.id,
-            dim,
-            metric,
-            datatype,
-            target_recall,
-            id_type,
-            fields,
             count: collection.count,
             count_is_current: collection.count_is_current,
             partitions: collection.partitions,
@@ -265,6 +427,7 @@ impl TryFrom<proto::Collection> for Collection {
             measured_recall: collection.measured_recall,
             measured_recall_error: collection.measured_recall_error,
             deleting: collection.deleting,
+            ..Self::new(collection.name, collection.id, settings)
         })
     }
 }

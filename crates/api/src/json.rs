@@ -9,7 +9,8 @@ use trellis_types::json_text::JsonText;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
-use crate::{Id, Outcome};
+use crate::vectors::{AnyVector, by_name};
+use crate::{Id, Outcome, Vectors};
 
 /// A JSON object of at most 64 KiB. Its numbers are kept as they were written.
 #[derive(ToSchema)]
@@ -46,8 +47,14 @@ pub mod object_text {
 #[serde(deny_unknown_fields)]
 pub struct Point {
     id: Id,
-    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
+    /// The vector that has no name. It may be left out if the collection has named ones, or `optional_vector`.
+    #[serde(default)]
+    #[schema(max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
     vector: Vec<f32>,
+    /// Its named vectors. With `vector`, they replace all that the id had.
+    #[serde(default, skip_serializing_if = "Vectors::is_empty", deserialize_with = "by_name")]
+    #[schema(value_type = BTreeMap<String, AnyVector>)]
+    vectors: Vectors,
     /// It replaces the whole of any payload that the id had, even if it is left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
@@ -61,7 +68,11 @@ pub struct Point {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct StoredPoint {
     id: Id,
+    /// Empty if it has no unnamed vector.
     vector: Vec<f32>,
+    #[serde(default, skip_serializing_if = "Vectors::is_empty", deserialize_with = "by_name")]
+    #[schema(value_type = BTreeMap<String, AnyVector>)]
+    vectors: Vectors,
     partition: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payload: Option<Payload>,
@@ -162,8 +173,8 @@ macro_rules! convert {
     };
 }
 
-convert!(Point: vector, version; payload; stamps);
-convert!(StoredPoint: vector, partition, version; payload; stamps);
+convert!(Point: vector, vectors, version; payload; stamps);
+convert!(StoredPoint: vector, vectors, partition, version; payload; stamps);
 convert!(Hit: distance; payload);
 convert!(WriteResult: outcome, partition, reason, code);
 

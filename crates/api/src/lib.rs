@@ -19,6 +19,7 @@ mod search_batch;
 mod slow_log;
 pub mod string_key;
 mod update;
+pub mod vectors;
 
 /// The types and the gRPC stubs that are generated from the `proto` folder.
 pub mod proto {
@@ -42,12 +43,13 @@ pub use proto::{
     Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, FacetReply,
     FacetValue, GetReply, Health, Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point,
     PointCount, PointPage, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
-    StoredPoint, Trace, WaiverReport,
+    StoredPoint, Trace, Vector, WaiverReport,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};
-pub use trellis_types::{Datatype, FieldType, Fields, IdType, Metric};
+pub use trellis_types::{Datatype, FieldType, Fields, IdType, Metric, Schema};
 pub use update::CollectionUpdate;
+pub use vectors::{SparseSettings, VectorSettings, Vectors};
 
 /// The header, or gRPC metadata key, by which a call names the only cluster that may take it.
 pub const CLUSTER_HEADER: &str = "trellis-cluster";

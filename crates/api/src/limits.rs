@@ -22,6 +22,8 @@ pub const MAX_BATCH: usize = 10_000;
 /// The most searches in one call, and the most that their `k` may add up to.
 pub const MAX_BATCH_SEARCHES: usize = 1000;
 pub const MAX_BATCH_HITS: u32 = 100_000;
+/// The most named vectors of a collection, dense and sparse together.
+pub const MAX_VECTORS: usize = 16;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many objects and lists of a payload may enclose each other, counting the payload itself.
 pub const MAX_PAYLOAD_DEPTH: usize = trellis_types::payload::MAX_JSON_DEPTH;
@@ -112,6 +114,23 @@ pub fn fields_of_searches(batch: &[u8]) -> Result<usize> {
         Ok(())
     })?;
     Ok(outer.unwrap_or(0) + inner)
+}
+
+/// Rejects a protobuf upsert in which a point has too many named vectors, before it is decoded.
+pub fn vectors_of_points(upsert: &[u8]) -> Result<()> {
+    const POINTS_TAG: u32 = 2;
+    const VECTORS_TAG: u32 = 7;
+    let check_point = |mut point: &[u8]| {
+        let mut count = 0;
+        _ = prost::encoding::decode_varint(&mut point);
+        for_each_field(point, point.len(), |tag, _| {
+            count += usize::from(tag == VECTORS_TAG);
+            at_most("vectors", count, MAX_VECTORS)
+        })
+        .map(drop)
+    };
+    let check = |tag, field: &[u8]| if tag == POINTS_TAG { check_point(field) } else { Ok(()) };
+    for_each_field(upsert, 2 * MAX_BATCH, check).map(drop)
 }
 
 /// Visits each field's tag and what follows its key, and returns how many there are, or `None` if

@@ -60,6 +60,11 @@ impl Point {
         Self { version: Some(version), ..self }
     }
 
+    pub fn with_vector(mut self, name: &str, vector: crate::Vector) -> Self {
+        self.vectors.insert(name.to_owned(), vector);
+        self
+    }
+
     /// Sets the payload to a JSON object, which may be text or a `serde_json::Value`.
     pub fn with_payload(self, json: impl ToString) -> Self {
         Self { payload: Some(json.to_string()), ..self }

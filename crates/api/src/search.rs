@@ -47,6 +47,13 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(value_type = Option<bool>, default = false)]
     pub exclude_groups: bool,
+    /// The name of the vector to search by, unless it is the unnamed one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub using: Option<String>,
+    /// For a sparse vector: the index of each value in `vector`. A hit's distance is then its dot product, negated.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<Vec<u32>>, max_items = 4096)]
+    pub indices: Vec<u32>,
 }
 
 impl SearchRequest {
@@ -58,7 +65,7 @@ impl SearchRequest {
     /// Checks every field but the vector, which can be checked only against the collection's
     /// schema.
     pub fn validate(&self) -> Result<()> {
-        if self.id.is_some() && !self.vector.is_empty() {
+        if self.id.is_some() && self.vector.len() + self.indices.len() > 0 {
             return Err(Error::invalid("give either `vector` or `id`"));
         }
         if self.max_distance.is_some_and(f32::is_nan) {
@@ -118,6 +125,30 @@ impl From<proto::SearchRequest> for SearchRequest {
             max_distance: request.max_distance,
             group_by: request.group_by,
             exclude_groups: request.exclude_groups,
+            using: request.using,
+            indices: request.indices,
+        }
+    }
+}
+
+impl SearchRequest {
+    pub fn into_request(self, collection: &str) -> proto::SearchRequest {
+        proto::SearchRequest {
+            collection: collection.to_owned(),
+            vector: self.vector,
+            k: Some(self.k),
+            deadline_ms: Some(self.deadline_ms),
+            beam: self.beam,
+            trace: self.trace,
+            exact: self.exact,
+            with_payload: self.with_payload,
+            filter: self.filter,
+            id: self.id.map(|id| id.to_string()),
+            max_distance: self.max_distance,
+            group_by: self.group_by,
+            exclude_groups: self.exclude_groups,
+            using: self.using,
+            indices: self.indices,
         }
     }
 }

@@ -49,7 +49,8 @@ pub use trellis_api::{
     CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FacetRequest, FacetValue, FieldType,
     FilterRequest, GetReply, Hit, Id, IdPage, IdType, Metric, Outcome, PartitionStatus,
     PayloadChange, Point, PointPage, ScrollRequest, SearchParts, SearchReply, SearchRequest,
-    ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WaiverReport, WriteResult,
+    ServerStatus, SlowLog, Span, SparseSettings, Stall, StoredPoint, Trace, Vector, VectorSettings,
+    Vectors, WaiverReport, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
@@ -123,6 +124,7 @@ impl Client {
         name: &str,
         settings: CollectionSettings,
     ) -> Result<Collection> {
+        self.require_format_9(!settings.is_plain(), "vectors can be named or optional").await?;
         let settings = Some(settings.into());
         let request = proto::CreateCollectionRequest { collection: name.to_owned(), settings };
         call!(self, create_collection(request), IfNotTaken, CALL_TIMEOUT)

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::task::coop;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use trellis_api::proto::TaggedSearch;
+use trellis_api::proto::{self, TaggedSearch};
 use trellis_api::{
     Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_reference,
 };
@@ -22,11 +22,11 @@ use trellis_routing::{Diagnosis, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::Client;
-use crate::call::MAX_TRIES;
+use crate::call::{MAX_TRIES, Retry};
 use crate::health;
 use crate::queues::SearchEnding::{Answered, Lost};
 use crate::queues::{Query, SearchEnding};
-use crate::server::Server;
+use crate::server::{Server, Stub};
 use crate::stream::Asked;
 
 /// How many of a batch's searches are in flight at once.
@@ -59,6 +59,23 @@ impl Client {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
+    /// The client has no router for a named vector's graph. So any server coordinates, as for a search over HTTP.
+    async fn search_any_server(
+        &self,
+        collection: &str,
+        request: SearchRequest,
+        ends_at: Instant,
+    ) -> Result<SearchReply> {
+        let send = |mut stub: Stub, mut request: proto::SearchRequest| async move {
+            request.deadline_ms = Some((ends_at - Instant::now()).as_millis().max(1) as u32);
+            stub.search(request).await
+        };
+        let patience = 2 * (ends_at - Instant::now());
+        let reply =
+            self.routes.call(Retry::Always, patience, request.into_request(collection), send);
+        Ok(timeout_at(ends_at, reply).await.map_err(|_| too_late())??)
+    }
+
     async fn search_since(
         &self,
         start: Instant,
@@ -72,9 +89,14 @@ impl Client {
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
         let answer_by = start + limits::search_time(deadline);
-        if request.exclude_groups {
-            let checked = self.require_format_9(true, "groups can be left out");
+        let is_by_name = request.using.is_some() || !request.indices.is_empty();
+        if request.exclude_groups || is_by_name {
+            let checked =
+                self.require_format_9(true, "searches can leave out groups or name a vector");
             Box::pin(timeout_at(answer_by, checked)).await.map_err(|_| too_late())??;
+        }
+        if is_by_name {
+            return Box::pin(self.search_any_server(collection, request, start + deadline)).await;
         }
         if Instant::now() >= answer_by {
             return Err(too_late());

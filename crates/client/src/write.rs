@@ -22,7 +22,8 @@ impl Client {
     ///
     /// An error means that the request is at fault and changed nothing.
     pub async fn upsert(&self, collection: &str, points: Vec<Point>) -> Result<Vec<WriteResult>> {
-        let is_new = points.iter().any(|point| point.version.is_some());
+        let is_new =
+            points.iter().any(|point| point.version.is_some() || !point.vectors.is_empty());
         let (ids, request) = points_request(collection, points)?;
         let timeout = timeout(&ids, &request);
         self.write(&ids, is_new, async { call!(self, upsert(request), IfNotTaken, timeout) }).await
@@ -102,7 +103,7 @@ impl Client {
         is_new: bool,
         sends: impl Future<Output = Result<proto::WriteReply, Failure>>,
     ) -> Result<Vec<WriteResult>> {
-        match self.require_format_9(is_new, "writes can have versions").await {
+        match self.require_format_9(is_new, "writes can have versions or named vectors").await {
             Ok(()) => results(ids, sends.await),
             Err(error) => results(ids, Err(Failure::NotTaken(error))),
         }

@@ -86,7 +86,8 @@ impl Metadata {
         let is_fenced_out = self.version < fence.version && self.aliases.targets.contains_key(name);
         // A partition that the copy lacks may be newer than a switch, and so never have been fenced.
         let known = self.partitions.get(&fence.partition).zip(self.known_as(name));
-        !is_fenced_out && known.is_some_and(|(partition, (id, _))| partition.collection == id)
+        !is_fenced_out
+            && known.is_some_and(|(partition, (id, _))| self.head_of(partition.collection) == id)
     }
 
     pub(crate) fn begin_switch(
@@ -112,7 +113,7 @@ impl Metadata {
             return Err(Rejection::TooManyAliases);
         }
         let former = BTreeSet::from_iter(changes.keys().filter_map(|alias| targets.get(alias)));
-        let unfenced = former.into_iter().flat_map(|&id| self.partitions_of(id)).collect();
+        let unfenced = former.into_iter().flat_map(|&id| self.partitions_of_family(id)).collect();
         self.aliases.switches.insert(self.version + 1, AliasSwitch { ticket, changes, unfenced });
         Ok(())
     }

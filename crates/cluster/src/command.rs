@@ -110,6 +110,8 @@ pub enum MetadataCommand {
     DropUnaliased(CollectionId),
     /// Chooses a collection's standing read replicas. Since format 9.
     Stand(CollectionId, Choice),
+    /// Lets a collection have points that lack the vector of its own graph. Since format 9.
+    AllowBare(CollectionId),
 }
 
 impl MetadataCommand {
@@ -196,7 +198,8 @@ impl Metadata {
             DropUnaliased(id) if self.lasting_alias_of(id).is_some() => {
                 return Err(Rejection::HasAlias);
             }
-            Drop(id) | DropUnaliased(id) => self.visible_collection_mut(id)?.is_dropping = true,
+            Drop(id) | DropUnaliased(id) => self.begin_drop(id)?,
+            AllowBare(id) => self.visible_collection_mut(id)?.point_schema.has_bare = true,
             Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
             Forget(id) => self.remove(id, |collection| collection.is_dropping)?,
             Reserve(settings) => collection = Some(self.add(settings, Some(ticket))?),
@@ -307,6 +310,16 @@ impl Metadata {
             return Ok(id);
         }
         self.check_placement(&placement)?;
+        let id = self.create_alone(settings, placement.clone(), origin.clone())?;
+        self.create_siblings(id, &placement, &origin).map(|()| id)
+    }
+
+    pub(crate) fn create_alone(
+        &mut self,
+        settings: Settings,
+        placement: Vec<ServerId>,
+        origin: PartitionOrigin,
+    ) -> Result<CollectionId> {
         let id = self.add(settings, None)?;
         let partitions = self.lay_out(id, None, &[0], vec![placement])?;
         self.attach(partitions[0], origin)
@@ -325,8 +338,11 @@ impl Metadata {
         if fields.len() > MAX_FIELDS {
             return Err(Rejection::TooManyFields);
         }
-        collection.point_schema.fields = fields;
-        collection.target_recall = target_recall.unwrap_or(collection.target_recall);
+        for id in self.family(id) {
+            let collection = self.collection_mut(id)?;
+            collection.point_schema.fields = fields.clone();
+            collection.target_recall = target_recall.unwrap_or(collection.target_recall);
+        }
         Ok(())
     }
 
@@ -451,9 +467,7 @@ impl Metadata {
             return;
         };
         self.partitions.remove(&id);
-        if self.partitions_of(collection).next().is_none() {
-            self.collections.remove(&collection);
-        }
+        self.remove_if_closed(self.head_of(collection));
     }
 
     /// Removes a collection and its partitions, provided that it `may_go`.
@@ -461,8 +475,10 @@ impl Metadata {
         if !may_go(self.collection_mut(id)?) {
             return Err(Rejection::OutOfOrder);
         }
-        self.collections.remove(&id);
-        self.partitions.retain(|_, partition| partition.collection != id);
+        for id in self.family(id) {
+            self.collections.remove(&id);
+            self.partitions.retain(|_, partition| partition.collection != id);
+        }
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 mod aliases;
 pub mod balance;
 mod command;
+mod families;
 mod generation;
 pub mod memory;
 mod metadata;

@@ -138,6 +138,9 @@ pub struct CollectionMetadata {
     /// Whether a field has been declared since the collection was created, so that a server may not know of it.
     #[serde(with = "Since::<8>")]
     pub has_later_fields: bool,
+    /// Set if it is a sibling, which holds one vector of this other collection.
+    #[serde(with = "Since::<9>")]
+    pub head: Option<CollectionId>,
 }
 
 impl CollectionMetadata {
@@ -152,6 +155,7 @@ impl CollectionMetadata {
             is_dropping: false,
             layout: None,
             has_later_fields: false,
+            head: None,
         }
     }
 
@@ -270,10 +274,15 @@ impl Metadata {
     /// The collection that this name stands for, even if it is being dropped.
     pub fn published_as(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
         let pinned = CollectionId::pinned_by(name);
-        self.published_collections().find(|&(id, collection)| match pinned {
+        self.named_collections().find(|&(id, collection)| match pinned {
             Some((name, wanted)) => id == wanted && (name.is_empty() || name == collection.name),
             None => collection.name == name,
         })
+    }
+
+    /// The published collections that are not siblings.
+    pub fn named_collections(&self) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
+        self.published_collections().filter(|(_, collection)| collection.head.is_none())
     }
 
     /// The collections that exist as far as clients are concerned, even those being dropped.

@@ -10,12 +10,12 @@ use crate::payload::{Document, items};
 use crate::tree::{Filter, Node, Test};
 use crate::{dates, uuids};
 
-/// A field, and the span of its keys that counts.
+/// A field, and the spans of its keys that count.
 #[derive(Clone, Debug)]
 pub struct FieldKeys {
-    path: String,
+    pub(crate) path: String,
     pub kind: FieldType,
-    pub span: Span,
+    pub spans: Vec<Span>,
 }
 
 impl FieldKeys {
@@ -23,7 +23,11 @@ impl FieldKeys {
     pub fn new(dialect: Dialect, fields: &Fields, key: &str) -> Option<Self> {
         let is_named = |name: &str| name == key || loose_path(name) == loose_path(key);
         let &kind = fields.get(key).or_else(|| Some(fields.iter().find(|it| is_named(it.0))?.1))?;
-        Some(Self { path: dialect.path(key).ok()?, kind, span: Span { first: 0, last: u64::MAX } })
+        Some(Self {
+            path: dialect.path(key).ok()?,
+            kind,
+            spans: vec![Span { first: 0, last: u64::MAX }],
+        })
     }
 
     /// Matches the points that have a key in the span.
@@ -32,14 +36,14 @@ impl FieldKeys {
     }
 
     pub fn test(&self) -> Test {
-        Test::InAs(self.path.clone(), self.kind, vec![self.span])
+        Test::InAs(self.path.clone(), self.kind, self.spans.clone())
     }
 
     /// The field whose [`filter`](Self::filter) was the last to be added to this one.
     pub fn ending(filter: &Filter) -> Option<Self> {
         match filter.root().1.last()?.0 {
             Test::InAs(path, kind, spans) => {
-                Some(Self { path: path.clone(), kind: *kind, span: *spans.first()? })
+                Some(Self { path: path.clone(), kind: *kind, spans: spans.clone() })
             }
             _ => None,
         }

@@ -15,9 +15,11 @@ mod keys;
 mod parse;
 mod path;
 mod payload;
+mod slice;
 mod text;
 mod tree;
 mod uuids;
+mod vectors;
 
 pub use field_keys::FieldKeys;
 pub use field_types::first_misfit;
@@ -29,3 +31,4 @@ pub use parse::{BadFilter, Dialect, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VA
 pub use path::{Shapes, loose_path, strict_path};
 pub use payload::{COST_PER_TURN, Document};
 pub use tree::{Condition, Conditions, Filter, Test};
+pub use vectors::term_of;

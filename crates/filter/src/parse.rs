@@ -1,5 +1,6 @@
 //! Reads a filter's JSON. Whatever is not understood is refused, with its place and what to change.
 
+use std::num::NonZeroU32;
 use std::ops::Bound;
 
 use serde_json::{Number, Value};
@@ -25,7 +26,7 @@ pub const MAX_VALUES: usize = 10_000;
 const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
 const MATCHES: [&str; 8] =
     ["value", "any", "except", "text", "text_any", "phrase", "prefix", "substring"];
-const NAMED: [&str; 4] = ["has_id", "is_empty", "is_null", "nested"];
+const NAMED: [&str; 6] = ["has_id", "has_vector", "is_empty", "is_null", "nested", "slice"];
 const FIELD: [&str; 6] =
     ["key", "match", "range", "values_count", "geo_radius", "geo_bounding_box"];
 /// Qdrant's other tests of a field. Some of its clients send each as null.
@@ -201,6 +202,9 @@ impl Parser<'_> {
             return Err(bad("give `conditions`, and a whole number as `min_count`"));
         };
         self.write_needs("a `min_count` of at least 1", least > 0)?;
+        if least == 0 && self.dialect == Dialect::Qdrant {
+            return Err(bad("give a `min_count` of at least 1"));
+        }
         let test = Test::AtLeast(least as usize);
         self.group(test, |parser| parser.list("conditions", items(list), depth))
     }
@@ -268,6 +272,28 @@ impl Parser<'_> {
                 self.nodes.push(Node { test: Test::NoneOf, descendants: 1 });
                 Test::HasValue(path)
             }
+            "has_vector" => {
+                let given = body.as_str().filter(|_| self.nested_in.is_empty());
+                let given = given.ok_or_else(|| bad("give a vector's name, outside `nested`"))?;
+                self.nodes.extend(Filter::has_vector(given).nodes);
+                return Ok(());
+            }
+            "slice" => {
+                let [total, index] =
+                    members(body, ["total", "index"])?.map(|it| u32::try_from(it?.as_u64()?).ok());
+                match (total.and_then(NonZeroU32::new), index) {
+                    (Some(total), Some(index))
+                        if index < total.get() && self.nested_in.is_empty() =>
+                    {
+                        Test::Slice { total, index }
+                    }
+                    _ => {
+                        return Err(bad(
+                            "give a `total`, and an `index` below it, outside `nested`",
+                        ));
+                    }
+                }
+            }
             "has_id" if !self.nested_in.is_empty() && self.dialect == Dialect::Qdrant => {
                 return Err(bad("it is not supported inside `nested`"));
             }
@@ -298,6 +324,14 @@ impl Parser<'_> {
     }
 
     fn field(&mut self, condition: &Value) -> Result {
+        for name in ["is_empty", "is_null"] {
+            if let Some(holds) = condition[name].as_bool() {
+                members_beside(condition, ["key", name], &[&FIELD[..], &UNUSED_IN_FIELD].concat())?;
+                let body = serde_json::json!({"key": condition["key"]});
+                let test = if holds { Test::All } else { Test::NoneOf };
+                return self.group(test, |parser| parser.named(name, &body, 0));
+            }
+        }
         let [key, tests @ ..] =
             members_beside(condition, FIELD, &[&UNUSED_IN_FIELD[..], &NAMED, &CLAUSES].concat())?;
         let path = self.path(key)?;

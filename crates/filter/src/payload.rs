@@ -12,6 +12,7 @@ use crate::groups::is_name;
 use crate::json::Json;
 use crate::keys::{covers, key_as, read_as};
 use crate::path::{Shapes, any_at};
+use crate::slice;
 use crate::text::{TextRule, Words, add_word_keys};
 use crate::tree::{Condition, Filter, Test};
 
@@ -34,7 +35,9 @@ impl Filter {
 
     /// `stored` is the payload in its stored form, which is empty if the point has none.
     pub fn matches(&self, id: PointKey, stored: &[u8]) -> bool {
-        holds(self.root(), id, &Document::parse(stored).0, &mut WordsByMember::new())
+        let text =
+            if id.is_hashed() { Payload::decode(stored).map_or("", |it| it.id_text) } else { "" };
+        holds(self.root(), (id, text), &Document::parse(stored).0, &mut WordsByMember::new())
     }
 }
 
@@ -44,7 +47,10 @@ pub struct Document(pub(crate) Value);
 impl Document {
     pub fn parse(stored: &[u8]) -> Self {
         let json = Payload::decode(stored).map(|payload| payload.json).filter(|it| !it.is_empty());
-        Self(json.and_then(|json| Some(Json::parse(json).ok()?.value)).unwrap_or_default())
+        let mut value =
+            json.and_then(|json| Some(Json::parse(json).ok()?.value)).unwrap_or_default();
+        crate::vectors::show(stored, &mut value);
+        Self(value)
     }
 
     /// Adds where it has lists along a declared field's path.
@@ -75,7 +81,7 @@ impl Document {
 
 fn holds(
     (test, mut children): Condition,
-    id: PointKey,
+    id: (PointKey, &str),
     object: &Value,
     words: &mut WordsByMember,
 ) -> bool {
@@ -136,8 +142,11 @@ fn holds(
             any(path, &mut |value| set.contains(&count(value).into()))
                 || !any(path, &mut |_| true) && set.contains(&0.into())
         }
-        &Test::KeyWithin(first, last) => (first..=last).contains(&id),
-        Test::HasId(ids) => ids.binary_search(&id).is_ok(),
+        &Test::KeyWithin(first, last) => (first..=last).contains(&id.0),
+        Test::HasId(ids) => ids.binary_search(&id.0).is_ok(),
+        &Test::Slice { total, index } => {
+            slice::hash_of(id) % u64::from(total.get()) == u64::from(index)
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! A parsed filter. It is a tree laid out flat, parents first, so that it travels in a baton without
 //! recursion, and any list of nodes is some tree.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{FieldType, PointKey};
@@ -71,6 +73,11 @@ pub enum Test {
     InAs(String, FieldType, Vec<Span>),
     /// Some place at the path is in the area. Since format 9.
     Within(String, Area),
+    /// The [hash](crate::slice) of the point's id leaves the remainder `index`. Since format 9.
+    Slice {
+        total: NonZeroU32,
+        index: u32,
+    },
 }
 
 impl Test {
@@ -171,6 +178,7 @@ fn write_shape(conditions: Conditions, shape: &mut String) {
             Test::AtLeast(_) => ("some", ""),
             Test::NoneOf => ("none", ""),
             Test::HasId(_) | Test::KeyWithin(..) => ("has_id", ""),
+            Test::Slice { .. } => ("slice", ""),
             Test::Nested(path) => ("nested", &**path),
             Test::In(path, _) | Test::InOrCompound(path, _) => ("value", &**path),
             Test::InAs(path, ..) => ("value", &**path),
@@ -227,7 +235,7 @@ impl Filter {
     pub fn needed_format(&self) -> FormatVersion {
         let is_new = |test: &Test| match test {
             Test::Text(_, wanted) => wanted.rule == TextRule::AllWordsAnywhere,
-            _ => matches!(test, Test::InAs(..) | Test::Within(..)),
+            _ => matches!(test, Test::InAs(..) | Test::Within(..) | Test::Slice { .. }),
         };
         if self.tests().any(is_new) { FormatVersion::EVIDENCE } else { FormatVersion::FLOOR }
     }
@@ -242,7 +250,11 @@ impl Filter {
 
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
-            Test::All | Test::AtLeast(_) | Test::NoneOf | Test::KeyWithin(..) => 0,
+            Test::All
+            | Test::AtLeast(_)
+            | Test::NoneOf
+            | Test::KeyWithin(..)
+            | Test::Slice { .. } => 0,
             Test::Nested(path)
             | Test::HasValue(path)
             | Test::IsNull(path)

@@ -61,7 +61,10 @@ impl DataDirectories {
 
     /// The collections that clients could use.
     pub fn collections(&self) -> impl Iterator<Item = &CollectionMetadata> {
-        self.metadata.visible_collections().map(|(_, collection)| collection)
+        self.metadata
+            .visible_collections()
+            .map(|(_, collection)| collection)
+            .filter(|it| it.head.is_none())
     }
 
     /// Whether some files are of a collection or a partition that is newer than the metadata.

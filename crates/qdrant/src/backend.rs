@@ -1,13 +1,16 @@
 //! What this crate needs of a server.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_api::vectors::no_such_vector;
 use trellis_api::{
-    Alias, Collection, CollectionSettings, CollectionUpdate, Datatype, GetReply, Id, IdType,
-    Metric, Point, PointPage, Result, StoredPoint, WriteReply,
+    Alias, Collection, CollectionSettings, CollectionUpdate, GetReply, Id, IdType, Metric, Point,
+    PointPage, Result, StoredPoint, Vectors, WriteReply,
 };
 use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
+use trellis_types::{NamedVectors, PointSchema, Schema};
 
 use crate::Filter;
 
@@ -16,16 +19,40 @@ pub struct Target {
     /// As `NAME@ID`, which stands for no later collection.
     pub name: String,
     pub id: u32,
-    pub dim: usize,
-    pub metric: Metric,
-    pub datatype: Datatype,
+    /// That of its own graph.
+    pub schema: Schema,
     pub id_type: IdType,
+    pub named: Option<Arc<NamedVectors>>,
+}
+
+impl Target {
+    pub(crate) fn dense(&self, name: &str) -> Option<Schema> {
+        PointSchema { named: self.named.clone(), ..PointSchema::default() }.dense(name, self.schema)
+    }
+
+    /// A sparse vector's is the dot product.
+    pub(crate) fn metric(&self, name: &str) -> Result<Metric> {
+        let is_sparse = self.named.as_ref().is_some_and(|named| named.sparse.contains_key(name));
+        let metric =
+            self.dense(name).map(|schema| schema.metric).or(is_sparse.then_some(Metric::Dot));
+        metric.ok_or_else(|| no_such_vector("dense or sparse", name))
+    }
+}
+
+/// The vectors that a point is to get, or else to lose. The unnamed one is `vector`, or has the empty name.
+pub struct VectorChange {
+    pub id: Id,
+    pub vector: Vec<f32>,
+    pub vectors: Vectors,
+    pub removed: Arc<[String]>,
 }
 
 /// A JSON object that is merged into payloads, unless it `replaces` them.
 pub struct PayloadEdit {
     pub json: String,
     pub replaces: bool,
+    /// Whether its names are [paths](trellis_types::patch).
+    pub has_paths: bool,
 }
 
 /// Which points an upsert may write.
@@ -85,6 +112,17 @@ pub trait Backend: Sync {
         mode: UpdateMode,
         filter: &Filter,
     ) -> impl Pending<WriteReply>;
+    /// Skips the points that do not exist or do not match.
+    fn change_vectors(
+        &self,
+        target: &Target,
+        changes: Vec<VectorChange>,
+        filter: &Filter,
+    ) -> impl Pending<()>;
+    /// Comes before any write that leaves a point with no vector.
+    fn allow_no_vector(&self, target: &Target) -> impl Pending<()>;
+    /// Finds a collection that the request refers to.
+    fn other_target(&self, name: &str) -> impl Pending<Target>;
     /// Skips the points that do not exist.
     fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> impl Pending<()>;
     /// Deletes the matches if there is no `edit`.
@@ -131,6 +169,8 @@ pub trait Backend: Sync {
     fn hold_copy(&self, point: &StoredPoint) -> Result<()>;
     /// Charges for a batch's parsed queries, of which so many are `running` at a time.
     fn hold_batch(&self, bytes: usize, running: usize) -> Result<()>;
+    /// Says that one point which was read has been dropped.
+    fn release(&self, point: &StoredPoint);
     /// Says that the points read so far have been dropped, so that their memory no longer counts.
     fn release_points(&self);
 }

@@ -7,7 +7,7 @@ use trellis_filter::Dialect;
 use trellis_query::{OrderBy, OrderedPage, Selection};
 
 use crate::filter::{Filter, FilterJson};
-use crate::reads::Shown;
+use crate::query::Hit;
 use crate::values::{Unsupported, by_first_byte};
 use crate::{Answer, Backend, Points};
 
@@ -70,20 +70,19 @@ impl<B: Backend> Points<'_, B> {
         Ok(Answer::Plain(json!({"hits": Vec::from_iter(hits)})))
     }
 
-    /// The first `count` matches in an order, each with this `score`.
+    /// The first `count` matches in an order.
     pub async fn first_in_order(
         &self,
         (filter, order): (&Filter, Order),
         count: usize,
-        score: Option<f32>,
         selection: &Selection,
-    ) -> Result<Vec<Shown>> {
+    ) -> Result<Vec<Hit>> {
         let (is_descending, start) =
             (order.direction == Some(Direction::Desc), order.start_from.map(|it| it.0));
         let by = OrderBy { dialect: Dialect::Qdrant, key: order.key, is_descending, start };
-        let (mut shown, mut from) = (Vec::new(), None);
+        let (mut hits, mut from) = (Vec::new(), None);
         loop {
-            let page = (from, (count - shown.len()).min(limits::MAX_BATCH) as u32);
+            let page = (from, (count - hits.len()).min(limits::MAX_BATCH) as u32);
             let found = self.backend.scroll_in_order(
                 self.target,
                 (filter, &by),
@@ -93,11 +92,11 @@ impl<B: Backend> Points<'_, B> {
             );
             let OrderedPage { page, values } = found.await?;
             for (point, value) in page.points.into_iter().zip(values) {
-                shown.push(self.show(point, score, selection)?.at(value));
+                hits.push(Hit { order_value: Some(value.into()), ..Hit::unranked(point) });
             }
             from = page.next.map(Id::String);
-            if from.is_none() || shown.len() == count {
-                return Ok(shown);
+            if from.is_none() || hits.len() == count {
+                return Ok(hits);
             }
         }
     }

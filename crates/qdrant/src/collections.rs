@@ -4,20 +4,24 @@
 //! unless they ask for more than Trellis gives.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use trellis_api::vectors::{by_name, no_such_vector};
 use trellis_api::{
     Collection, CollectionSettings, CollectionUpdate, Datatype, Error, ErrorCode, FieldType,
-    IdType, Metric, Result,
+    IdType, Metric, Result, Schema, SparseSettings, VectorSettings,
 };
 use trellis_filter::loose_path;
 
 use crate::route::CollectionCall;
-use crate::values::{Unnamed, Unsupported, bad_key, by_first_byte};
+use crate::values::{Unsupported, bad_key, by_first_byte};
+use crate::vectors::ByName;
 use crate::writes::completed;
 use crate::{Catalog, JsonBody, aliases, unsupported};
 
@@ -37,6 +41,11 @@ struct Replication {
 
 impl Replication {
     fn check(self) -> Result<()> {
+        if [self.replication_factor, self.write_consistency_factor].contains(&Some(0)) {
+            return Err(Error::invalid(
+                "give a `replication_factor` and a `write_consistency_factor` of at least 1",
+            ));
+        }
         if self.replication_factor > REPLICATION.replication_factor {
             return Err(unsupported("a `replication_factor` over 3"));
         }
@@ -54,9 +63,11 @@ struct Config {
     write_consistency_factor: Option<u32>,
     /// An update has those two here.
     params: Option<Replication>,
-    vectors: Option<Vectors>,
+    vectors: Option<Box<RawValue>>,
+    /// Trellis chooses its own.
+    shard_number: Option<NonZeroU32>,
     sharding_method: Option<String>,
-    sparse_vectors: Unsupported,
+    sparse_vectors: Option<ByName<SparseParams>>,
     strict_mode_config: Unsupported,
     metadata: Unsupported,
     init_from: Unsupported,
@@ -73,24 +84,43 @@ impl Config {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct VectorParams {
-    #[serde(rename = "")]
-    unnamed: Option<IgnoredAny>,
     size: Option<u32>,
     distance: String,
     datatype: Option<String>,
     multivector_config: Unsupported,
 }
 
-/// One vector's settings, given bare or under the empty name.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct SparseParams {
+    modifier: Option<Modifier>,
+    index: Option<SparseIndex>,
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "lowercase")]
+enum Modifier {
+    None,
+    Idf,
+}
+
+#[derive(Deserialize)]
+struct SparseIndex {
+    datatype: Option<String>,
+}
+
+/// The unnamed vector's settings, or each vector's by its name.
 #[derive(Default)]
-struct Vectors(VectorParams);
+struct Vectors(BTreeMap<String, VectorParams>);
 
 impl<'de> Deserialize<'de> for Vectors {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let expected = "anything but one dense vector, with a `size`, a `distance` and no name, is not supported";
-        by_first_byte(deserializer, expected, |_, raw| match VectorParams::deserialize(raw)? {
-            bare @ VectorParams { unnamed: None, .. } => Ok(Self(bare)),
-            _ => Unnamed::deserialize(raw).map(|Unnamed(params)| Self(params)),
+        let expected = "anything but dense vectors with a `size` and a `distance` is not supported";
+        by_first_byte(deserializer, expected, |_, raw| match VectorParams::deserialize(raw) {
+            Ok(bare @ VectorParams { size: Some(_), .. }) => {
+                Ok(Self([(String::new(), bare)].into()))
+            }
+            _ => by_name(raw).map(Self),
         })
     }
 }
@@ -114,6 +144,8 @@ struct IndexSchema {
     max_token_len: Option<IgnoredAny>,
     stopwords: Option<IgnoredAny>,
     stemmer: Option<IgnoredAny>,
+    /// The words would have to be in one item of this list.
+    nested: Option<IgnoredAny>,
 }
 
 impl IndexSchema {
@@ -122,7 +154,7 @@ impl IndexSchema {
             && self.lowercase != Some(false)
             && self.ascii_folding != Some(true)
             && self.min_token_len <= Some(1)
-            && self.max_token_len.or(self.stopwords).or(self.stemmer).is_none()
+            && self.max_token_len.or(self.stopwords).or(self.stemmer).or(self.nested).is_none()
     }
 }
 
@@ -148,8 +180,8 @@ pub enum CollectionRequest {
     Exists,
     Aliases,
     Create(CollectionSettings),
-    /// Changes only settings that Trellis lacks.
-    Tune,
+    /// Changes only settings that Trellis lacks. It says of these sparse vectors whether they have an IDF.
+    Tune(Vec<(String, bool)>),
     Update(CollectionUpdate),
     Delete,
 }
@@ -167,7 +199,12 @@ impl CollectionCall<'_> {
             Self::Aliases => Ok(CollectionRequest::Aliases),
             Self::Delete => Ok(CollectionRequest::Delete),
             Self::Update => {
-                body.parse::<Config>().await?.check_replication().map(|()| CollectionRequest::Tune)
+                let config: Config = body.parse().await?;
+                config.check_replication()?;
+                let sparse = config.sparse_vectors.into_iter().flat_map(|all| all.0);
+                let idf =
+                    sparse.filter_map(|(name, it)| Some((name, it.modifier? == Modifier::Idf)));
+                Ok(CollectionRequest::Tune(idf.collect()))
             }
             Self::Create => settings(body.parse().await?).map(CollectionRequest::Create),
             Self::CreateIndex => {
@@ -196,7 +233,15 @@ pub async fn answer(
         }
         CollectionRequest::Aliases => aliases::list(catalog, Some(name)).await,
         CollectionRequest::Delete => Ok(json!(was_found(catalog.delete_collection(name).await)?)),
-        CollectionRequest::Tune => catalog.collection(name).await.map(|_| json!(true)),
+        CollectionRequest::Tune(modifiers) => {
+            let sparse = catalog.collection(name).await?.sparse_vectors;
+            for (name, idf) in modifiers {
+                if sparse.get(&name).ok_or_else(|| no_such_vector("sparse", &name))?.idf != idf {
+                    return Err(unsupported("changing a `modifier`"));
+                }
+            }
+            Ok(json!(true))
+        }
         CollectionRequest::Update(update) => {
             let collection = catalog.update_collection(name, update).await?;
             // The change has been made, whatever comes of this wait.
@@ -227,10 +272,44 @@ fn settings(config: Config) -> Result<CollectionSettings> {
     if config.sharding_method.is_some_and(|method| method != "auto") {
         return Err(unsupported("custom sharding"));
     }
-    let Vectors(params) = config.vectors.unwrap_or_default();
+    let given = config.vectors.as_deref().map(Vectors::deserialize).transpose();
+    let Vectors(given) =
+        given.map_err(|error| Error::invalid(format!("`vectors`: {error}")))?.unwrap_or_default();
+    let mut vectors: BTreeMap<_, _> =
+        given.into_iter().map(|(name, it)| Ok((name, dense(it)?))).collect::<Result<_>>()?;
+    let sparse = |(name, SparseParams { modifier, index })| match index
+        .and_then(|it| it.datatype)
+        .as_deref()
+    {
+        None | Some("float32") => {
+            Ok((name, SparseSettings { idf: modifier == Some(Modifier::Idf) }))
+        }
+        Some(_) => Err(unsupported("a sparse `datatype` other than float32")),
+    };
+    let sparse_vectors: BTreeMap<_, _> = config
+        .sparse_vectors
+        .into_iter()
+        .flat_map(|all| all.0)
+        .map(sparse)
+        .collect::<Result<_>>()?;
+    let optional_vector = vectors.is_empty() && sparse_vectors.is_empty();
+    let unnamed = vectors.remove("");
+    Ok(CollectionSettings {
+        metric: unnamed.map(|it| it.metric).unwrap_or_default(),
+        datatype: unnamed.map(|it| it.datatype).unwrap_or_default(),
+        id_type: IdType::String,
+        vectors,
+        sparse_vectors,
+        optional_vector,
+        ..CollectionSettings::new(unnamed.map_or(0, |it| it.dim))
+    })
+}
+
+fn dense(params: VectorParams) -> Result<VectorSettings> {
     let dim = params
         .size
-        .ok_or_else(|| unsupported("anything but one dense vector, with a `size` and no name,"))?;
+        .filter(|&size| size > 0)
+        .ok_or_else(|| Error::invalid("give each vector a `size`, from 1"))?;
     let distance = DISTANCES.into_iter().find(|known| known.0 == params.distance);
     let (_, metric) =
         distance.ok_or_else(|| unsupported("a `distance` other than Cosine, Euclid or Dot"))?;
@@ -239,12 +318,7 @@ fn settings(config: Config) -> Result<CollectionSettings> {
         Some("float16") => Datatype::F16,
         Some(_) => return Err(unsupported("a `datatype` other than float32 or float16")),
     };
-    Ok(CollectionSettings {
-        metric,
-        datatype,
-        id_type: IdType::String,
-        ..CollectionSettings::new(dim)
-    })
+    Ok(VectorSettings { dim, metric, datatype })
 }
 
 fn field_type(schema: IndexSchema) -> Result<FieldType> {
@@ -266,9 +340,20 @@ fn field_type(schema: IndexSchema) -> Result<FieldType> {
 /// Clients insist on the settings of HNSW, the optimizer and the log, which Trellis lacks. They are given as
 /// Qdrant's defaults, so that a tool can create a copy of the collection from them.
 fn describe(collection: &Collection, field_counts: &[u64]) -> Value {
-    let &Collection { dim, count, partitions, metric, .. } = collection;
-    let distance = DISTANCES.into_iter().find(|known| known.1 == metric).map(|known| known.0);
-    let datatype = (collection.datatype == Datatype::F16).then_some("float16");
+    let (&Collection { count, partitions, .. }, settings) = (collection, collection.settings());
+    let params = |Schema { dim, metric, datatype }| {
+        let distance = DISTANCES.into_iter().find(|known| known.1 == metric).map(|known| known.0);
+        json!({"size": dim, "distance": distance, "datatype": (datatype == Datatype::F16).then_some("float16")})
+    };
+    let vectors = match &Vec::from_iter(settings.dense())[..] {
+        &[("", only)] => params(only),
+        all => all.iter().map(|&(name, schema)| (name, params(schema))).collect(),
+    };
+    let sparse = settings
+        .sparse_vectors
+        .iter()
+        .map(|(name, it)| (name, json!({"modifier": it.idf.then_some("idf")})));
+    let sparse = Some(BTreeMap::from_iter(sparse)).filter(|all| !all.is_empty());
     let index = |((path, kind), points)| (path, json!({"data_type": kind, "points": points}));
     json!({
         "status": match (collection.rebalancing, collection.count_is_current) {
@@ -282,7 +367,8 @@ fn describe(collection: &Collection, field_counts: &[u64]) -> Value {
         "payload_schema": BTreeMap::from_iter(collection.fields.iter().zip(field_counts).map(index)),
         "config": {
             "params": {
-                "vectors": {"size": dim, "distance": distance, "datatype": datatype},
+                "vectors": vectors,
+                "sparse_vectors": sparse,
                 "shard_number": partitions.max(1),
                 "replication_factor": REPLICATION.replication_factor,
                 "write_consistency_factor": REPLICATION.write_consistency_factor,

@@ -24,6 +24,10 @@ pub struct Filter {
     pub(crate) excluded: Vec<Id>,
     /// What one round of a scroll for groups adds.
     pub(crate) of_round: Parsed,
+    /// For a prefetch: the filter of the query that it is for.
+    pub(crate) outer: Option<Arc<Filter>>,
+    /// The only points that match, if its query has prefetches.
+    pub(crate) among: Option<Vec<Id>>,
 }
 
 impl<'de> Deserialize<'de> for FilterJson {
@@ -52,6 +56,13 @@ impl GivenFilter for Filter {
             None => Parsed::default(),
         };
         filter = filter.and(self.of_round.clone());
+        if let Some(outer) = &self.outer {
+            filter = filter.and(outer.parse(id_type, fields)?.unwrap_or_default());
+        }
+        if let Some(ids) = &self.among {
+            filter = filter
+                .and(Parsed::among(ids.iter().map(|id| id.key(id_type)).collect::<Result<_>>()?));
+        }
         if !self.excluded.is_empty() {
             let keys = self.excluded.iter().map(|id| id.key(id_type)).collect::<Result<_>>()?;
             filter = Parsed::without(Some(&filter), &keys);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use trellis_api::{Error, Result, StoredPoint, limits};
 use trellis_filter::{Dialect, GroupBy};
@@ -9,16 +10,41 @@ use trellis_query::{Grouping, Groups, Selection};
 use trellis_types::PointKey;
 use trellis_types::payload::Payload;
 
-use crate::query::{Hit, QueryRequest, Search, hits_of};
-use crate::reads::DEFAULT_LIMIT;
+use crate::ids::PointId;
+use crate::query::{Hit, QueryRequest, Ranking, Search, hits_of};
+use crate::reads::{DEFAULT_LIMIT, Shown};
 use crate::route::Form;
-use crate::values::bad_key;
+use crate::selection::{WithPayload, WithVector};
+use crate::values::{bad_key, by_first_byte};
 use crate::{Answer, Backend, Points, unsupported};
 
 const DEFAULT_SIZE: usize = 3;
 
 /// Some hits, and each group's name and the positions of its own.
 type Grouped = (Vec<Hit>, Vec<(Value, Vec<usize>)>);
+
+/// The collection whose points have the groups' names as ids, and what is wanted of those.
+#[derive(Default, Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct WithLookup {
+    collection: String,
+    with_payload: Option<WithPayload>,
+    #[serde(alias = "with_vector")]
+    with_vectors: Option<WithVector>,
+}
+
+impl<'de> Deserialize<'de> for WithLookup {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        by_first_byte(
+            deserializer,
+            "give a name, or an object with a `collection`",
+            |first, raw| match first {
+                b'{' => Self::deserialize(raw),
+                _ => Ok(Self { collection: String::deserialize(raw)?, ..Self::default() }),
+            },
+        )
+    }
+}
 
 impl<B: Backend> Points<'_, B> {
     pub async fn groups(&self, mut request: QueryRequest, form: Form) -> Result<Answer> {
@@ -29,27 +55,36 @@ impl<B: Backend> Points<'_, B> {
         if request.offset.is_some_and(|offset| offset > 0) {
             return Err(unsupported("an `offset` of groups"));
         }
+        request.group_size = Some(size);
         let key = request.group_by.take().ok_or_else(|| Error::invalid("give `group_by`"))?;
         let grouping =
             Grouping { by: GroupBy::new(Dialect::Qdrant, &key).ok_or_else(bad_key)?, size };
-        let (selection, mmr) = (request.take_selection()?, request.take_mmr());
-        let search = self.search_for(request, form).await?;
-        let (hits, groups) = if search.near.is_some() && mmr.is_none() {
-            let mut found = self.search(search, limit, Some(grouping), &selection).await?;
-            let groups = std::mem::take(&mut found.groups);
-            (hits_of(self.target.metric, found), groups)
-        } else {
-            let (groups, needed) = (Groups::new(grouping, limit), selection.with_member(&key));
-            let all = (limits::MAX_K, limits::MAX_K);
-            let mut grouped = match mmr {
-                Some(mmr) => {
-                    group_list(groups, self.find_diverse(search, mmr, all, &needed).await?)
-                }
-                None => self.group_first_matches(groups, search, &needed).await?,
-            };
-            grouped.0.iter_mut().for_each(|hit| selection.trim(&mut hit.point));
-            grouped
+        let lookup = request.with_lookup.take();
+        let selection = request.take_selection(self.target)?;
+        let (groups, needed) = (Groups::new(grouping.clone(), limit), selection.with_member(&key));
+        let (mut hits, groups) = match self.ranking(request, form, None, &needed).await? {
+            Ranking::Search(search @ Search { near: Some(_), metric, .. }, None) => {
+                let mut found = self.search(search, limit, Some(grouping), &selection).await?;
+                let groups = std::mem::take(&mut found.groups);
+                (hits_of(metric, found), groups)
+            }
+            Ranking::Search(search, None) => {
+                self.group_first_matches(groups, search, &needed).await?
+            }
+            Ranking::Search(search, Some(mmr)) => {
+                let all = (limits::MAX_K, limits::MAX_K);
+                group_list(groups, self.find_diverse(search, mmr, all, &needed).await?)
+            }
+            Ranking::Scored(hits) => group_list(groups, hits),
+            Ranking::Order(..) => return Err(unsupported("`order_by` in this query")),
         };
+        hits.iter_mut().for_each(|hit| selection.trim(&mut hit.point));
+        let names = Vec::from_iter(groups.iter().map(|(name, _)| name));
+        let mut looked_up = match lookup {
+            Some(lookup) => Box::pin(self.look_up(*lookup, &names)).await?,
+            None => Vec::new(),
+        }
+        .into_iter();
         let mut shown = BTreeSet::new();
         let mut show = |at: usize| {
             if !shown.insert(at) {
@@ -60,10 +95,31 @@ impl<B: Backend> Points<'_, B> {
         let show_group = |(id, places): (Value, Vec<usize>)| {
             Ok(Answer::Group {
                 id,
+                lookup: looked_up.next().flatten(),
                 hits: places.into_iter().map(&mut show).collect::<Result<_>>()?,
             })
         };
         Ok(Answer::Groups { groups: groups.into_iter().map(show_group).collect::<Result<_>>()? })
+    }
+
+    /// The point that each name is the id of, if there is one.
+    async fn look_up(&self, lookup: WithLookup, names: &[&Value]) -> Result<Vec<Option<Shown>>> {
+        let target = &self.backend.other_target(&lookup.collection).await?;
+        let other = Points { backend: self.backend, target };
+        let selection = target.selection(lookup.with_payload, true, lookup.with_vectors)?;
+        let is_id = |id: &PointId| id.to_new(&Default::default()).is_ok();
+        let ids =
+            Vec::from_iter(names.iter().map(|&name| PointId::deserialize(name).ok().filter(is_id)));
+        let own_ids = other.own_ids(&Vec::from_iter(ids.iter().flatten().cloned())).await?;
+        let found = other.present(&own_ids, &selection).await?;
+        let found =
+            BTreeMap::from_iter(found.into_iter().map(|point| (point.id().to_string(), point)));
+        let mut own_ids = own_ids.iter();
+        let point = |id: Option<PointId>| found.get(&id.and_then(|_| own_ids.next())?.to_string());
+        ids.into_iter()
+            .map(point)
+            .map(|it| it.map(|point| other.show(point.clone(), None, &selection)).transpose())
+            .collect()
     }
 
     /// With no query, the nearest points are the first in the order of a scroll.

@@ -9,13 +9,17 @@
 
 mod aliases;
 mod backend;
+mod bm25;
 mod by_field;
 mod collections;
+mod comparisons;
+mod examples;
 mod filter;
 mod groups;
 pub mod grpc;
 mod ids;
 mod pages;
+mod prefetch;
 mod query;
 mod reads;
 mod request;
@@ -23,13 +27,14 @@ mod route;
 mod scores;
 mod selection;
 mod values;
+mod vectors;
 mod writes;
 
 use serde::Serialize;
 use serde_json::{Value, json};
 use trellis_api::{Error, Result};
 
-pub use self::backend::{Backend, Catalog, PayloadEdit, Target, UpdateMode};
+pub use self::backend::{Backend, Catalog, PayloadEdit, Target, UpdateMode, VectorChange};
 pub use self::filter::Filter;
 use self::ids::PointId;
 use self::reads::Shown;
@@ -48,10 +53,22 @@ pub enum Answer {
     Plain(Value),
     Point(Shown),
     Points(Vec<Shown>),
-    Found { points: Vec<Shown> },
-    Page { points: Vec<Shown>, next_page_offset: Option<PointId> },
-    Group { id: Value, hits: Vec<Shown> },
-    Groups { groups: Vec<Self> },
+    Found {
+        points: Vec<Shown>,
+    },
+    Page {
+        points: Vec<Shown>,
+        next_page_offset: Option<PointId>,
+    },
+    Group {
+        id: Value,
+        hits: Vec<Shown>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        lookup: Option<Shown>,
+    },
+    Groups {
+        groups: Vec<Self>,
+    },
     Each(Vec<Self>),
 }
 

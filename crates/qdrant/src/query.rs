@@ -1,24 +1,29 @@
 //! Queries, and their older forms, `search` and `recommend`.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::de::Error as _;
+use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 use serde_json::value::RawValue;
-use trellis_api::{Error, Id, Metric, Result, StoredPoint, limits};
-use trellis_query::{Found, Grouping, Near, Query, Selection};
+use trellis_api::{Error, Metric, Result, StoredPoint, limits};
+use trellis_query::{Found, Fusion, Grouping, Near, Query, Selection};
 
 use crate::by_field::Order;
+use crate::comparisons::{Context, Discover, Rule};
+use crate::examples::{Example, Examples, Lookup, Recommend, Source};
 use crate::filter::{Filter, FilterJson};
-use crate::ids::PointId;
+use crate::groups::WithLookup;
+use crate::prefetch::{FusionParams, Method};
 use crate::reads::DEFAULT_LIMIT;
 use crate::route::Form;
-use crate::selection::{WithPayload, WithVector, selection};
-use crate::values::{Floats, List, Unsupported, by_first_byte};
-use crate::{Answer, Backend, Points, scores, unsupported};
+use crate::selection::{WithPayload, WithVector};
+use crate::values::{List, Unsupported, by_first_byte};
+use crate::{Answer, Backend, Points, Target, scores, unsupported};
 
 /// How many searches of one request run at once.
 const AT_ONCE: usize = 16;
-const MAX_EXAMPLES: usize = 256;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,19 +45,41 @@ pub struct QueryRequest {
     positive: Option<Examples>,
     negative: Option<Examples>,
     strategy: Option<String>,
-    using: Unsupported,
-    prefetch: Option<NoPrefetch>,
+    using: Option<String>,
+    /// It is parsed into `branches` only a level at a time, so that their number can be bounded.
+    pub prefetch: Option<Box<RawValue>>,
+    #[serde(skip)]
+    pub branches: Vec<Self>,
+    pub lookup_from: Option<Box<Lookup>>,
     with_prefetch_scores: Unsupported,
-    lookup_from: Unsupported,
-    with_lookup: Unsupported,
+    pub with_lookup: Option<Box<WithLookup>>,
     shard_key: Unsupported,
 }
 
 /// The others only tune Qdrant's own index. So does `hnsw_ef`: it is raised to gain recall, which a fixed
 /// beam of that width would lose.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Params {
     exact: Option<bool>,
+    idf: Option<Idf>,
+    max_sparse_dims: Unsupported,
+}
+
+/// Which points a term's frequency is counted among.
+#[derive(Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
+struct Idf {
+    corpus: Option<FilterJson>,
+}
+
+impl<'de> Deserialize<'de> for Idf {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        by_first_byte(deserializer, "give \"global\" or a `corpus`", |_, raw| match raw.get() {
+            r#""global""# => Ok(Self { corpus: None }),
+            _ => Self::deserialize(raw),
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -67,7 +94,12 @@ struct Sought {
     nearest: Option<Example>,
     mmr: Option<Mmr>,
     recommend: Option<Recommend>,
+    discover: Option<Box<Discover>>,
+    context: Option<Context>,
     order_by: Option<Box<Order>>,
+    fusion: Option<Method>,
+    rrf: Option<Box<FusionParams>>,
+    dbsf: Option<Box<FusionParams>>,
 }
 
 #[derive(Deserialize)]
@@ -77,62 +109,96 @@ pub struct Mmr {
     candidates_limit: Option<usize>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Recommend {
-    positive: Option<Examples>,
-    negative: Option<Examples>,
-    strategy: Option<String>,
-}
-
-enum Example {
-    Vector(Vec<f32>),
-    Stored(PointId),
-}
-
-/// An empty list. Even an empty object would be a prefetch, of the first ten points.
-struct NoPrefetch;
-
-impl<'de> Deserialize<'de> for NoPrefetch {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        by_first_byte(deserializer, "it is not supported", |_, raw| <[(); 0]>::deserialize(raw))
-            .map(|[]| Self)
-    }
-}
-
-type Examples = List<Example, MAX_EXAMPLES>;
-
-impl<'de> Deserialize<'de> for Example {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let expected = "anything but a dense vector or a point's id is not supported";
-        by_first_byte(deserializer, expected, |first, raw| match first {
-            b'[' => Floats::deserialize(raw).map(|it| Self::Vector(it.0)),
-            _ => PointId::deserialize(raw).map(Self::Stored),
-        })
-    }
-}
-
 /// A bare vector or id stands for `nearest`.
 impl<'de> Deserialize<'de> for Sought {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Marks {
+            indices: Option<IgnoredAny>,
+            model: Option<IgnoredAny>,
+        }
         let raw = <&RawValue>::deserialize(deserializer)?;
-        let query = match raw.get().starts_with('{') {
+        let is_sparse =
+            || Marks::deserialize(raw).is_ok_and(|it| it.indices.or(it.model).is_some());
+        let query = match raw.get().starts_with('{') && !is_sparse() {
             true => Self::deserialize(raw),
-            false => {
-                Example::deserialize(raw).map(|it| Self { nearest: Some(it), ..Self::default() })
-            }
+            false => Example::parse(raw).map(|it| Self { nearest: Some(it), ..Self::default() }),
         };
         query.map_err(D::Error::custom)
     }
 }
 
+/// The one kind of query that a request has.
+pub enum Kind {
+    None,
+    Nearest(Example, Option<Mmr>),
+    /// So many of the examples are positive.
+    Average(Vec<Example>, usize),
+    Compare(Rule, Vec<Example>),
+    Order(Order),
+    Fusion((Fusion, Vec<f32>)),
+}
+
 impl QueryRequest {
-    pub fn take_selection(&mut self) -> Result<Selection> {
-        selection(self.with_payload.take(), false, self.with_vector.take())
+    pub fn take_selection(&mut self, target: &Target) -> Result<Selection> {
+        target.selection(self.with_payload.take(), false, self.with_vector.take())
     }
 
-    pub fn take_mmr(&mut self) -> Option<Mmr> {
-        self.query.as_mut()?.mmr.take()
+    pub fn using(&self) -> &str {
+        self.using.as_deref().unwrap_or_default()
+    }
+
+    pub fn examples(&self) -> impl Iterator<Item = &Example> {
+        self.query.iter().flat_map(|it| {
+            let contexts = it.discover.iter().flat_map(|it| &it.context).chain(&it.context);
+            let single = it.nearest.iter().chain(it.discover.iter().map(|it| &it.target));
+            single
+                .chain(it.recommend.iter().flat_map(Recommend::examples))
+                .chain(contexts.flat_map(|it| &it.0))
+        })
+    }
+
+    /// As in Qdrant, the prefetches of a query for groups find as many times more as a group has hits.
+    fn widen_prefetches(&mut self, times: usize) {
+        for branch in self.branches.iter_mut().filter(|_| times > 1) {
+            let limit = branch.limit.unwrap_or(DEFAULT_LIMIT);
+            let most = limits::MAX_K.saturating_sub(branch.offset.unwrap_or(0));
+            branch.limit = Some(limit.saturating_mul(times).min(most).max(limit));
+            branch.widen_prefetches(times);
+        }
+    }
+
+    fn take_kind(&mut self, form: Form) -> Result<Kind> {
+        let (positive, negative, strategy) =
+            (self.positive.take(), self.negative.take(), self.strategy.take());
+        let query = match (self.query.take(), positive.is_some() || negative.is_some()) {
+            (Some(query), false) => query,
+            (Some(_), true) => return Err(Error::invalid("give either a query or examples")),
+            (None, false) if form == Form::Query => return Ok(Kind::None),
+            (None, _) => return Recommend { positive, negative, strategy }.into_kind(),
+        };
+        let Sought { nearest, mut mmr, recommend, discover, context, order_by, fusion, rrf, dbsf } =
+            query;
+        let fused = |method, params: Box<FusionParams>| params.of(method).map(Kind::Fusion);
+        let kinds = [
+            nearest.map(|example| Ok(Kind::Nearest(example, mmr.take()))),
+            recommend.map(Recommend::into_kind),
+            discover.map(|it| {
+                let examples =
+                    [it.target].into_iter().chain(it.context.into_iter().flat_map(|pairs| pairs.0));
+                Ok(Kind::Compare(Rule::Discover, examples.collect()))
+            }),
+            context.map(|pairs| Ok(Kind::Compare(Rule::Context, pairs.0))),
+            order_by.map(|order| Ok(Kind::Order(*order))),
+            fusion.map(|method| fused(method, Box::default())),
+            rrf.map(|params| fused(Method::Rrf, params)),
+            dbsf.map(|params| fused(Method::Dbsf, params)),
+        ];
+        let mut given = kinds.into_iter().flatten();
+        match (given.next(), given.next(), mmr) {
+            (Some(kind), None, None) => kind,
+            _ => Err(unsupported("this kind of query")),
+        }
     }
 }
 
@@ -141,31 +207,43 @@ impl QueryRequest {
 pub struct Search {
     /// Without one, the hits are the first matches in the order of a scroll.
     pub near: Option<Near>,
+    using: String,
+    pub metric: Metric,
     pub filter: Filter,
     threshold: Option<f32>,
     pub is_exact: bool,
+    corpus: Option<Filter>,
+}
+
+/// How a request's hits are to be had, once its prefetches have been made.
+pub enum Ranking {
+    Search(Search, Option<Mmr>),
+    Order(Filter, Order),
+    Scored(Vec<Hit>),
 }
 
 #[derive(Default)]
 pub struct Hit {
     pub distance: f32,
     pub score: f32,
+    pub order_value: Option<Box<Value>>,
     pub point: StoredPoint,
 }
 
 impl Hit {
     /// A hit of a request with no query.
     pub fn unranked(point: StoredPoint) -> Self {
-        Self { distance: 0.0, score: 1.0, point }
+        Self { distance: 0.0, score: 1.0, order_value: None, point }
     }
 }
 
 pub fn hits_of(metric: Metric, Found { reply, vectors, .. }: Found) -> Vec<Hit> {
     let mut vectors = vectors.into_iter();
     let hit = |trellis_api::Hit { id, string_id, distance, payload }| {
-        let vector = vectors.next().unwrap_or_default();
-        let point = StoredPoint { id, string_id, payload, vector, ..StoredPoint::default() };
-        Hit { distance, score: scores::score(metric, distance), point }
+        let (vector, vectors) = vectors.next().unwrap_or_default();
+        let point =
+            StoredPoint { id, string_id, payload, vector, vectors, ..StoredPoint::default() };
+        Hit { distance, score: scores::score(metric, distance), order_value: None, point }
     };
     reply.hits.into_iter().map(hit).collect()
 }
@@ -178,39 +256,48 @@ impl<B: Backend> Points<'_, B> {
     }
 
     pub async fn query(&self, mut request: QueryRequest, form: Form) -> Result<Answer> {
+        let selection = request.take_selection(self.target)?;
+        let hits = self.hits(request, form, None, &selection).await?.into_iter();
+        let points = hits.map(|hit| self.show_hit(hit, &selection)).collect::<Result<_>>()?;
+        Ok(if form == Form::Query { Answer::Found { points } } else { Answer::Points(points) })
+    }
+
+    /// The hits of a request, or of a prefetch of one with the `outer` filter.
+    pub async fn hits(
+        &self,
+        request: QueryRequest,
+        form: Form,
+        outer: Option<Arc<Filter>>,
+        selection: &Selection,
+    ) -> Result<Vec<Hit>> {
         let (offset, limit) = (request.offset.unwrap_or(0), request.limit.unwrap_or(DEFAULT_LIMIT));
-        let (selection, count) = (request.take_selection()?, offset.saturating_add(limit));
+        let count = offset.saturating_add(limit);
         limits::within("limit", limit, 1..=limits::MAX_K)?;
         limits::within("offset + limit", count, 1..=limits::MAX_K)?;
-        if request.group_by.is_some() || request.group_size.is_some() {
-            return Err(Error::invalid("send `group_by` and `group_size` to the call for groups"));
-        }
-        let is_bare =
-            |it: &mut Sought| it.nearest.is_none() && it.mmr.is_none() && it.recommend.is_none();
-        if let Some(order) = request
-            .query
-            .take_if(|it| it.order_by.is_some() && is_bare(it))
-            .and_then(|it| it.order_by)
+        if request.group_by.is_some()
+            || request.group_size.is_some()
+            || request.with_lookup.is_some()
         {
-            let filter = self.search_for(request, form).await?.filter;
-            let found =
-                Box::pin(self.first_in_order((&filter, *order), count, Some(1.0), &selection))
-                    .await?;
-            return Ok(Answer::Found { points: found.into_iter().skip(offset).collect() });
+            return Err(Error::invalid(
+                "send `group_by`, `group_size` and `with_lookup` to the call for groups",
+            ));
         }
-        let mmr = request.take_mmr();
-        let search = self.search_for(request, form).await?;
-        let hits = match mmr {
-            Some(mmr) => {
-                let hits = Box::pin(self.find_diverse(search, mmr, (limit, count), &selection));
-                hits.await?.into_iter().skip(offset).collect()
+        let first = match self.ranking(request, form, outer, selection).await? {
+            Ranking::Search(search, None) if offset == 0 => {
+                return self.find(search, limit, selection).await;
             }
-            None if offset == 0 => self.find(search, limit, &selection).await?,
-            None => Box::pin(self.find_later_page(search, offset, limit, &selection)).await?,
+            Ranking::Search(search, None) => {
+                return Box::pin(self.find_later_page(search, offset, limit, selection)).await;
+            }
+            Ranking::Search(search, Some(mmr)) => {
+                Box::pin(self.find_diverse(search, mmr, (limit, count), selection)).await?
+            }
+            Ranking::Order(filter, order) => {
+                Box::pin(self.first_in_order((&filter, order), count, selection)).await?
+            }
+            Ranking::Scored(hits) => hits,
         };
-        let show = |hit: Hit| self.show(hit.point, Some(hit.score), &selection);
-        let points = hits.into_iter().map(show).collect::<Result<_>>()?;
-        Ok(if form == Form::Query { Answer::Found { points } } else { Answer::Points(points) })
+        Ok(first.into_iter().skip(offset).take(limit).collect())
     }
 
     pub async fn find(&self, search: Search, k: usize, selection: &Selection) -> Result<Vec<Hit>> {
@@ -218,20 +305,22 @@ impl<B: Backend> Points<'_, B> {
             let found = Box::pin(self.first_matches(&search.filter, None, k, selection)).await?;
             return Ok(found.into_iter().map(Hit::unranked).collect());
         }
-        Ok(hits_of(self.target.metric, self.search(search, k, None, selection).await?))
+        Ok(hits_of(search.metric, self.search(search, k, None, selection).await?))
     }
 
     /// Runs a search that has a query. A client could not tell a partial reply from a full one.
     pub async fn search(
         &self,
-        Search { near, filter, threshold, is_exact }: Search,
+        Search { near, using, metric, filter, threshold, is_exact, corpus }: Search,
         k: usize,
         grouping: Option<Grouping>,
         selection: &Selection,
     ) -> Result<Found> {
-        let max_distance = threshold.map(|at| scores::max_distance(self.target.metric, at));
+        let max_distance = threshold.map(|at| scores::max_distance(metric, at));
         let query = Query {
+            using,
             filter: Some(Box::new(filter)),
+            corpus: corpus.map(|filter| Box::new(filter) as _),
             max_distance: max_distance.unwrap_or(f32::INFINITY),
             grouping,
             selection: selection.clone(),
@@ -254,81 +343,94 @@ impl<B: Backend> Points<'_, B> {
             (mmr.candidates_limit.unwrap_or(candidates), mmr.diversity.unwrap_or(0.5));
         limits::within("candidates_limit", k, 1..=limits::MAX_K)?;
         limits::within("diversity", diversity, 0.0..=1.0)?;
-        let (mut hits, metric) =
-            (self.find(search, k, &selection.with_vector()).await?, self.target.metric);
+        let (using, metric) = (search.using.clone(), search.metric);
+        self.target.dense(&using).ok_or_else(|| unsupported("`mmr` of a sparse vector"))?;
+        let mut hits = self.find(search, k, &selection.with_vector(&using)).await?;
         let choose = move || {
-            for Hit { point, .. } in &mut hits {
-                point.vector = scores::as_stored(metric, std::mem::take(&mut point.vector));
-            }
+            let own = |hit: &Hit| {
+                scores::as_stored(metric, hit.point.vector_named(&using).unwrap_or_default().values)
+            };
+            let vectors = Vec::from_iter(hits.iter().map(own));
             let candidates =
-                Vec::from_iter(hits.iter().map(|hit| (hit.distance, &*hit.point.vector)));
+                Vec::from_iter(hits.iter().zip(&vectors).map(|(hit, it)| (hit.distance, &it[..])));
             let chosen = scores::diversify(metric, &candidates, diversity, count);
             chosen.into_iter().map(|at| std::mem::take(&mut hits[at])).collect()
         };
         self.backend.compute(choose).await
     }
 
-    pub async fn search_for(&self, request: QueryRequest, form: Form) -> Result<Search> {
+    /// `selection` is for the hits of a fusion or a comparison.
+    pub async fn ranking(
+        &self,
+        mut request: QueryRequest,
+        form: Form,
+        outer: Option<Arc<Filter>>,
+        selection: &Selection,
+    ) -> Result<Ranking> {
+        let mut filter = self.filter(request.filter.take()).await?;
+        filter.outer = outer;
+        if request.prefetch.is_some() {
+            Box::pin(self.unfold(&mut request, &mut filter)).await?;
+        }
+        request.widen_prefetches(request.group_size.unwrap_or(1));
+        let kind = request.take_kind(form)?;
+        let count = match request.group_size {
+            Some(_) => limits::MAX_K,
+            None => request.offset.unwrap_or(0) + request.limit.unwrap_or(DEFAULT_LIMIT),
+        };
         let QueryRequest {
-            query, positive, negative, strategy, score_threshold: threshold, ..
+            using, branches, lookup_from, score_threshold: threshold, params, ..
         } = request;
-        let is_exact = request.params.and_then(|params| params.exact).unwrap_or(false);
-        let mut filter = self.filter(request.filter).await?;
-        let query = match (query, positive.is_some() || negative.is_some()) {
-            (Some(query), false) => query,
-            (Some(_), true) => return Err(Error::invalid("give either a query or examples")),
-            (None, false) if form == Form::Query => {
-                return match threshold {
-                    Some(_) => Err(Error::invalid("`score_threshold` needs a query")),
-                    None => Ok(Search { near: None, filter, threshold, is_exact }),
-                };
+        let (using, Params { exact, idf, .. }) =
+            (using.unwrap_or_default(), params.unwrap_or_default());
+        if let Some(lookup) = &lookup_from {
+            Box::pin(self.backend.other_target(&lookup.collection)).await?;
+        }
+        let source =
+            Source { using: &using, lookup: lookup_from.as_deref(), own_ids: &mut filter.excluded };
+        let (near, mmr, order) = match kind {
+            Kind::Fusion(_) if !using.is_empty() => {
+                return Err(Error::invalid("a fusion takes no `using`"));
             }
-            (None, _) => Sought {
-                recommend: Some(Recommend { positive, negative, strategy }),
-                ..Sought::default()
-            },
-        };
-        let near = match (query.nearest, query.recommend) {
-            _ if query.order_by.is_some() => return Err(unsupported("`order_by` in this query")),
-            (Some(Example::Vector(vector)), None) => Near::Vector(vector),
-            (Some(Example::Stored(id)), None) => Near::Point(self.own_id(id).await?),
-            (None, Some(recommend)) => {
-                Near::Vector(Box::pin(self.recommend(recommend, &mut filter.excluded)).await?)
+            Kind::Fusion(fusion) => {
+                let mut hits = Box::pin(self.fused(branches, fusion, &filter, selection)).await?;
+                hits.retain(|hit| threshold.is_none_or(|least| hit.score >= least));
+                return Ok(Ranking::Scored(hits));
             }
-            _ => return Err(unsupported("this kind of query")),
+            Kind::Compare(rule, examples) => {
+                let comparison = Box::pin(self.comparison(rule, examples, source)).await?;
+                self.narrow(&mut filter, branches).await?;
+                let mut hits =
+                    Box::pin(self.compare((comparison, &using), &filter, count, selection)).await?;
+                hits.retain(|hit| threshold.is_none_or(|least| hit.score > least));
+                return Ok(Ranking::Scored(hits));
+            }
+            Kind::None | Kind::Order(_) if threshold.is_some() => {
+                return Err(Error::invalid("`score_threshold` needs a query that gives scores"));
+            }
+            Kind::None if !branches.is_empty() => {
+                return Err(Error::invalid("a `prefetch` needs a query"));
+            }
+            Kind::None => (None, None, None),
+            Kind::Order(order) => (None, None, Some(order)),
+            Kind::Nearest(example, mmr) => (Some(self.near(example, source).await?), mmr, None),
+            Kind::Average(examples, positives) => {
+                (Some(Box::pin(self.average(examples, positives, source)).await?), None, None)
+            }
         };
-        Ok(Search { near: Some(near), filter, threshold, is_exact })
-    }
-
-    /// The vector to search for. Adds the stored examples to `ids`.
-    async fn recommend(&self, recommend: Recommend, ids: &mut Vec<Id>) -> Result<Vec<f32>> {
-        if recommend.strategy.is_some_and(|strategy| strategy != "average_vector") {
-            return Err(unsupported("a `strategy` other than `average_vector`"));
-        }
-        let [mut examples, negative] = [recommend.positive, recommend.negative]
-            .map(|list| list.map_or_else(Vec::new, |list| list.0));
-        let positives = examples.len();
-        examples.extend(negative);
-        if positives == 0 || examples.len() > MAX_EXAMPLES {
-            return Err(Error::invalid(format!(
-                "give a vector, or up to {MAX_EXAMPLES} examples of which one is positive"
-            )));
-        }
-        let mut vectors = Vec::new();
-        for example in examples {
-            vectors.push(match example {
-                Example::Vector(vector) => vector,
-                Example::Stored(id) => {
-                    let id = [self.own_id(id).await?];
-                    let point = self.existing(&id, &Selection::VECTOR).await?.remove(0);
-                    ids.extend(id);
-                    scores::as_stored(self.target.metric, point.vector)
-                }
-            });
-        }
-        if vectors.iter().any(|vector| vector.len() != vectors[0].len()) {
-            return Err(Error::invalid("give examples of one length"));
-        }
-        Ok(scores::average(&vectors[..positives], &vectors[positives..]))
+        let metric = if near.is_some() { self.target.metric(&using)? } else { Metric::Dot };
+        self.narrow(&mut filter, branches).await?;
+        let corpus = match idf.and_then(|idf| idf.corpus) {
+            json @ Some(_) => Some(Box::pin(self.filter(json)).await?),
+            None => None,
+        };
+        let is_exact = exact.unwrap_or(false);
+        Ok(match order {
+            Some(order) => Ranking::Order(filter, order),
+            None => Ranking::Search(
+                Search { near, using, metric, filter, threshold, is_exact, corpus },
+                mmr,
+            ),
+        })
     }
 }

@@ -12,10 +12,10 @@ use trellis_types::json_text::JsonText;
 use crate::by_field::Order;
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
-use crate::scores::as_stored;
-use crate::selection::{WithPayload, WithVector, selection};
+use crate::query::Hit;
+use crate::selection::{WithPayload, WithVector};
 use crate::values::{List, Unsupported};
-use crate::{Answer, Backend, Points};
+use crate::{Answer, Backend, Points, vectors};
 
 pub const DEFAULT_LIMIT: usize = 10;
 
@@ -31,15 +31,9 @@ pub struct Shown {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) payload: Option<JsonText<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) vector: Option<Vec<f32>>,
+    pub(crate) vector: Option<vectors::Shown>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) order_value: Option<Box<Value>>,
-}
-
-impl Shown {
-    pub fn at(self, order_value: Value) -> Self {
-        Self { order_value: Some(order_value.into()), ..self }
-    }
 }
 
 #[derive(Deserialize)]
@@ -76,13 +70,21 @@ pub struct Count {
 }
 
 impl<B: Backend> Points<'_, B> {
+    pub fn show_hit(&self, hit: Hit, selection: &Selection) -> Result<Shown> {
+        Ok(Shown {
+            order_value: hit.order_value,
+            ..self.show(hit.point, Some(hit.score), selection)?
+        })
+    }
+
     pub fn show(
         &self,
         point: StoredPoint,
         score: Option<f32>,
         selection: &Selection,
     ) -> Result<Shown> {
-        let StoredPoint { id, string_id, vector, payload, .. } = point;
+        let StoredPoint { id, string_id, mut vector, mut vectors, payload, .. } = point;
+        selection.trim_vectors(&mut vector, &mut vectors);
         Ok(Shown {
             id: PointId::stored(Id::of(id, string_id)),
             version: score.map(|_| 0),
@@ -90,7 +92,7 @@ impl<B: Backend> Points<'_, B> {
             payload: selection
                 .has_payload
                 .then(|| JsonText(payload.unwrap_or_else(|| "{}".into()))),
-            vector: selection.has_vector.then(|| as_stored(self.target.metric, vector)),
+            vector: selection.has_vector.then(|| self.target.show(vector, vectors)),
             order_value: None,
         })
     }
@@ -122,7 +124,8 @@ impl<B: Backend> Points<'_, B> {
 
     pub async fn retrieve(&self, request: Retrieve) -> Result<Answer> {
         let Retrieve { ids: List(mut ids), with_payload, with_vector, .. } = request;
-        let (selection, mut seen) = (selection(with_payload, true, with_vector)?, BTreeSet::new());
+        let (selection, mut seen) =
+            (self.target.selection(with_payload, true, with_vector)?, BTreeSet::new());
         ids.retain(|id| !id.is_quoted_integer());
         let mut ids = self.own_ids(&ids).await?;
         ids.retain(|id| seen.insert(id.clone()));
@@ -135,15 +138,24 @@ impl<B: Backend> Points<'_, B> {
 
     pub async fn scroll(&self, request: Scroll) -> Result<Answer> {
         let Scroll { offset, limit, filter, with_payload, with_vector, order_by, .. } = request;
-        let (selection, limit) =
-            (selection(with_payload, true, with_vector)?, limit.unwrap_or(DEFAULT_LIMIT));
+        let (selection, limit) = (
+            self.target.selection(with_payload, true, with_vector)?,
+            limit.unwrap_or(DEFAULT_LIMIT),
+        );
         limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
         if let Some(order) = order_by {
             if offset.is_some() {
                 return Err(Error::invalid("`order_by` takes no `offset`; give it a `start_from`"));
             }
             let filter = &self.filter(filter).await?;
-            let points = self.first_in_order((filter, order), limit, None, &selection).await?;
+            let points = self.first_in_order((filter, order), limit, &selection).await?.into_iter();
+            let show = |hit: Hit| {
+                Ok(Shown {
+                    order_value: hit.order_value,
+                    ..self.show(hit.point, None, &selection)?
+                })
+            };
+            let points = points.map(show).collect::<Result<_>>()?;
             return Ok(Answer::Page { points, next_page_offset: None });
         }
         let first = match offset {

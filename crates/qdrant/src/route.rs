@@ -64,6 +64,8 @@ pub enum WriteKind {
     OverwritePayload,
     DeletePayload,
     ClearPayload,
+    UpdateVectors,
+    DeleteVectors,
     Batch,
 }
 
@@ -114,7 +116,10 @@ impl<'a> Route<'a> {
     /// The last part of the path of Trellis's own call whose limits this one has.
     pub fn limited_like(self) -> &'static str {
         match self {
-            Self::Points(_, PointCall::Write(WriteKind::Upsert | WriteKind::Batch)) => "upsert",
+            Self::Points(
+                _,
+                PointCall::Write(WriteKind::Upsert | WriteKind::UpdateVectors | WriteKind::Batch),
+            ) => "upsert",
             Self::Points(_, PointCall::QueryBatch(_)) => "batch",
             Self::Points(_, PointCall::Count) => "count",
             Self::Points(..) => "search",
@@ -165,6 +170,8 @@ fn point_call<'a>(method: &str, path: &[&'a str]) -> Option<PointCall<'a>> {
         ("PUT", ["payload"]) => PointCall::Write(WriteKind::OverwritePayload),
         ("POST", ["payload", "delete"]) => PointCall::Write(WriteKind::DeletePayload),
         ("POST", ["payload", "clear"]) => PointCall::Write(WriteKind::ClearPayload),
+        ("PUT", ["vectors"]) => PointCall::Write(WriteKind::UpdateVectors),
+        ("POST", ["vectors", "delete"]) => PointCall::Write(WriteKind::DeleteVectors),
         ("POST", ["batch"]) => PointCall::Write(WriteKind::Batch),
         _ => return None,
     })

@@ -5,7 +5,7 @@ use trellis_api::Result;
 use trellis_filter::loose_path;
 use trellis_query::Selection;
 
-use crate::unsupported;
+use crate::Target;
 use crate::values::{List, bad_key, by_first_byte};
 
 /// Each member of each payload is compared with every key.
@@ -43,31 +43,36 @@ pub enum WithVector {
 
 impl<'de> Deserialize<'de> for WithVector {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        by_first_byte(deserializer, "give true or false", |first, raw| match first {
+        by_first_byte(deserializer, "give true, false or a list of names", |first, raw| match first
+        {
             b'[' => Keys::deserialize(raw).map(Self::Named),
             _ => bool::deserialize(raw).map(Self::All),
         })
     }
 }
 
-/// `by_default` says whether there is a payload if the request does not say.
-pub fn selection(
-    payload: Option<WithPayload>,
-    by_default: bool,
-    vector: Option<WithVector>,
-) -> Result<Selection> {
-    let has_vector = match vector.unwrap_or(WithVector::All(false)) {
-        WithVector::All(all) => all,
-        WithVector::Named(List(names)) if names.iter().all(String::is_empty) => !names.is_empty(),
-        WithVector::Named(_) => return Err(unsupported("a named vector")),
-    };
-    let (keys, includes) = match payload {
-        Some(WithPayload { include: Some(List(keys)), .. }) => (keys, true),
-        Some(WithPayload { exclude: Some(List(keys)), .. }) => (keys, false),
-        _ => return Ok(Selection::whole(payload.map_or(by_default, |it| it.all), has_vector)),
-    };
-    match keys.iter().all(|key| loose_path(key).is_some()) {
-        true => Ok(Selection::of_members(&keys, includes, has_vector)),
-        false => Err(bad_key()),
+impl Target {
+    /// `by_default` says whether there is a payload if the request does not say.
+    pub(crate) fn selection(
+        &self,
+        payload: Option<WithPayload>,
+        by_default: bool,
+        vector: Option<WithVector>,
+    ) -> Result<Selection> {
+        let has_vector = matches!(vector, Some(WithVector::All(true)));
+        let of_members =
+            |keys: Vec<String>, includes| match keys.iter().all(|key| loose_path(key).is_some()) {
+                true => Ok(Selection::of_members(&keys, includes, has_vector)),
+                false => Err(bad_key()),
+            };
+        let selection = match payload {
+            Some(WithPayload { include: Some(List(keys)), .. }) => of_members(keys, true)?,
+            Some(WithPayload { exclude: Some(List(keys)), .. }) => of_members(keys, false)?,
+            _ => Selection::whole(payload.map_or(by_default, |it| it.all), has_vector),
+        };
+        let Some(WithVector::Named(List(names))) = vector else { return Ok(selection) };
+        names
+            .iter()
+            .try_fold(selection, |so_far, name| self.metric(name).map(|_| so_far.with_vector(name)))
     }
 }

@@ -5,8 +5,7 @@ use std::marker::PhantomData;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use serde::de::value::SeqAccessDeserializer;
-use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use trellis_api::{Error, Result, limits, unpack_vector};
@@ -57,6 +56,9 @@ impl<'de> Visitor<'de> for Floats {
             let bytes = STANDARD.decode(packed.trim_end_matches('"')).map_err(de::Error::custom)?;
             return unpack_vector(&bytes).map(Self).map_err(de::Error::custom);
         }
+        if first.get().starts_with('[') {
+            return Err(de::Error::custom("a multivector is not supported"));
+        }
         self.0.push(f32::deserialize(first).map_err(de::Error::custom)?);
         while let Some(next) = list.next_element()? {
             self.0.push(next);
@@ -91,39 +93,6 @@ pub fn by_first_byte<'de, D: Deserializer<'de>, T>(
 ) -> Result<T, D::Error> {
     let raw = <&RawValue>::deserialize(deserializer)?;
     parse(raw.get().as_bytes()[0], raw).map_err(|_| de::Error::custom(expected))
-}
-
-/// One or more dense vectors, given bare or under the empty name.
-pub struct Unnamed<T>(pub T);
-
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Unnamed<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(UnnamedVisitor(PhantomData)).map(Self)
-    }
-}
-
-struct UnnamedVisitor<T>(PhantomData<T>);
-
-impl<'de, T: Deserialize<'de>> Visitor<'de> for UnnamedVisitor<T> {
-    type Value = T;
-
-    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
-        formatter.write_str("a dense vector")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<T, A::Error> {
-        T::deserialize(SeqAccessDeserializer::new(list))
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut named: A) -> Result<T, A::Error> {
-        if named.next_key::<String>()?.is_some_and(|name| name.is_empty())
-            && let vector = named.next_value()?
-            && named.next_key::<IgnoredAny>()?.is_none()
-        {
-            return Ok(vector);
-        }
-        Err(de::Error::custom("anything but one dense vector with no name is not supported"))
-    }
 }
 
 /// An option that Trellis lacks. It may be given only as null, false or empty.

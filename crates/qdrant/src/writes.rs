@@ -1,19 +1,22 @@
 //! Upserts, deletes and changes of payload. Each succeeds only once all of it is saved, whatever `wait` says.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use trellis_api::{Datatype, Error, ErrorCode, Outcome, Point, Result, WriteResult, payload};
+use trellis_api::limits::{MAX_BATCH, MAX_VECTORS};
+use trellis_api::{Error, ErrorCode, Id, Outcome, Point, Result, WriteResult, payload};
 use trellis_query::Selection;
+use trellis_types::patch;
 
-use crate::filter::FilterJson;
+use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::route::WriteKind;
-use crate::scores::as_stored;
-use crate::values::{Checked, Floats, List, Unnamed, Unsupported};
-use crate::{Backend, JsonBody, PayloadEdit, Points, UpdateMode, unsupported};
+use crate::values::{Checked, List, Unsupported};
+use crate::vectors::{ByName, Given};
+use crate::{Backend, JsonBody, PayloadEdit, Points, UpdateMode, VectorChange, unsupported};
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
@@ -27,6 +30,8 @@ enum Operation {
     OverwritePayload(Selected),
     DeletePayload(Selected),
     ClearPayload(Selected),
+    UpdateVectors(Upsert),
+    DeleteVectors(Selected),
 }
 
 #[derive(Deserialize)]
@@ -50,7 +55,7 @@ struct Upsert {
 struct NewPoint {
     id: PointId,
     #[serde(alias = "vectors")]
-    vector: Unnamed<Floats>,
+    vector: ByName<Given>,
     payload: Option<Json>,
 }
 
@@ -58,7 +63,7 @@ struct NewPoint {
 #[serde(deny_unknown_fields)]
 struct Columns {
     ids: List<PointId>,
-    vectors: Unnamed<List<Floats>>,
+    vectors: ByName<List<Given>>,
     payloads: Option<List<Option<Json>>>,
 }
 
@@ -70,7 +75,9 @@ struct Selected {
     filter: Option<FilterJson>,
     payload: Option<Json>,
     keys: Option<List<String>>,
-    key: Unsupported,
+    #[serde(alias = "vectors")]
+    vector: Option<List<String, { MAX_VECTORS + 1 }>>,
+    key: Option<String>,
     shard_key: Unsupported,
 }
 
@@ -91,6 +98,10 @@ impl WriteKind {
         let of_selected = match self {
             Self::Batch => return Ok(Write(Writes::Batch(body.parse().await?))),
             Self::Upsert => return Ok(Write(Writes::One(Operation::Upsert(body.parse().await?)))),
+            Self::UpdateVectors => {
+                return Ok(Write(Writes::One(Operation::UpdateVectors(body.parse().await?))));
+            }
+            Self::DeleteVectors => Operation::DeleteVectors,
             Self::Delete => Operation::Delete,
             Self::SetPayload => Operation::SetPayload,
             Self::OverwritePayload => Operation::OverwritePayload,
@@ -124,38 +135,28 @@ impl<B: Backend> Points<'_, B> {
 
     async fn carry_out(&self, operation: Operation) -> Result<()> {
         self.time_left_ms()?;
-        let (set, selected, replaces) = match operation {
+        let ((set, has_paths), selected, replaces) = match operation {
             Operation::Upsert(upsert) => return self.upsert(upsert).await,
+            Operation::UpdateVectors(update) => return self.update_vectors(update).await,
+            Operation::DeleteVectors(selected) => return self.delete_vectors(selected).await,
             Operation::Delete(selected) => return self.change(selected, None).await,
-            Operation::SetPayload(mut selected) => (selected.take_set()?, selected, false),
-            Operation::OverwritePayload(mut selected) => (selected.take_set()?, selected, true),
+            Operation::SetPayload(mut selected) => (selected.take_set_at_key()?, selected, false),
+            Operation::OverwritePayload(mut selected) => {
+                ((selected.take_set()?, false), selected, true)
+            }
             Operation::DeletePayload(mut selected) => (selected.take_removed()?, selected, false),
-            Operation::ClearPayload(selected) => (Members::new(), selected, true),
+            Operation::ClearPayload(selected) => ((Members::new(), false), selected, true),
         };
         let json = serde_json::to_string(&set).map_err(Error::internal)?;
-        self.change(selected, Some(PayloadEdit { json, replaces })).await
+        self.change(selected, Some(PayloadEdit { json, replaces, has_paths })).await
     }
 
     async fn upsert(&self, mut upsert: Upsert) -> Result<()> {
         let (mode, filter) = (upsert.update_mode.unwrap_or_default(), upsert.update_filter.take());
-        let Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads } =
-            upsert.into_columns()?;
-        let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
-        if ids.len() != vectors.len() || ids.len() != payloads.len() {
-            return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
+        let (target, points) = (self.target, self.own_points(upsert.into_points()?).await?);
+        if points.iter().any(|point| point.vector.is_empty() && point.vectors.is_empty()) {
+            self.backend.allow_no_vector(target).await?;
         }
-        let (target, spellings) = (self.target, self.spellings(&ids).await?);
-        let point = |((id, Floats(vector)), payload): ((PointId, Floats), Option<Json>)| {
-            let payload = payload.map(|json| Box::<str>::from(json).into());
-            // Rounding a very short or long vector to 16 bits would lose its direction.
-            let vector = match target.datatype {
-                Datatype::F16 => as_stored(target.metric, vector),
-                _ => vector,
-            };
-            Ok(Point { payload, ..Point::new(id.to_new(&spellings)?, vector) })
-        };
-        let points =
-            ids.into_iter().zip(vectors).zip(payloads).map(point).collect::<Result<_>>()?;
         let reply = match (mode, filter) {
             (UpdateMode::Upsert, None) => self.backend.upsert(target, points).await?,
             (mode, filter) => {
@@ -166,14 +167,93 @@ impl<B: Backend> Points<'_, B> {
         all_saved(&reply.results)
     }
 
+    async fn own_points(&self, points: Vec<NewPoint>) -> Result<Vec<Point>> {
+        let spellings =
+            self.spellings(&Vec::from_iter(points.iter().map(|new| new.id.clone()))).await?;
+        let point = |NewPoint { id, vector, payload }| {
+            let payload = payload.map(|json| Box::<str>::from(json).into());
+            let (vector, vectors) = self.target.to_own(vector.0)?;
+            Ok(Point { payload, vectors, ..Point::new(id.to_new(&spellings)?, vector) })
+        };
+        points.into_iter().map(point).collect()
+    }
+
+    async fn update_vectors(&self, mut update: Upsert) -> Result<()> {
+        let filter = self.filter(update.update_filter.take()).await?;
+        let is_sound = |new: &NewPoint| new.payload.is_none() && !new.vector.0.is_empty();
+        let points = update.points.filter(|list| list.0.iter().all(is_sound));
+        let (Some(List(points)), None, None) = (points, update.batch, update.update_mode) else {
+            return Err(Error::invalid("give `points`, each with just an `id` and some vectors"));
+        };
+        let change = |point: Point| VectorChange {
+            id: point.id(),
+            vector: point.vector,
+            vectors: point.vectors,
+            removed: Arc::default(),
+        };
+        let changes = Vec::from_iter(self.own_points(points).await?.into_iter().map(change));
+        self.existing(&Vec::from_iter(changes.iter().map(|it| it.id.clone())), &Selection::NOTHING)
+            .await?;
+        self.backend.release_points();
+        self.backend.change_vectors(self.target, changes, &filter).await
+    }
+
+    async fn delete_vectors(&self, mut selected: Selected) -> Result<()> {
+        let names = selected.vector.take().filter(|names| !names.0.is_empty());
+        let removed: Arc<[String]> =
+            names.ok_or_else(|| Error::invalid("name some vectors"))?.0.into();
+        removed.iter().try_for_each(|name| self.target.metric(name).map(drop))?;
+        selected.check_no_others()?;
+        let Self { backend, target } = *self;
+        let remove = async |ids: Vec<Id>, filter: &Filter| {
+            backend.release_points();
+            backend.allow_no_vector(target).await?;
+            let change = |id| VectorChange {
+                id,
+                vector: Vec::new(),
+                vectors: Default::default(),
+                removed: removed.clone(),
+            };
+            backend.change_vectors(target, ids.into_iter().map(change).collect(), filter).await
+        };
+        let filter = match (selected.points, selected.filter) {
+            (Some(List(ids)), None) => {
+                let ids = self.own_ids(&ids).await?;
+                self.existing(&ids, &Selection::NOTHING).await?;
+                return remove(ids, &Filter::default()).await;
+            }
+            (None, filter @ Some(_)) => self.filter(filter).await?,
+            _ => return Err(Error::invalid("give either `points` or `filter`")),
+        };
+        trellis_api::GivenFilter::check_for_write(&filter)?;
+        let mut from = None;
+        loop {
+            let has_begun = from.is_some();
+            let remove_page = async {
+                let page = backend
+                    .scroll(
+                        target,
+                        &filter,
+                        (from, MAX_BATCH as u32),
+                        self.time_left_ms()?,
+                        &Selection::NOTHING,
+                    )
+                    .await?;
+                remove(page.points.iter().map(|point| point.id()).collect(), &filter)
+                    .await
+                    .map(|()| page.next)
+            };
+            let Some(next) = remove_page.await.map_err(after_changes(has_begun))? else {
+                return Ok(());
+            };
+            from = Some(Id::String(next));
+        }
+    }
+
     /// Deletes the points if there is no `edit`.
     async fn change(&self, selected: Selected, edit: Option<PayloadEdit>) -> Result<()> {
         let Self { backend, target, .. } = self;
-        // The sender meant another call, which would lose less.
-        if selected.payload.is_some() || selected.keys.is_some() {
-            let name = if selected.keys.is_some() { "keys" } else { "payload" };
-            return Err(unsupported(&format!("`{name}` in this call")));
-        }
+        selected.check_no_others()?;
         match (selected.points, selected.filter) {
             (Some(List(mut ids)), None) => {
                 ids.retain(|id| edit.is_some() || !id.is_quoted_integer());
@@ -196,24 +276,43 @@ impl<B: Backend> Points<'_, B> {
 }
 
 impl Upsert {
-    fn into_columns(self) -> Result<Columns> {
-        match (self.points, self.batch) {
-            (Some(List(points)), None) => {
-                let rows = points.into_iter().map(|new| (new.id, new.vector.0, new.payload));
-                let (ids, vectors, payloads) = rows.collect();
-                Ok(Columns {
-                    ids: List(ids),
-                    vectors: Unnamed(List(vectors)),
-                    payloads: Some(List(payloads)),
-                })
-            }
-            (None, Some(columns)) => Ok(columns),
-            _ => Err(Error::invalid("give either `points` or `batch`")),
+    fn into_points(self) -> Result<Vec<NewPoint>> {
+        let Columns { ids: List(ids), vectors: ByName(vectors), payloads } =
+            match (self.points, self.batch) {
+                (Some(List(points)), None) => return Ok(points),
+                (None, Some(columns)) => columns,
+                _ => return Err(Error::invalid("give either `points` or `batch`")),
+            };
+        let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
+        if ids.len() != payloads.len() || vectors.values().any(|list| list.0.len() != ids.len()) {
+            return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
         }
+        let mut columns =
+            Vec::from_iter(vectors.into_iter().map(|(name, list)| (name, list.0.into_iter())));
+        let point = |(id, payload)| {
+            let vector =
+                columns.iter_mut().filter_map(|(name, rest)| Some((name.clone(), rest.next()?)));
+            NewPoint { id, vector: ByName(vector.collect()), payload }
+        };
+        Ok(ids.into_iter().zip(payloads).map(point).collect())
     }
 }
 
 impl Selected {
+    /// Fails if the sender meant another call, which would lose less.
+    fn check_no_others(&self) -> Result<()> {
+        let given = [
+            ("key", self.key.is_some()),
+            ("keys", self.keys.is_some()),
+            ("payload", self.payload.is_some()),
+            ("vector", self.vector.is_some()),
+        ];
+        given
+            .iter()
+            .find(|it| it.1)
+            .map_or(Ok(()), |(name, _)| Err(unsupported(&format!("`{name}` in this call"))))
+    }
+
     fn take_set(&mut self) -> Result<Members> {
         let json = self.payload.take();
         let json = json.as_deref().map_or("", RawValue::get);
@@ -228,12 +327,33 @@ impl Selected {
         }
     }
 
-    fn take_removed(&mut self) -> Result<Members> {
-        let List(keys) = self.keys.take().ok_or_else(|| Error::invalid("give `keys`"))?;
-        match keys.iter().any(|key| key.contains(['.', '[', '"'])) {
-            true => Err(unsupported("deleting a nested key")),
-            false => Ok(keys.into_iter().map(|key| (key, None)).collect()),
+    /// This and the next also say whether the names are paths.
+    fn take_set_at_key(&mut self) -> Result<(Members, bool)> {
+        let set = self.take_set()?;
+        let Some(key) = self.key.take().filter(|key| !key.is_empty()) else {
+            return Ok((set, false));
+        };
+        if set.is_empty() || set.keys().any(|name| name.contains('.')) {
+            return Err(unsupported("setting nothing at a `key`, or a name with a dot,"));
         }
+        let at_key = |(name, value)| Ok((plain_path(format!("{key}.{name}"))?, value));
+        Ok((set.into_iter().map(at_key).collect::<Result<_>>()?, true))
+    }
+
+    fn take_removed(&mut self) -> Result<(Members, bool)> {
+        let List(keys) = self.keys.take().ok_or_else(|| Error::invalid("give `keys`"))?;
+        let has_paths = keys.iter().any(|key| key.contains('.'));
+        Ok((
+            keys.into_iter().map(|key| Ok((plain_path(key)?, None))).collect::<Result<_>>()?,
+            has_paths,
+        ))
+    }
+}
+
+fn plain_path(key: String) -> Result<String> {
+    match key.contains(['[', '"']) || patch::steps(&key).is_none() {
+        true => Err(unsupported("changing a key with brackets, quotes or an empty name")),
+        false => Ok(key),
     }
 }
 

@@ -3,24 +3,32 @@
 //! A protocol makes a [`Query`], and encodes what was [`Found`]. All that lies between is in the server's
 //! `query` folder, which knows of no protocol.
 
+mod fusion;
 mod groups;
 mod selection;
 
 use std::time::Duration;
 
 use serde_json::Value;
-use trellis_api::{Error, GivenFilter, Id, Result, SearchReply, SearchRequest, limits};
+use trellis_api::{
+    Error, GivenFilter, Id, Result, SearchReply, SearchRequest, Vector, Vectors, limits,
+};
 use trellis_filter::{Dialect, GroupBy};
 
+pub use self::fusion::{Fusion, fuse};
 pub use self::groups::{Grouping, Groups};
 pub use self::selection::Selection;
 
 /// A search, before it has been checked against a collection.
 pub struct Query {
     pub near: Near,
+    /// The name of the vector to search by.
+    pub using: String,
     /// How many hits are wanted, or how many groups if there is a `grouping`.
     pub k: usize,
     pub filter: Option<Box<dyn GivenFilter + Send>>,
+    /// The points among which the frequencies of a sparse vector's terms are counted, unless that is all.
+    pub corpus: Option<Box<dyn GivenFilter + Send>>,
     /// Points that are farther are left out.
     pub max_distance: f32,
     pub grouping: Option<Grouping>,
@@ -41,8 +49,22 @@ pub struct Query {
 #[derive(Clone)]
 pub enum Near {
     Vector(Vec<f32>),
+    /// A sparse vector's indices, in order, and its values.
+    Terms(Vec<(u32, f32)>),
     /// A stored point, which is itself left out.
     Point(Id),
+}
+
+impl TryFrom<Vector> for Near {
+    type Error = Error;
+
+    fn try_from(vector: Vector) -> Result<Self> {
+        if vector.is_sparse {
+            vector.terms().map(Self::Terms)
+        } else {
+            Ok(Self::Vector(vector.values))
+        }
+    }
 }
 
 impl Query {
@@ -50,8 +72,10 @@ impl Query {
     pub fn new(near: Near, k: usize, deadline_ms: u32) -> Self {
         Self {
             near,
+            using: String::new(),
             k,
             filter: None,
+            corpus: None,
             max_distance: f32::INFINITY,
             grouping: None,
             excludes_groups: false,
@@ -80,13 +104,19 @@ impl TryFrom<SearchRequest> for Query {
             Some(by) => Ok(Grouping { by, size: 1 }),
             None => Err(Error::invalid("give `group_by` a field such as `a` or `a.b`")),
         };
-        let near = search.id.map_or(Near::Vector(search.vector), Near::Point);
+        let vector = Vector {
+            is_sparse: !search.indices.is_empty(),
+            indices: search.indices,
+            values: search.vector,
+        };
+        let near = search.id.map_or_else(|| vector.try_into(), |id| Ok(Near::Point(id)))?;
         Ok(Self {
             filter: search.filter.map(|json| Box::new(Some(json)) as _),
             max_distance: search.max_distance.unwrap_or(f32::INFINITY),
             grouping: search.group_by.map(grouping).transpose()?,
             excludes_groups: search.exclude_groups,
             selection: Selection::whole(search.with_payload, false),
+            using: search.using.unwrap_or_default(),
             beam: search.beam,
             is_exact: search.exact,
             with_trace: search.trace,
@@ -98,8 +128,8 @@ impl TryFrom<SearchRequest> for Query {
 /// The result of a [`Query`]. A hit's distance, payload and vector are all of one version of its point.
 pub struct Found {
     pub reply: SearchReply,
-    /// One for each hit, if vectors were [selected](Selection).
-    pub vectors: Vec<Vec<f32>>,
+    /// Each hit's unnamed vector and its others, if vectors were [selected](Selection).
+    pub vectors: Vec<(Vec<f32>, Vectors)>,
     /// Each group's name, and the positions of its hits. Only [named](GroupBy::has_names) groups are listed.
     pub groups: Vec<(Value, Vec<usize>)>,
 }

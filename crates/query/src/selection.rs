@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_api::StoredPoint;
+use trellis_api::{StoredPoint, Vectors};
 use trellis_types::json_text;
 
 /// Which parts of a point are wanted. The rest is dropped as soon as it has been read, so that it counts
@@ -11,22 +11,24 @@ use trellis_types::json_text;
 pub struct Selection {
     pub has_payload: bool,
     pub has_vector: bool,
+    /// The only vectors that are wanted, unless all are.
+    vector_names: Option<Vec<String>>,
     /// The members to include, or else to exclude, each as a dot and its key.
     paths: Vec<String>,
     includes: bool,
 }
 
 impl Selection {
-    pub const VECTOR: Self = Self::whole(false, true);
+    pub const NOTHING: Self = Self::whole(false, false);
 
     pub const fn whole(has_payload: bool, has_vector: bool) -> Self {
-        Self { has_payload, has_vector, paths: Vec::new(), includes: false }
+        Self { has_payload, has_vector, vector_names: None, paths: Vec::new(), includes: false }
     }
 
     /// A payload with only the members at these `keys` if it `includes` them, and otherwise without them.
     pub fn of_members(keys: &[String], includes: bool, has_vector: bool) -> Self {
         let paths = keys.iter().map(|key| format!(".{key}")).collect();
-        Self { has_payload: true, has_vector, paths, includes }
+        Self { has_payload: true, has_vector, vector_names: None, paths, includes }
     }
 
     /// This, and at least the member at `key` too.
@@ -40,11 +42,25 @@ impl Selection {
                 |path: &&String| path.split(['.', '[']).nth(1) != key.split(['.', '[']).next();
             paths = self.paths.iter().filter(is_apart).cloned().collect();
         }
-        Self { has_payload: true, has_vector: self.has_vector, paths, includes }
+        Self { has_payload: true, paths, includes, ..self.clone() }
     }
 
-    pub fn with_vector(&self) -> Self {
-        Self { has_vector: true, ..self.clone() }
+    /// This, with at least the vector of this name too.
+    pub fn with_vector(&self, name: &str) -> Self {
+        let mut names = if self.has_vector { self.vector_names.clone() } else { Some(Vec::new()) };
+        names.iter_mut().for_each(|names| names.push(name.to_owned()));
+        Self { has_vector: true, vector_names: names, ..self.clone() }
+    }
+
+    pub fn trim_vectors(&self, unnamed: &mut Vec<f32>, named: &mut Vectors) {
+        let is_wanted = |name: &str| {
+            self.has_vector
+                && self.vector_names.as_ref().is_none_or(|names| names.iter().any(|it| it == name))
+        };
+        named.retain(|name, _| is_wanted(name));
+        if !is_wanted("") {
+            *unnamed = Vec::new();
+        }
     }
 
     /// Whether it takes some members of a payload and not others.
@@ -62,9 +78,7 @@ impl Selection {
 
     pub fn trim(&self, point: &mut StoredPoint) {
         point.payload = point.payload.take().and_then(|json| self.of_payload(json));
-        if !self.has_vector {
-            point.vector = Vec::new();
-        }
+        self.trim_vectors(&mut point.vector, &mut point.vectors);
     }
 
     /// What is left of a value, whose parts the `paths` name. Numbers stay as they were written.

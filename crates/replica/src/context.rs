@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trellis_store::{BlockCache, ColumnRoom, Gate};
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::beat::EntryPace;
 use crate::erasure::EraseWithin;
@@ -18,7 +18,9 @@ use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
 use crate::upkeep::{Booking, Chore, UpkeepBudget};
 use crate::window::ServerWindows;
-use crate::{DeclaredFields, Error, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
+use crate::{
+    DeclaredFields, Error, Operation, ReplicaJob, ReplicaPacket, RequestId, WritePathReply,
+};
 
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 64 << 10;
@@ -40,6 +42,13 @@ pub enum Output {
     Reply(RequestId, Result<WritePathReply, Error>),
     /// The replica's files could not be read, and must be repaired or rebuilt.
     Damaged { partition: PartitionId, error: trellis_store::Error },
+}
+
+/// A request that a leader makes of another collection.
+pub(crate) struct OwnRequest {
+    pub id: RequestId,
+    pub collection: CollectionId,
+    pub operation: Operation,
 }
 
 pub(crate) struct WriteContext {
@@ -74,6 +83,10 @@ pub(crate) struct WriteContext {
     pub reassign_batches: Vec<ReassignBatch>,
     /// The linking searches that this server's leaders have made, which the linker begins.
     pub new_searches: Vec<LinkSearch>,
+    /// Leaders' requests that have yet to be begun, the partition that each unanswered one is from, and their replies.
+    pub own_requests: Vec<OwnRequest>,
+    pub askers: BTreeMap<RequestId, PartitionId>,
+    pub own_replies: Vec<(PartitionId, RequestId, Result<WritePathReply, Error>)>,
     pub upkeep: UpkeepBudget,
     pub erase_within: EraseWithin,
     next_round: Moment,
@@ -111,6 +124,9 @@ impl WriteContext {
             unsavable: Vec::new(),
             reassign_batches: Vec::new(),
             new_searches: Vec::new(),
+            own_requests: Vec::new(),
+            askers: BTreeMap::new(),
+            own_replies: Vec::new(),
             reads: Vec::new(),
             upkeep: UpkeepBudget::new(1),
             erase_within: EraseWithin::default(),
@@ -161,7 +177,11 @@ impl WriteContext {
     }
 
     pub fn reply(&mut self, request: RequestId, reply: Result<WritePathReply, Error>) {
-        self.output(Output::Reply(request, reply));
+        let Some(asker) = self.askers.remove(&request) else {
+            return self.output(Output::Reply(request, reply));
+        };
+        self.own_replies.push((asker, request, reply));
+        self.resume_soon();
     }
 
     pub fn send(&mut self, to: ServerId, message: ReplicaMessage) {

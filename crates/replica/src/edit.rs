@@ -44,6 +44,8 @@ pub enum Guard {
     Version(u64),
     /// The same for one that keeps the members which it lacks.
     MergeVersion(u64),
+    /// It is a sibling's copy, so only what differs is written.
+    Differs,
 }
 
 /// A write with a [version](trellis_types::stamps), and no vector.
@@ -108,13 +110,14 @@ pub(crate) fn replaced(stored: &[u8], json: &[u8]) -> Option<Vec<u8>> {
 
 /// A stored payload with another laid over it, unless the result is too long or either is malformed.
 pub(crate) fn overlaid(stored: &[u8], given: &[u8]) -> Option<Vec<u8>> {
-    match Payload::decode(given)?.json {
-        "" => Some(stored.to_vec()),
+    let merged = match Payload::decode(given)?.json {
+        "" => stored.to_vec(),
         json => {
             let new = replaced(stored, overlay(Payload::decode(stored)?.json, json).as_bytes())?;
-            payload::keep_stamps(stored, new)
+            payload::keep_beside(stored, new)?
         }
-    }
+    };
+    payload::with_vectors_of(given, merged)
 }
 
 /// Two objects are joined member by member, at any depth. Of any other two values, `new` stands.

@@ -16,6 +16,7 @@ pub struct WriteLayout {
     pub router: Arc<Router>,
     /// The declared fields, for which replicas keep columns. They may change within a version.
     pub fields: Fields,
+    pub family: Family,
     /// The partition of each cell.
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.
@@ -25,6 +26,23 @@ pub struct WriteLayout {
     pub version: LayoutVersion,
     /// The previous generation's layout. It is present unless the phase is stable.
     pub former: Option<FormerLayout>,
+}
+
+/// Which other collections have [vectors](trellis_types::vectors) of the same points. It never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Family {
+    #[default]
+    Alone,
+    /// It has these siblings, for the vectors of these names.
+    Head(Vec<(CollectionId, String)>),
+    /// It has this head's vector of this name.
+    Sibling(CollectionId, String),
+}
+
+impl Family {
+    pub(crate) fn siblings(&self) -> &[(CollectionId, String)] {
+        if let Self::Head(siblings) = self { siblings } else { &[] }
+    }
 }
 
 impl WriteLayout {

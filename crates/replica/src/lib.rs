@@ -63,7 +63,7 @@ pub use declared_fields::DeclaredFields;
 pub use edit::{Edit, Guard, Precondition, Versioned};
 pub use erasure::{EraseWithin, ErasureReason};
 pub use job::{Done, Lane, ReplicaJob};
-pub use layout::WriteLayout;
+pub use layout::{Family, WriteLayout};
 pub use long_vectors::PartitionSummary;
 pub use message::ReplicaPacket;
 pub use offline::{Doubt, ReplicaFiles, Salvage, SalvageLayout, SalvageReport};

@@ -169,6 +169,8 @@ pub(crate) enum Action {
     /// This and the next are since format 9 too.
     Guarded(Upsert, Box<Guard>),
     Versioned(Versioned),
+    /// At a sibling: make the id match what its head has now. Since format 9.
+    Sync,
 }
 
 impl Action {

@@ -13,6 +13,9 @@ use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
 use crate::{Edit, Graves, Guard, IdPage, Precondition, Versioned, WriteLayout};
 
+/// Gives the write path's own requests a share of the windows. Clients' writes may fill the rest, and wait for those.
+pub(crate) const OWN_KEY: KeyTag = KeyTag(u16::MAX);
+
 /// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
@@ -23,6 +26,11 @@ impl RequestId {
     /// An id whose top bits say whose request it is, so that the keys' reads can take turns.
     pub fn new(key: KeyTag, number: u64) -> Self {
         Self(u64::from(key.0) << Self::KEY_SHIFT | number)
+    }
+
+    /// One for the write path's own request, given a number that is drawn at random.
+    pub(crate) fn own(number: u64) -> Self {
+        Self::new(OWN_KEY, number & ((1 << Self::KEY_SHIFT) - 1))
     }
 
     pub(crate) fn key(self) -> KeyTag {
@@ -75,6 +83,8 @@ pub(crate) struct AcceptedRequest {
     pub id: RequestId,
     pub layout: Arc<WriteLayout>,
     pub deadline: Moment,
+    /// For a write to a head: its siblings' layouts, and the names of their vectors.
+    pub siblings: Vec<(Arc<WriteLayout>, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -117,6 +127,10 @@ pub enum Write {
         id: PointKey,
         write: Versioned,
     },
+    /// Makes a sibling's point match its head's. Only a head's leader asks for it.
+    Sync {
+        id: PointKey,
+    },
 }
 
 impl Write {
@@ -129,6 +143,7 @@ impl Write {
         match *self {
             Self::Upsert { id, .. }
             | Self::Delete { id }
+            | Self::Sync { id }
             | Self::SetPayload { id, .. }
             | Self::Edit { id, .. }
             | Self::Merge { id, .. }

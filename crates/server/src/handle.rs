@@ -25,6 +25,7 @@ use crate::host::memory::Memory;
 use crate::import::ImportPace;
 use crate::net::transport::Transport;
 use crate::permits::Permits;
+use crate::reads::by_terms::ScanThreads;
 use crate::recall::RecallMonitor;
 use crate::reports::slow_log::SlowLogger;
 use crate::search_threads::Searchers;
@@ -50,6 +51,7 @@ pub struct Handle {
     pub recall: RecallMonitor,
     pub import_pace: ImportPace,
     pub slow_log: Arc<SlowLogger>,
+    pub scan_threads: Arc<ScanThreads>,
     pub throttle: parking_lot::Mutex<Throttle>,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
@@ -84,6 +86,7 @@ impl Handle {
             recall: RecallMonitor::default(),
             import_pace: ImportPace::default(),
             slow_log: Arc::default(),
+            scan_threads: Arc::new(ScanThreads::new(server.threads as usize)),
             throttle: Default::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),
@@ -185,7 +188,11 @@ impl Handle {
             false => Request::Create(settings),
         };
         let id = self.change(request).await?;
-        self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
+        let family = self.metadata().map_or(vec![id], |metadata| metadata.family(id));
+        self.everywhere(SPREAD_TIMEOUT, |server| {
+            family.iter().all(|id| server.served.contains(id))
+        })
+        .await;
         Ok(id)
     }
 

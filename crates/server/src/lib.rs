@@ -11,6 +11,7 @@
 //! | `log`, `lookup`, `transfer`, `background`, `plan` | `control/jobs` | the node's blocking jobs |
 //! | `search-N` | `search_threads` | drivers have the API, batons and reads, and share the walks with workers |
 //! | `recall` | `recall` | measures recall, and scans replicas for that |
+//! | `terms` | `reads/by_terms` | scans for searches by sparse vectors, once there has been one |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 //! | `backup` | `backup` | this server's part in a backup, while one lasts |
 

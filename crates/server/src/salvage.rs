@@ -12,7 +12,7 @@ use trellis_types::PartitionId;
 use trellis_types::payload::Payload;
 use trellis_vector::Space;
 
-use crate::backup::settings_of;
+use crate::admin::collections::settings_of;
 use crate::reads::{stored_point, unpack};
 
 pub struct Salvager(DataDirectories);

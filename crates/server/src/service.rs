@@ -45,23 +45,30 @@ impl Service {
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {
         let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let handle = self.handle.clone();
-        let check = move || async move {
-            let checked = handle.operate(id, Operation::Check).await?;
-            let WritePathReply::Report(report) = checked else { unreachable!() };
-            Ok(report)
-        };
-        let report = self.checks.join(id, check).await.map_err(about(name))?;
-        Ok(CheckReport {
-            live: report.live,
-            edges: report.edges,
-            cross_edges: report.cross_edges,
-            dangling: report.dangling,
-            unreachable: report.unreachable,
-            diverged_replicas: report.diverged_replicas,
-            unlisted: report.unlisted,
-            awaiting_adoption: report.awaiting_adoption,
-        })
+        let mut all = CheckReport::default();
+        for graph in self.handle.metadata()?.family(id) {
+            let handle = self.handle.clone();
+            let check = move || async move {
+                let checked = handle.operate(graph, Operation::Check).await?;
+                let WritePathReply::Report(report) = checked else { unreachable!() };
+                Ok(report)
+            };
+            let report = self.checks.join(graph, check).await.map_err(about(name))?;
+            all = CheckReport {
+                live: all.live + report.live,
+                edges: all.edges + report.edges,
+                cross_edges: all.cross_edges + report.cross_edges,
+                dangling: all.dangling + report.dangling,
+                unreachable: all.unreachable + report.unreachable,
+                diverged_replicas: all.diverged_replicas + report.diverged_replicas,
+                unlisted: all.unlisted + report.unlisted,
+                awaiting_adoption: [all.awaiting_adoption, report.awaiting_adoption]
+                    .into_iter()
+                    .flatten()
+                    .reduce(|a, b| a + b),
+            };
+        }
+        Ok(all)
     }
 }
 

@@ -323,6 +323,7 @@ impl<'a> RecordedWrite<'a> {
             Write::SetPayload { .. } => unreachable!("it is a call of its own"),
             Write::Edit { .. }
             | Write::Merge { .. }
+            | Write::Sync { .. }
             | Write::Guarded { .. }
             | Write::Versioned { .. } => {
                 unreachable!("no simulated client sends one")

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, REPLICAS};
 use trellis_node::{Operation, PartitionStatus, Reply, Request, WritePathReply};
+use trellis_replica::Family;
 use trellis_search::Reason;
 use trellis_types::CollectionId;
 use trellis_types::Metric;
@@ -75,19 +76,12 @@ pub struct FeedSummary {
 
 /// Runs one seed's faults with a shuffled feed of versioned writes in place of the clients.
 pub fn replay_feed(seed: u64) -> Result<FeedSummary, Breach> {
-    let (mut world, mut nemesis) = (World::new(seed), Nemesis::default());
-    (world.scenario.upgrades, world.scenario.life_cycle_gap) = (false, None);
+    let mut world = World::new(seed);
     without_panic(&mut world, |world| {
-        (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
-        wait_until_whole(world)?;
-        world.create_lasting_collection()?;
-        wait_until_whole(world)?;
-        world.start_feed();
-        let end = world.now() + TROUBLED_FOR;
-        while world.now() < end {
-            nemesis.episode(world)?;
-        }
-        wait_until_whole(world)?;
+        run_beside_faults(world, |world| {
+            world.start_feed();
+            Ok(())
+        })?;
         world
             .wait_for("the feed", 2 * RECOVERY, |world| world.has_consumed_feed().then_some(()))?;
         world.run_for(LAST_REPLIES);
@@ -95,6 +89,54 @@ pub fn replay_feed(seed: u64) -> Result<FeedSummary, Breach> {
         let generations = world.layout.as_ref().map_or(0, |layout| layout.version.generation);
         Ok(FeedSummary { stale: world.feed.stale, unknown: world.feed.unknown, generations })
     })
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FamilySummary {
+    /// How many writes were looked for in a sibling as soon as they had ended.
+    pub checked: u64,
+    pub unknown: u64,
+    /// The most that any sibling went through.
+    pub generations: u32,
+}
+
+/// Runs one seed's faults with writers of named vectors in place of the clients.
+pub fn write_named_vectors(seed: u64) -> Result<FamilySummary, Breach> {
+    let mut world = World::new(seed);
+    without_panic(&mut world, |world| {
+        run_beside_faults(world, World::start_family)?;
+        world.family.is_writing = false;
+        world
+            .wait_for("the writers", RECOVERY, |world| world.has_family_finished().then_some(()))?;
+        world.run_for(LAST_REPLIES);
+        world.check_family()?;
+        let layouts = world.api_view(0).into_iter().flat_map(|view| view.layouts.values());
+        let of_siblings = layouts.filter(|layout| matches!(layout.family, Family::Sibling(..)));
+        let generations = of_siblings.map(|layout| layout.version.generation).max().unwrap_or(0);
+        Ok(FamilySummary {
+            checked: world.family.checked,
+            unknown: world.family.unknown,
+            generations,
+        })
+    })
+}
+
+/// Forms a cluster with no clients, lets `start` begin some work, and strikes until the time is up.
+fn run_beside_faults(
+    world: &mut World,
+    start: impl FnOnce(&mut World) -> Result<(), Breach>,
+) -> Result<(), Breach> {
+    (world.scenario.upgrades, world.scenario.life_cycle_gap) = (false, None);
+    (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
+    wait_until_whole(world)?;
+    world.create_lasting_collection()?;
+    wait_until_whole(world)?;
+    start(world)?;
+    let (mut nemesis, end) = (Nemesis::default(), world.now() + TROUBLED_FOR);
+    while world.now() < end {
+        nemesis.episode(world)?;
+    }
+    wait_until_whole(world)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Imports into a collection that exists, by upserts, as fast as the cluster's searches can bear.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,8 +12,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
-    Client, Collection, ImportSummary, Outcome, Point, RowSource, WriteResult, resend_refused,
-    resend_versioned,
+    Client, Collection, CollectionSettings, CollectionUpdate, ImportSummary, Outcome, Point,
+    RowSource, WriteResult, resend_refused, resend_versioned,
 };
 
 use crate::interruption::interruption;
@@ -38,17 +39,16 @@ pub struct Merges {
 pub async fn append(
     client: &Client,
     collection: &Collection,
-    source: Arc<GoodRows>,
+    (rows, batches): (u64, impl Stream<Item = Result<Vec<Point>>>),
     merges: Merges,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
-    let (name, rows) = (&format!("{}@{}", collection.name, collection.id), source.len());
+    let name = &format!("{}@{}", collection.name, collection.id);
     progress.set_length(rows);
     let (window, interrupted) = (Cell::new(1), interruption()?);
     let stale = &Cell::new(0);
-    let saving = save_all(batches(&source), &window, |batch| {
-        save(client, name, batch, merges, (progress, stale))
-    });
+    let saving =
+        save_all(batches, &window, |batch| save(client, name, batch, merges, (progress, stale)));
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
@@ -69,14 +69,57 @@ pub async fn append(
     })
 }
 
+/// Creates a collection that a bulk import cannot build, and upserts its rows. If that fails, it is deleted.
+pub async fn create_and_fill(
+    client: &Client,
+    (name, settings): (&str, CollectionSettings),
+    rows: (u64, impl Stream<Item = Result<Vec<Point>>>),
+    progress: &ProgressBar,
+) -> Result<ImportSummary> {
+    // Some rows may be from before their fields were declared.
+    let fields = settings.fields.iter().map(|(path, &kind)| (path.clone(), Some(kind))).collect();
+    let collection = client
+        .create_collection(name, CollectionSettings { fields: Default::default(), ..settings })
+        .await?;
+    let fill = async {
+        let summary = append(
+            client,
+            &collection,
+            rows,
+            Merges { unversioned: false, versioned: false },
+            progress,
+        )
+        .await?;
+        client.update_collection(name, CollectionUpdate { fields, target_recall: None }).await?;
+        anyhow::Ok(summary)
+    };
+    let failure = match fill.await {
+        Ok(summary) => return Ok(summary),
+        Err(failure) => failure,
+    };
+    let is_own = client.collection(name).await.is_ok_and(|now| now.id == collection.id);
+    Err(failure.context(match is_own && client.delete_collection(name).await.is_ok() {
+        true => format!("`{name}` could not be filled, and has been deleted"),
+        false => format!("`{name}` has only some of its points; delete it"),
+    }))
+}
+
 /// All of the rows, in batches that are fit to send.
-pub fn batches(source: &Arc<GoodRows>) -> impl Stream<Item = Result<Vec<Point>>> {
-    let (rows, step) = (source.len(), source.batch_rows());
+pub fn batches(source: &Arc<GoodRows>) -> impl Stream<Item = Result<Vec<Point>>> + use<> {
+    batches_of(source.clone(), GoodRows::points)
+}
+
+/// The same, of any source whose `points` can be read.
+pub fn batches_of<S: RowSource + 'static>(
+    source: Arc<S>,
+    points: fn(&S, Range<u64>) -> Result<Vec<Point>>,
+) -> impl Stream<Item = Result<Vec<Point>>> {
+    let (rows, step) = (source.len(), source.batch_rows().max(1));
     let read = move |start: u64| {
         let (source, range) = (source.clone(), start..rows.min(start + step));
         async move {
             let mut points =
-                tokio::task::spawn_blocking(move || source.points(range)).await??.into_iter();
+                tokio::task::spawn_blocking(move || points(&source, range)).await??.into_iter();
             anyhow::Ok(stream::iter(
                 std::iter::from_fn(move || next_batch(&mut points)).map(anyhow::Ok),
             ))

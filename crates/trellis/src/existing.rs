@@ -21,8 +21,10 @@ pub async fn check_fillable(
 ) -> Result<()> {
     let [own, given] = [&existing.settings(), wanted].map(serde_json::to_value);
     let (own, given) = (own?, given?);
-    for (setting, own) in own.as_object().into_iter().flatten() {
-        let given = &given[setting];
+    for setting in
+        [&own, &given].into_iter().filter_map(Value::as_object).flat_map(|all| all.keys())
+    {
+        let (own, given) = (&own[setting], &given[setting]);
         ensure!(
             own == given,
             "a collection of that name exists, whose `{setting}` is {own} and not {given}; choose another name"

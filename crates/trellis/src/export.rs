@@ -156,7 +156,10 @@ async fn copy_points(
     export: &mut Export,
     is_partial: &Cell<bool>,
 ) -> Result<Result<u64, trellis_client::StoredPoint>> {
-    let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
+    let batch_ids = (BATCH_BYTES
+        / (size_of::<f32>()
+            * collection.settings().dense().map(|(_, it)| it.dim).sum::<usize>().max(1)))
+    .min(MAX_BATCH_IDS);
     let ids_per_get = Cell::new(batch_ids);
     let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
     // The listing at the export's end tells whether a partition has been lost.

@@ -16,7 +16,7 @@ use trellis_client::{
     ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
-use crate::append::append;
+use crate::append::{append, batches, create_and_fill};
 use crate::existing;
 use crate::interruption::interruption;
 use crate::old_payloads::OldPayloads;
@@ -200,8 +200,13 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         Some(like) => settings_like(&client, like, &inputs).await?,
         None => implied.unwrap_or(inputs.settings()),
     };
-    let settings = chosen.over(CollectionSettings { dim, ..implied });
+    let settings = chosen
+        .over(CollectionSettings { dim: if dim == 0 { implied.dim } else { dim }, ..implied });
     settings.validate()?;
+    ensure!(
+        inputs.have_named_vectors() || settings.vectors.len() + settings.sparse_vectors.len() == 0,
+        "a row replaces all of its point's vectors, so give the files a column `trellis_vectors` with the named ones"
+    );
     settings.fields.keys().try_for_each(|name| inputs.check_field(name))?;
     if let Some(existing) = &existing {
         ensure!(
@@ -238,7 +243,21 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
                 .check(&client, existing, &rows, || stages.enter("checking payloads"))
                 .await?;
         }
-        append(&client, existing, rows, merges, &stages.enter("saving rows")).await?
+        append(
+            &client,
+            existing,
+            (rows.len(), batches(&rows)),
+            merges,
+            &stages.enter("saving rows"),
+        )
+        .await?
+    } else if !settings.is_plain() {
+        ensure!(
+            sender.count == 1 && plan.is_none(),
+            "with named or optional vectors, create the collection first, and give no --plan"
+        );
+        let (client, rows) = (Client::connect(access).await?, (rows.len(), batches(&rows)));
+        create_and_fill(&client, (&name, settings), rows, &stages.enter("saving rows")).await?
     } else if is_restore && rows.is_empty() && sender.count == 1 {
         ImportSummary {
             rows: 0,

@@ -14,6 +14,7 @@ mod schema;
 pub mod stamps;
 mod time;
 pub mod timing;
+pub mod vectors;
 
 pub use grantors::{ClockReading, Fence, Grantors, Quorum, fewest_to_ask};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
@@ -21,6 +22,6 @@ pub use layout_version::{LayoutVersion, Phase};
 pub use point_key::PointKey;
 pub use schema::{
     Datatype, FieldChanges, FieldType, Fields, IdType, MAX_DIM, MAX_FIELDS, MAX_K, Metric,
-    PointSchema, Schema,
+    NamedVectors, PointSchema, Schema, Sparse,
 };
 pub use time::Moment;

@@ -3,11 +3,12 @@
 //! The stored form is the length of the id's text in two bytes, that text, and then a JSON object as
 //! its writer spelled it. A point that has neither stores no bytes at all. If the length's top bit is set, the
 //! point's [stamps](crate::stamps) come straight after it, behind two bytes with their own length.
+//! Before all of that there may be a section of [vectors](crate::vectors).
 
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
 use crate::json_text::{self, Members};
+use crate::{Address, vectors};
 
 /// The longest JSON text of a payload.
 pub const MAX_JSON_BYTES: usize = 64 << 10;
@@ -15,7 +16,7 @@ pub const MAX_JSON_BYTES: usize = 64 << 10;
 pub const MAX_JSON_DEPTH: usize = 32;
 /// The longest string id.
 pub const MAX_ID_BYTES: usize = 512;
-/// One version always fits. The stamps of changes take their room from the JSON.
+/// One version always fits. The stamps of changes, and a section of vectors, take their room from the JSON.
 pub const MAX_STORED_BYTES: usize =
     2 * size_of::<u16>() + VERSION_BYTES + MAX_ID_BYTES + MAX_JSON_BYTES;
 const VERSION_BYTES: usize = 20;
@@ -66,6 +67,7 @@ impl<'a> Payload<'a> {
 
     /// Also gives the text of its stamps, which is empty if it has none.
     pub fn decode_with_stamps(stored: &'a [u8]) -> Option<(Self, &'a str)> {
+        let (_, stored) = vectors::split(stored)?;
         if stored.is_empty() {
             return Some(Default::default());
         }
@@ -85,11 +87,23 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// Gives a payload that was made from `old` the stamps of that, unless it has its own. `None` if it is then too long.
-pub fn keep_stamps(old: &[u8], new: Vec<u8>) -> Option<Vec<u8>> {
-    match (Payload::decode_with_stamps(old)?.1, Payload::decode_with_stamps(&new)?) {
-        (stamps, (payload, "")) if !stamps.is_empty() => payload.encode_with(stamps),
-        _ => Some(new),
+/// Gives a payload that was made from `old` the vectors of that, and its stamps unless it has its own. `None` if it
+/// is then too long.
+pub fn keep_beside(old: &[u8], new: Vec<u8>) -> Option<Vec<u8>> {
+    let stamped = match (Payload::decode_with_stamps(old)?.1, Payload::decode_with_stamps(&new)?) {
+        (stamps, (payload, "")) if !stamps.is_empty() => payload.encode_with(stamps)?,
+        _ => new,
+    };
+    with_vectors_of(old, stamped)
+}
+
+/// Gives a payload the vectors of `other`, unless it is then too long.
+pub fn with_vectors_of(other: &[u8], stored: Vec<u8>) -> Option<Vec<u8>> {
+    match (vectors::section(other), vectors::section(&stored)) {
+        (own, present) if own == present => Some(stored),
+        (own, _) => {
+            Some(vectors::with_section(&stored, own)).filter(|it| it.len() <= MAX_STORED_BYTES)
+        }
     }
 }
 

@@ -1,8 +1,12 @@
 //! A collection's settings, which its owner chooses.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::format::Since;
+use crate::vectors;
 
 pub const MAX_DIM: usize = 4096;
 pub const MAX_K: usize = 1000;
@@ -40,11 +44,63 @@ pub struct Schema {
     pub datatype: Datatype,
 }
 
-/// What a collection's points are, apart from their vectors.
+/// What a collection's points are, apart from the vector in its own graph.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PointSchema {
     pub id_type: IdType,
     pub fields: Fields,
+    /// Absent if a point has only the one vector with no name.
+    #[serde(with = "Since::<9>")]
+    pub named: Option<Arc<NamedVectors>>,
+    /// Whether a point may be [bare](crate::vectors), so that searches have to filter such points out.
+    #[serde(with = "Since::<9>")]
+    pub has_bare: bool,
+}
+
+/// The [vectors](crate::vectors) that a collection's points may have. The unnamed one has the empty name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedVectors {
+    /// The first is in the collection's own graph. Each other has a sibling collection.
+    pub dense: BTreeMap<String, Schema>,
+    pub sparse: BTreeMap<String, Sparse>,
+}
+
+/// How a sparse vector is scored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sparse {
+    /// Whether each of a query's terms is weighted by its inverse document frequency, as in BM25.
+    pub idf: bool,
+}
+
+impl PointSchema {
+    /// The name of the vector in the collection's own graph, if it has a dense one.
+    pub fn head_name(&self) -> Option<&str> {
+        self.named.as_ref().map_or(Some(""), |named| named.dense.keys().next().map(String::as_str))
+    }
+
+    /// The schema of a dense vector, given that of the collection's own graph.
+    pub fn dense(&self, name: &str, head: Schema) -> Option<Schema> {
+        match &self.named {
+            Some(named) => named.dense.get(name).copied(),
+            None => name.is_empty().then_some(head),
+        }
+    }
+
+    pub fn sparse(&self, name: &str) -> Option<Sparse> {
+        self.named.as_ref()?.sparse.get(name).copied()
+    }
+
+    /// The declared fields, and those that show which vectors a point has.
+    pub fn columns(&self) -> Fields {
+        let mut fields = self.fields.clone();
+        if self.has_bare || self.named.is_some() {
+            fields.insert(vectors::NAMES_FIELD.into(), FieldType::Keyword);
+        }
+        let sparse = self.named.iter().flat_map(|named| named.sparse.keys());
+        fields.extend(sparse.map(|name| (vectors::terms_field(name), FieldType::Integer)));
+        fields
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ from .blocking import Client, Collection
 from .client import AsyncClient, AsyncCollection
 from .errors import PartialResult, TrellisError, UnknownOutcome, WriteError, WriteRefused
 from .local_cluster import LocalClient
-from .results import NO_ID, BatchHits, CollectionInfo, Hits, Points, Trace
+from .results import NO_ID, BatchHits, CollectionInfo, Hits, Points, Sparse, Trace
 
 __all__ = [
     "NO_ID",
@@ -24,6 +24,7 @@ __all__ = [
     "LocalClient",
     "PartialResult",
     "Points",
+    "Sparse",
     "Trace",
     "TrellisError",
     "UnknownOutcome",

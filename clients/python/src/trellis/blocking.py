@@ -227,13 +227,15 @@ class Client:
     def create(
         self,
         name: str,
-        dim: int,
+        dim: int = 0,
         *,
         metric: Metric = "l2",
         datatype: Datatype = "f32",
         target_recall: float = 0.95,
         id_type: IdType = "integer",
         fields: Mapping[str, FieldType] | None = None,
+        vectors: Mapping[str, Mapping[str, Any]] | None = None,
+        sparse_vectors: Mapping[str, Mapping[str, Any]] | None = None,
     ) -> "Collection":
         """Creates a collection, unless it exists with these very settings."""
         created = self._inner.create(
@@ -244,6 +246,8 @@ class Client:
             target_recall=target_recall,
             id_type=id_type,
             fields=fields,
+            vectors=vectors,
+            sparse_vectors=sparse_vectors,
         )
         return Collection(self._thread.run(created), self._thread)
 

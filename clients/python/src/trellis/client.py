@@ -41,10 +41,12 @@ from .results import (
     IdType,
     Metric,
     Points,
+    Sparse,
     Trace,
     from_json,
 )
 from .servers import Servers
+from .vectors import AnyVectors, as_query, as_rows, matrix_of, members, named_of
 from .writes import Progress, Rows, Write, versions_of, with_versions
 
 MAX_DEADLINE_MS = 600_000
@@ -110,17 +112,23 @@ class AsyncClient:
     async def create(
         self,
         name: str,
-        dim: int,
+        dim: int = 0,
         *,
         metric: Metric = "l2",
         datatype: Datatype = "f32",
         target_recall: float = 0.95,
         id_type: IdType = "integer",
         fields: Mapping[str, FieldType] | None = None,
+        vectors: Mapping[str, Mapping[str, Any]] | None = None,
+        sparse_vectors: Mapping[str, Mapping[str, Any]] | None = None,
     ) -> "AsyncCollection":
-        """Creates a collection, unless it exists with these very settings."""
+        """Creates a collection, unless it exists with these very settings.
+
+        `vectors` gives further ones by name, as `{"photo": {"dim": 512, "metric": "cosine"}}`, and
+        `sparse_vectors` as `{"words": {"idf": True}}`. With no `dim` there is no unnamed one.
+        """
         collection = self.collection(name)
-        body = {
+        body: dict[str, Any] = {
             "dim": dim,
             "metric": metric,
             "datatype": datatype,
@@ -128,6 +136,9 @@ class AsyncClient:
             "id_type": id_type,
             "fields": dict(fields or {}),
         }
+        for kind, named in {"vectors": vectors, "sparse_vectors": sparse_vectors}.items():
+            if named:
+                body[kind] = {name: dict(settings) for name, settings in named.items()}
         await self._servers.change("PUT", collection._path, self.timeout, body)
         return collection
 
@@ -192,13 +203,16 @@ class AsyncCollection:
     async def upsert(
         self,
         ids: AnyIds,
-        vectors: ArrayLike,
+        vectors: AnyVectors,
         payloads: Iterable[AnyPayload | None] | None = None,
         *,
         versions: Iterable[int] | None = None,
         progress: Progress = True,
     ) -> Ids:
         """Inserts or overwrites any number of points. An id that repeats ends with its last vector.
+
+        For named vectors, `vectors` is a dict with a matrix or a list for each. In a list, `None`
+        is a vector that its point lacks. The unnamed vector's key is `""`.
 
         If this returns, all are saved and every later search sees them. Otherwise a `WriteError`
         says what became of each; any other `TrellisError` means that nothing was written.
@@ -209,14 +223,13 @@ class AsyncCollection:
         A row that is no newer than its point changes nothing: its id is returned, and a
         `WriteError` counts it as saved. A row whose outcome is unknown is sent again.
         """
-        row_ids, matrix = await off_loop(as_ids, ids), await off_loop(as_floats, vectors, 2)
-        if len(row_ids) != len(matrix):
-            raise ValueError(f"there are {len(row_ids)} ids and {len(matrix)} vectors")
+        row_ids = await off_loop(as_ids, ids)
+        of_rows, numbers_per_row = await off_loop(as_rows, vectors, len(row_ids))
         texts = [] if payloads is None else await off_loop(as_json, payloads, len(row_ids))
         numbers = await versions_of(versions, len(row_ids))
 
         def body(rows: Rows) -> Any:
-            points = [{"id": row_ids[row], "vector": matrix[row]} for row in rows]
+            points = [{"id": row_ids[row], **members(of_rows[row])} for row in rows]
             if texts:
                 for point, row in zip(points, rows, strict=True):
                     point["payload"] = Fragment(texts[row])
@@ -224,7 +237,7 @@ class AsyncCollection:
 
         client = self._client
         write = Write(client._servers, self._path, "upsert", row_ids, body, client.timeout, numbers)
-        return await write.run(min(batch_points(matrix.shape[1]), batch_payloads(texts)), progress)
+        return await write.run(min(batch_points(numbers_per_row), batch_payloads(texts)), progress)
 
     async def set_payload(
         self,
@@ -284,11 +297,7 @@ class AsyncCollection:
                 path, client.timeout, lambda _: {"ids": batch.tolist()}, is_bulky=True
             )
             pin.learn(reply)
-            vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-            found = await self._ids_of(reply["points"], reply)
-            payloads = [point.get("payload") for point in reply["points"]]
-            versions = list(map(version_of, reply["points"]))
-            return Points(found, vectors, reply.get("partial", False), payloads, None, versions)
+            return await self._points_of(reply, dim_if_empty=0)
 
         # The vectors count as the longest there are, until a reply has shown their length.
         parts, rest, size = [], wanted, get_points(MAX_DIM)
@@ -304,7 +313,9 @@ class AsyncCollection:
                 continue
             parts.append(part)
             if len(part.ids):
-                size = min(most, get_points(part.vectors.shape[1]))
+                size = min(
+                    most, get_points(MAX_DIM if any(part.named) else part.vectors.shape[1] or 1)
+                )
         partial = any(part.partial for part in parts)
         if not (parts := [part for part in parts if len(part.ids)]):
             return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32), partial)
@@ -312,7 +323,24 @@ class AsyncCollection:
         payloads = [payload for part in parts for payload in part.payloads]
         versions = [version for part in parts for version in part.versions]
         found = np.hstack([part.ids for part in parts])
-        return Points(found, vectors, partial, payloads, None, versions)
+        named = [vectors for part in parts for vectors in part.named]
+        return Points(found, vectors, partial, payloads, None, versions, named)
+
+    async def _points_of(self, reply: dict[str, Any], dim_if_empty: int | None = None) -> Points:
+        points = reply["points"]
+        vectors = [point["vector"] for point in points]
+        dim = max(map(len, vectors), default=0) or (
+            (await self.info()).dim if points or dim_if_empty is None else dim_if_empty
+        )
+        return Points(
+            await self._ids_of(points, reply),
+            matrix_of(vectors, dim),
+            reply.get("partial", False),
+            [point.get("payload") for point in points],
+            reply.get("next"),
+            list(map(version_of, points)),
+            list(map(named_of, points)),
+        )
 
     async def scroll(
         self,
@@ -330,14 +358,7 @@ class AsyncCollection:
         body = narrowing(filter, None, None) | {"from": start, "limit": limit}
         if order_by is not None or descending:
             body |= {"order_by": order_by, "descending": descending}
-        reply = await self._by_filter("scroll", body)
-        vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-        if not len(vectors):
-            vectors = np.empty((0, (await self.info()).dim), np.float32)
-        payloads = [point.get("payload") for point in reply["points"]]
-        versions = list(map(version_of, reply["points"]))
-        found = await self._ids_of(reply["points"], reply)
-        return Points(found, vectors, False, payloads, reply["next"], versions)
+        return await self._points_of(await self._by_filter("scroll", body))
 
     async def count(self, filter: AnyPayload | None = None) -> int:
         """How many points match."""
@@ -374,9 +395,10 @@ class AsyncCollection:
 
     async def search(
         self,
-        vector: ArrayLike | None = None,
+        vector: ArrayLike | Sparse | None = None,
         k: int = 10,
         *,
+        using: str | None = None,
         id: int | str | None = None,
         filter: AnyPayload | None = None,
         exclude: AnyIds | None = None,
@@ -389,7 +411,7 @@ class AsyncCollection:
         trace: bool = False,
         with_payload: bool = False,
     ) -> Hits:
-        """The `k` nearest points, of those that match `filter`.
+        """The `k` nearest points, of those that match `filter`, by the vector `using`.
 
         A stored point's `id` may take the place of `vector`. With `group_by`, only the nearest
         point with each value of that field counts. For a next page, `exclude` the ids so far,
@@ -398,9 +420,8 @@ class AsyncCollection:
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
         `exact` scores every vector, for which a large collection needs a long deadline.
         """
-        query = None if vector is None else as_floats(vector, axes=1)
         request: dict[str, Any] = {
-            "vector": query,
+            **as_query(vector, using),
             "k": k,
             "beam": beam,
             "exact": exact,
@@ -436,6 +457,7 @@ class AsyncCollection:
         vectors: ArrayLike,
         k: int = 10,
         *,
+        using: str | None = None,
         filter: AnyPayload | None = None,
         max_distance: float | None = None,
         group_by: str | None = None,
@@ -451,7 +473,7 @@ class AsyncCollection:
         Each search's `deadline` counts from when its batch is sent.
         """
         queries = await off_loop(as_floats, vectors, 2)
-        wanted = narrowing(filter, max_distance, group_by)
+        wanted = narrowing(filter, max_distance, group_by) | ({"using": using} if using else {})
         found = BatchHits(
             ids=np.full((len(queries), k), NO_ID),
             distances=np.full((len(queries), k), np.inf, np.float32),

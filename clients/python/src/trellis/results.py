@@ -4,7 +4,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Ids = NDArray[Any]
 """Of `np.uint64`, or of `str` objects in a collection of string ids."""
@@ -24,6 +24,14 @@ Rows of string ids are filled with `None`.
 
 
 @dataclass(frozen=True)
+class Sparse:
+    """A sparse vector: distinct indices, and a value for each."""
+
+    indices: ArrayLike
+    values: ArrayLike
+
+
+@dataclass(frozen=True)
 class CollectionInfo:
     name: str
     dim: int
@@ -40,6 +48,8 @@ class CollectionInfo:
     id_type: IdType
     fields: dict[str, FieldType]
     measured_recall_error: float | None = None
+    vectors: dict[str, dict[str, Any]] = field(default_factory=dict)
+    sparse_vectors: dict[str, dict[str, Any]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -89,6 +99,7 @@ class Points:
 
     ids: Ids
     vectors: Floats
+    """The unnamed ones. A point that has none has a row of NaNs."""
     partial: bool = False
     """The collection has lost a partition for good, so an absent id may have been lost."""
     payloads: list[Payload | None] = field(default_factory=list)
@@ -96,6 +107,8 @@ class Points:
     """After `scroll`, where the next page starts, unless this is the last."""
     versions: list[int | None] = field(default_factory=list)
     """The newest version that has written any part of each, if one has."""
+    named: list[dict[str, Floats | Sparse]] = field(default_factory=list)
+    """The other vectors of each."""
 
 
 Record = TypeVar("Record", CollectionInfo, Trace)

@@ -86,7 +86,7 @@ impl Client {
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<ImportSummary> {
         let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
-        let PointSchema { id_type, fields } = source.point_schema();
+        let PointSchema { id_type, fields, .. } = source.point_schema();
         let settings = CollectionSettings { id_type, fields, ..settings };
         settings.validate()?;
         let settings = Some(settings.into());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trellis_cluster::{Metadata, StoredLayout};
 use trellis_graph::Router;
 use trellis_import::Plan;
-use trellis_replica::WriteLayout;
+use trellis_replica::{Family, WriteLayout};
 use trellis_search::FormerLayout;
 use trellis_store::{BlobId, Blobs, Error};
 use trellis_types::format;
@@ -114,7 +114,7 @@ impl Routers {
     pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            let wanted = (layout.version, &collection.point_schema.fields);
+            let wanted = (layout.version, &collection.point_schema.columns());
             if cx
                 .collections
                 .get(&id)
@@ -267,7 +267,8 @@ impl Routers {
             collection: id,
             space: Arc::new(router.space(schema)),
             router,
-            fields: cx.metadata.collections[&id].point_schema.fields.clone(),
+            fields: cx.metadata.collections[&id].point_schema.columns(),
+            family: family_of(&cx.metadata, id),
             owners: cells
                 .iter()
                 .filter_map(|&at| agreed.partitions.get(at as usize))
@@ -306,6 +307,16 @@ pub fn store_router(blobs: &Blobs, id: &BlobId, router: &Router) -> Result<(), E
     let mut copy = blobs.receiver(id)?;
     copy.write(&format::encode(router))?;
     copy.finish().map(drop)
+}
+
+fn family_of(metadata: &Metadata, id: CollectionId) -> Family {
+    let siblings =
+        Vec::from_iter(metadata.siblings(id).map(|(id, vector)| (id, vector.to_owned())));
+    match metadata.collections[&id].sibling_of() {
+        Some((head, vector)) => Family::Sibling(head, vector.to_owned()),
+        None if siblings.is_empty() => Family::Alone,
+        None => Family::Head(siblings),
+    }
 }
 
 fn named_routers(metadata: &Metadata, id: CollectionId) -> Vec<BlobId> {

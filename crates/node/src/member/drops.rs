@@ -26,14 +26,14 @@ pub fn close_partitions(cx: &mut MemberContext) -> Option<MetadataCommand> {
 }
 
 pub fn warnings(cx: &MemberContext) -> impl Iterator<Item = String> {
-    let dropping = cx.metadata.dropping_collections();
+    let dropping = cx.metadata.dropping_collections().filter(|(_, it)| it.head.is_none());
     dropping
         .map(|(id, collection)| format!("collection `{}` {}", collection.name, progress(cx, id)))
 }
 
 pub fn progress(cx: &MemberContext, collection: CollectionId) -> String {
     let is_leaderless = |&partition: &PartitionId| cx.groups.leader(partition).is_none();
-    match cx.metadata.partitions_of(collection).find(is_leaderless) {
+    match cx.metadata.partitions_of_family(collection).find(is_leaderless) {
         Some(partition) => format!(
             "is being deleted, which will finish by itself, but partition {partition} has no \
              majority; start its servers, and if their disks are lost, delete with `force`"

@@ -127,6 +127,8 @@ pub(crate) fn route<'a>(path: &str, collection: &'a str, field: &'a str) -> Opti
         "Points/OverwritePayload" => write(WriteKind::OverwritePayload),
         "Points/DeletePayload" => write(WriteKind::DeletePayload),
         "Points/ClearPayload" => write(WriteKind::ClearPayload),
+        "Points/UpdateVectors" => write(WriteKind::UpdateVectors),
+        "Points/DeleteVectors" => write(WriteKind::DeleteVectors),
         "Points/UpdateBatch" => write(WriteKind::Batch),
         "Points/CreateFieldIndex" => about(CollectionCall::CreateIndex),
         "Points/DeleteFieldIndex" => about(CollectionCall::DeleteIndex(field)),

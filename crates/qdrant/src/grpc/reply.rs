@@ -2,15 +2,15 @@
 //!
 //! Each function returns `None` if its value does not fit the message.
 
-use prost::encoding::{WireType, double, encode_key, encode_varint, float, string, uint64};
+use prost::encoding::{WireType, double, encode_key, encode_varint, float, string, uint32, uint64};
 use trellis_api::Id;
 use trellis_types::json_text;
 
 use super::rules::{Role, Shape};
 use super::schema::{Field, Kind, Message};
-use crate::Answer;
 use crate::ids::PointId;
 use crate::reads::Shown;
+use crate::{Answer, vectors};
 
 type Out = Vec<u8>;
 
@@ -45,10 +45,11 @@ fn result(out: &mut Out, message: &Message, answer: &Answer) -> Option<()> {
 }
 
 fn group(out: &mut Out, to: &Field, group: &Answer) -> Option<()> {
-    let Answer::Group { id, hits } = group else { return None };
+    let Answer::Group { id, hits, lookup } = group else { return None };
     nested(out, to, |out, message| {
         field(out, message.field("id")?, &id.to_string())?;
-        each_point(out, message.field("hits")?, hits)
+        each_point(out, message.field("hits")?, hits)?;
+        each_point(out, message.field("lookup")?, lookup.as_slice())
     })
 }
 
@@ -64,10 +65,8 @@ fn point(out: &mut Out, message: &Message, point: &Shown) -> Option<()> {
     if let Some(payload) = &point.payload {
         field(out, message.field("payload")?, &payload.0)?;
     }
-    if let Some(vector) = &point.vector {
-        nested(out, message.field("vectors")?, |out, all| {
-            dense(out, all.field("vector")?, vector)
-        })?;
+    if let Some(vectors) = &point.vector {
+        nested(out, message.field("vectors")?, |out, any| all_vectors(out, any, vectors))?;
     }
     match &point.order_value {
         Some(value) => field(out, message.field("order_value")?, &value.to_string()),
@@ -75,10 +74,30 @@ fn point(out: &mut Out, message: &Message, point: &Shown) -> Option<()> {
     }
 }
 
-fn dense(out: &mut Out, to: &Field, vector: &[f32]) -> Option<()> {
+fn all_vectors(out: &mut Out, any: &Message, vectors: &vectors::Shown) -> Option<()> {
+    let named = match vectors {
+        vectors::Shown::Unnamed(values) => return vector(out, any.field("vector")?, values, None),
+        vectors::Shown::Named(named) => named,
+    };
+    nested(out, any.field("vectors")?, |out, map| {
+        named.iter().try_for_each(|(name, it)| {
+            nested(out, map.field("vectors")?, |out, entry| {
+                string::encode(entry.field("key")?.number, name, out);
+                vector(out, entry.field("value")?, &it.values, it.is_sparse.then_some(&it.indices))
+            })
+        })
+    })
+}
+
+/// A sparse vector has `indices`.
+fn vector(out: &mut Out, to: &Field, values: &[f32], indices: Option<&[u32]>) -> Option<()> {
+    let [kind, list] = if indices.is_some() { ["sparse", "values"] } else { ["dense", "data"] };
     nested(out, to, |out, any| {
-        nested(out, any.field("dense")?, |out, dense| {
-            dense.field("data").map(|data| float::encode_packed(data.number, vector, out))
+        nested(out, any.field(kind)?, |out, message| {
+            float::encode_packed(message.field(list)?.number, values, out);
+            indices.map_or(Some(()), |it| {
+                message.field("indices").map(|to| uint32::encode_packed(to.number, it, out))
+            })
         })
     })
 }
@@ -145,7 +164,11 @@ fn object(out: &mut Out, message: &Message, json: &str) -> Option<()> {
     if message.shape == Shape::Bare {
         // The first field that fits is meant, but a whole number is an integer if it can be.
         let (start, is_double) = (out.len(), |it: &&Field| matches!(it.kind, Kind::Double));
-        let others = message.fields.iter().filter(|it| !is_double(it));
+        // An empty object is an empty map, and not a message with no fields.
+        let is_unlikely = |it: &&Field| {
+            json == "{}" && it.message().is_some_and(|it| !it.is_entry && it.shape != Shape::Bare)
+        };
+        let others = message.fields.iter().filter(|it| !is_double(it) && !is_unlikely(it));
         return others.chain(message.fields.iter().filter(is_double)).find_map(|to| {
             out.truncate(start);
             field(out, to, json)

@@ -48,6 +48,7 @@ pub fn shape(message: &str) -> Shape {
         | "Vectors"
         | "NamedVectors"
         | "VectorInput"
+        | "ContextInput"
         | "DenseVector"
         | "MultiDenseVector"
         | "SparseIndices"

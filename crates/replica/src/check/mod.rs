@@ -128,7 +128,7 @@ pub(crate) struct Check {
 
 impl Check {
     pub fn new(cx: &mut WriteContext, accepted: AcceptedRequest) -> Self {
-        let AcceptedRequest { id: request, layout, deadline } = accepted;
+        let AcceptedRequest { id: request, layout, deadline, .. } = accepted;
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
         Self {
             request,

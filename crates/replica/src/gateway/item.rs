@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_search::KeyTag;
-use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
+use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId, vectors};
 
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemTicket, Reader, ReplicaMessage, Upsert};
+use crate::request::OWN_KEY;
 use crate::state::DirectoryEntry;
 use crate::{Edit, Guard, Precondition, Refusal, RequestId, Versioned, Write, WriteLayout};
 
@@ -53,6 +54,8 @@ pub(super) enum ItemTask {
     Payload(DirectoryEntry),
     /// A delete of the item's id.
     Delete,
+    /// Has a sibling's id match its head's.
+    Sync,
     /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
     /// The same for a search, which waits for no write.
@@ -86,6 +89,7 @@ impl UpsertMode {
 pub(super) enum Flow {
     #[default]
     Writes,
+    Syncs,
     Gets(KeyTag),
     Lists(KeyTag),
 }
@@ -95,6 +99,7 @@ impl Flow {
     pub fn key(self) -> KeyTag {
         match self {
             Self::Writes => KeyTag::default(),
+            Self::Syncs => OWN_KEY,
             Self::Gets(key) | Self::Lists(key) => key,
         }
     }
@@ -108,6 +113,7 @@ impl PendingItem {
             | ItemTask::SetPayload(_)
             | ItemTask::Versioned(_)
             | ItemTask::Edit(..) => Flow::Writes,
+            ItemTask::Sync => Flow::Syncs,
             ItemTask::Get | ItemTask::Peek | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
@@ -131,7 +137,7 @@ impl PendingItem {
     }
 
     pub fn is_read(&self) -> bool {
-        self.flow() != Flow::Writes
+        !matches!(self.flow(), Flow::Writes | Flow::Syncs)
     }
 
     /// How much of the gateway's memory the item takes.
@@ -164,7 +170,7 @@ impl PendingItem {
             ItemTask::SetPayload(change) => record_bytes + change.len(),
             ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
             ItemTask::Payload(_) => payload_bytes,
-            ItemTask::Delete | ItemTask::List { .. } => 0,
+            ItemTask::Delete | ItemTask::Sync | ItemTask::List { .. } => 0,
         }
     }
 
@@ -190,6 +196,7 @@ impl PendingItem {
             ItemTask::SetPayload(change) => Action::SetPayload(change.clone()),
             ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,
+            ItemTask::Sync => Action::Sync,
             ItemTask::Get => Action::Locate,
             ItemTask::Peek => Action::Peek,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
@@ -218,6 +225,21 @@ impl PendingItem {
                 cx.send(server, fetch);
             }
         }
+    }
+
+    /// The partitions that a write needs in these siblings: the id's directory, and the home of a new vector.
+    pub fn needs_in(&self, siblings: &[(Arc<WriteLayout>, String)]) -> Vec<PartitionId> {
+        let mut needed = Vec::new();
+        for (layout, name) in siblings {
+            needed.push(layout.directory_owner(self.id));
+            if let ItemTask::Upsert { payload, .. } = &self.task
+                && let Some(entry) = vectors::section(payload).and_then(|section| section.get(name))
+                && entry.data.len() == layout.space.schema().vector_bytes()
+            {
+                needed.push(layout.owner(layout.home(entry.data)));
+            }
+        }
+        needed
     }
 
     /// The partition that is to store an upsert's vector.

@@ -97,6 +97,7 @@ impl Gateway {
                 Write::Edit { edit, only_if, .. } => ItemTask::Edit(edit.clone(), only_if.clone()),
                 Write::Versioned { write, .. } => ItemTask::Versioned(write.clone()),
                 Write::Delete { .. } => ItemTask::Delete,
+                Write::Sync { .. } => ItemTask::Sync,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };
             tasks.insert(write.id(), task);
@@ -104,7 +105,8 @@ impl Gateway {
         let batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
-        let overloaded = self.holds(Flow::Writes, MAX_WAITING_BYTES);
+        let overloaded =
+            self.holds(Flow::Writes, MAX_WAITING_BYTES) && !cx.askers.contains_key(&request_id);
         self.start(cx, batch, tasks);
         // An empty request has been answered already.
         if overloaded && !is_empty {
@@ -174,8 +176,12 @@ impl Gateway {
             )
         };
         let tasks = reassignments.into_iter().map(task).collect();
-        let request =
-            AcceptedRequest { id: request, layout, deadline: cx.now + REASSIGN_BATCH_TIMEOUT };
+        let request = AcceptedRequest {
+            id: request,
+            layout,
+            deadline: cx.now + REASSIGN_BATCH_TIMEOUT,
+            siblings: Vec::new(),
+        };
         let batch = RequestBatch::new(request, Vec::new(), Results::Written(FxHashMap::default()));
         self.start(cx, RequestBatch { is_reassign_batch: true, ..batch }, tasks);
     }
@@ -211,7 +217,7 @@ impl Gateway {
     }
 
     fn start(&mut self, cx: &mut WriteContext, mut batch: RequestBatch, tasks: Tasks) {
-        let AcceptedRequest { id: request, ref layout, deadline } = batch.request;
+        let AcceptedRequest { id: request, ref layout, deadline, .. } = batch.request;
         if tasks.is_empty() {
             return cx.reply(request, batch.into_reply());
         }

@@ -172,8 +172,12 @@ impl Gateway {
     fn dispatch(&mut self, cx: &mut WriteContext, number: u64) {
         let Some(item) = self.items.get_mut(&number) else { return };
         let (partition, home) = (item.directory_owner, item.home_partition());
+        let in_siblings = match item.layout.family.siblings() {
+            [] => Vec::new(),
+            _ => item.needs_in(&self.batches[&item.request].request.siblings),
+        };
         if !item.is_read() {
-            let needed = || home.into_iter().chain([partition]);
+            let needed = || home.into_iter().chain([partition]).chain(in_siblings.iter().copied());
             let writable =
                 needed().try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
             let from = item.reassigned_from();
@@ -181,6 +185,10 @@ impl Gateway {
                 true => cx.topology.has_memory_to_move(from, to),
                 false => cx.topology.has_memory_to_overwrite(to),
             });
+            let of_siblings = in_siblings.iter().filter(|_| home.is_some());
+            let has_memory = has_memory.and(
+                of_siblings.copied().try_for_each(|to| cx.topology.has_memory_to_overwrite(to)),
+            );
             if let Err(why) = writable.and(has_memory) {
                 return self.refuse(cx, number, why);
             }
@@ -197,7 +205,10 @@ impl Gateway {
         }
         // Reassignments are not held back here, since the directory's leader throttles them.
         let held_for = home.filter(|_| !item.is_reassignment());
-        if let Some(congestion) = held_for.and_then(|home| self.congestion.get_mut(&home)) {
+        let mut homes =
+            held_for.into_iter().chain(in_siblings.into_iter().filter(|_| held_for.is_some()));
+        let congested = homes.find(|home| self.congestion.contains_key(home));
+        if let Some(congestion) = congested.and_then(|home| self.congestion.get_mut(&home)) {
             return congestion.held.push(number);
         }
         let queue = self.queues.of(partition);

@@ -174,6 +174,7 @@ impl Custodian {
             | Action::Guarded(..)
             | Action::Versioned(_)
             | Action::Delete
+            | Action::Sync
             | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,

@@ -9,6 +9,7 @@
 //! once, and they share its outcome. The partitions that would have stored the coalesced vectors
 //! get a forwarding pointer to the id's new place.
 
+mod following;
 mod payloads;
 mod rewrites;
 mod versions;
@@ -34,7 +35,7 @@ use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{
     DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
 };
-use crate::{Edit, Refusal};
+use crate::{Edit, Refusal, RequestId};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
@@ -102,6 +103,13 @@ impl IdQueue {
         self.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
     }
 
+    /// Puts the gets ahead of the other requests, and returns whether there are any.
+    fn bring_gets_forward(&mut self) -> bool {
+        let is_get = |waiting: &Waiting| matches!(waiting.request.action, Action::Locate);
+        self.waiting.make_contiguous().sort_by_key(|waiting| !is_get(waiting));
+        is_get(&self.waiting[0])
+    }
+
     fn take_coalesced(&mut self) -> Vec<ItemTicket> {
         let coalesced = self.waiting.iter().filter(|waiting| waiting.is_coalesced);
         let tickets = coalesced.map(|waiting| waiting.request.ticket).collect();
@@ -115,7 +123,7 @@ impl IdQueue {
 enum QueueStep {
     #[default]
     Free,
-    /// The id's directory entry is being read from disk.
+    /// The id's directory entry is being read from disk, or its point from a sibling's head.
     LookingUp,
     /// The record that this directory entry names is being fetched.
     Fetching(DirectoryEntry),
@@ -143,6 +151,8 @@ pub(super) struct DirectoryOwner {
     pub table: TableCache,
     /// When the graves are next to be aged, if there are any.
     grave_tick: Option<Moment>,
+    /// In a sibling: the id that each read of the head is for.
+    head_reads: BTreeMap<RequestId, PointKey>,
 }
 
 impl DirectoryOwner {
@@ -180,6 +190,7 @@ impl DirectoryOwner {
         let busy =
             self.queues.range(ids.clone()).filter(|(_, queue)| queue.step != QueueStep::Free);
         let begun = state.protocol.intents.range(ids.clone()).map(|(&id, _)| id);
+        let begun = begun.chain(state.protocol.unsynced.range(ids.clone()).map(|(&id, _)| id));
         busy.map(|(&id, _)| id).chain(begun).any(|id| state.is_leaving(id))
     }
 
@@ -302,9 +313,15 @@ impl DirectoryOwner {
                 turn.proposals.hurry();
                 return None;
             }
+            // Until the siblings have a write, only gets go ahead. Theirs are among them.
+            let is_unsynced = state.protocol.unsynced.contains_key(&id);
+            if is_unsynced && !queue.bring_gets_forward() {
+                turn.proposals.hurry();
+                return None;
+            }
             // The surviving write has finished, so the writes that were coalesced into it are saved
             // too.
-            if let Some(owner) = queue.coalesced_to.take() {
+            if let Some(owner) = queue.coalesced_to.take_if(|_| !is_unsynced) {
                 for ticket in queue.take_coalesced() {
                     self.waiting_requests -= 1;
                     turn.cx.respond(ticket, ItemResponse::Saved(owner));
@@ -323,7 +340,13 @@ impl DirectoryOwner {
                 turn.cx.respond(self.take_first(id).ticket, response);
                 continue;
             }
-            if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
+            if !is_unsynced
+                && self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id))
+            {
+                return None;
+            }
+            if matches!(queue.waiting[0].request.action, Action::Sync) {
+                self.read_head(turn, id);
                 return None;
             }
             queue.coalesce();
@@ -418,6 +441,7 @@ impl DirectoryOwner {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
             (Action::List { .. } | Action::Peek, _) => unreachable!("these wait in no queue"),
+            (Action::Sync, _) => unreachable!("the write that it needs has taken its place"),
             (Action::Delete, None) => {
                 let coalesced = self.queues.entry(id).or_default().take_coalesced();
                 self.waiting_requests -= coalesced.len();

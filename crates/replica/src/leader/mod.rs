@@ -4,7 +4,7 @@
 //! state: messages in the outboxes, fresh and under-linked vertices, and open sweeps.
 //!
 //! - **Writes.** The `directory_owner` takes the requests for its ids, and the `outbox_sender`
-//!   sends the outbox messages.
+//!   sends the outbox messages. `siblings` passes a write on to the graphs of the point's other vectors.
 //! - **Edges.** `linking` finds a new vertex's edges, `back_edges` passes on the edges that lead back
 //!   to it, and `orphans` looks for vertices that nothing leads to.
 //! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones, and
@@ -33,6 +33,7 @@ mod reassign_throttle;
 mod reassigner;
 mod reclaim_scheduler;
 mod relisting;
+mod siblings;
 mod table_cache;
 
 use std::time::Duration;
@@ -40,7 +41,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_graph::LinkCandidate;
 use trellis_store::{BlobId, Error, Result, WholeRecord};
-use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
+use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, PointKey};
 
 use self::anchor_eraser::AnchorEraser;
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
@@ -56,14 +57,15 @@ use self::reassigner::Reassigner;
 pub(crate) use self::reassigner::{Misplaced, ReassignBatch};
 use self::reclaim_scheduler::ReclaimScheduler;
 pub(crate) use self::relisting::Holdings;
-use crate::context::WriteContext;
+use self::siblings::{MAX_UNSYNCED, Siblings};
+use crate::context::{OwnRequest, WriteContext};
 use crate::job::{Lane, Product};
 use crate::linker::LinkingTicket;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
 use crate::state::{
     BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
 };
-use crate::{IdPage, Output, Refusal, RequestId};
+use crate::{IdPage, Operation, Output, Refusal, RequestId, WritePathReply};
 
 /// The memory for a server's background work is shared out as if it led this many partitions.
 const LEADERS: usize = 12;
@@ -85,6 +87,7 @@ pub(crate) struct Leader {
     orphans: Orphans,
     reassigner: Reassigner,
     donor: Donor,
+    siblings: Siblings,
 }
 
 /// A message for a leader, or the result of something that it began.
@@ -110,6 +113,8 @@ pub(crate) enum LeaderEvent {
     /// The next step in replacing a slab's anchors.
     Reanchoring(Result<PartitionCommand>),
     Overdue,
+    /// The reply to a request that a leader of this partition has made of another collection.
+    Replied(RequestId, std::result::Result<WritePathReply, crate::Error>),
 }
 
 /// What all of a leader's duties work with during a turn.
@@ -125,6 +130,15 @@ impl LeaderTurn<'_> {
     fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> LeaderEvent + Send + 'static) {
         let epoch = self.epoch;
         self.cx.spawn(self.state.partition, lane, move || Product::ForLeader(epoch, work()));
+    }
+
+    /// Makes a request of another collection, as a client would.
+    fn ask(&mut self, collection: CollectionId, operation: Operation) -> RequestId {
+        let id = RequestId::own(self.cx.number());
+        self.cx.askers.insert(id, self.state.partition);
+        self.cx.own_requests.push(OwnRequest { id, collection, operation });
+        self.cx.resume_soon();
+        id
     }
 
     fn propose_lazily(&mut self, command: PartitionCommand) {
@@ -154,6 +168,7 @@ impl Leader {
             orphans: Orphans::new(state, cx.now),
             reassigner: Reassigner::new(state),
             donor: Donor::new(),
+            siblings: Siblings::new(state),
         };
         leader.handle_layout(state);
         leader
@@ -185,7 +200,9 @@ impl Leader {
                     self.peeks.handle_finished(cx, id);
                     self.outbox_sender.handle_finished(cx, id);
                     self.directory_owner.handle_finished(id);
+                    self.siblings.handle_finished(state, id);
                 }
+                StateEvent::Synced { id } => self.directory_owner.handle_finished(id),
                 StateEvent::Enqueued { to } => self.outbox_sender.handle_enqueued(to),
                 StateEvent::Delivered { from } => self.outbox_sender.owe_ack(state, from),
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
@@ -252,6 +269,12 @@ impl Leader {
                 {
                     turn.cx.respond(request.ticket, objection)
                 }
+                ref action
+                    if state.protocol.unsynced.len() >= MAX_UNSYNCED
+                        && !matches!(action, Action::Locate) =>
+                {
+                    turn.cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded))
+                }
                 // Only a reassignment can be refused here. A client's upsert always passes, and
                 // earns credit for reassignments.
                 _ if !self.reassign_throttle.admits(turn.cx, state, &request.action) => {
@@ -286,6 +309,10 @@ impl Leader {
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
+            LeaderEvent::Replied(request, reply) => {
+                owner.handle_head_read(turn, request, &reply);
+                self.siblings.handle_reply(turn, request, &reply);
+            }
             LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),
         }
     }
@@ -316,6 +343,7 @@ impl Leader {
         let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
+        self.siblings.poll(turn);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
         self.outbox_sender.poll(turn.cx, groups, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {

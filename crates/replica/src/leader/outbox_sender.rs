@@ -209,7 +209,10 @@ impl OutboxSender {
             let Some(id) = message.id() else { continue };
             let intent = &state.protocol.intents[&id];
             peeks.handle_acked(directory_owner, (id, intent), message, ack.answer(number));
-            if intent.is_delete && from != state.partition {
+            if state.protocol.unsynced.contains_key(&id) {
+                // It is saved only once the siblings have it, and they are told once this is recorded.
+                awaited = true;
+            } else if intent.is_delete && from != state.partition {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;
             } else if intent.is_last_step(message) {

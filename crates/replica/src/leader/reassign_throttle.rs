@@ -29,7 +29,10 @@ impl ReassignThrottle {
         state: &PartitionState,
         action: &Action,
     ) -> bool {
-        if matches!(action, Action::Upsert(_) | Action::Merge(_) | Action::Guarded(..)) {
+        if matches!(
+            action,
+            Action::Upsert(_) | Action::Merge(_) | Action::Guarded(..) | Action::Sync
+        ) {
             cx.upkeep.count_upsert();
         }
         let Some(upsert) = action.upsert() else { return true };
@@ -39,7 +42,10 @@ impl ReassignThrottle {
         };
         let credit = self.credits.entry(owner).or_default();
         let before = *credit;
-        if matches!(action, Action::Upsert(_) | Action::Merge(_) | Action::Guarded(..)) {
+        if matches!(
+            action,
+            Action::Upsert(_) | Action::Merge(_) | Action::Guarded(..) | Action::Sync
+        ) {
             *credit = MAX_CREDIT.div_ceil(state.layout.directory_owners().len()).min(before + 1);
             return true;
         }

@@ -467,12 +467,16 @@ impl Partitions {
         for reassign_batch in std::mem::take(&mut self.cx.reassign_batches) {
             self.gateway.reassign(&mut self.cx, reassign_batch);
         }
+        self.begin_own_requests();
         self.gateway.poll(&mut self.cx);
         self.checks.retain_mut(|check| {
             let reply = check.poll(&mut self.cx);
             reply.map(|reply| self.cx.reply(check.request, reply)).is_none()
         });
         self.handle_loopback();
+        for (asker, request, reply) in std::mem::take(&mut self.cx.own_replies) {
+            self.tell_leader(asker, LeaderEvent::Replied(request, reply));
+        }
         for (request, unsaved) in self.gateway.take_ended_reassignments() {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
             leaders.for_each(|leader| leader.handle_batch_ended(&self.cx, request, &unsaved));

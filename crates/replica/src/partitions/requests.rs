@@ -5,10 +5,12 @@
 use std::time::Duration;
 
 use trellis_types::payload::MAX_REPLY_BYTES;
+use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment};
 
 use super::Partitions;
 use crate::check::Check;
+use crate::context::OwnRequest;
 use crate::request::AcceptedRequest;
 use crate::{Error, Operation, RequestId, Wanted};
 
@@ -28,7 +30,14 @@ impl Partitions {
         let Some(layout) = self.layouts.get(&collection).cloned() else {
             return cx.reply(id, Err(Error::not_served()));
         };
-        let request = AcceptedRequest { id, layout, deadline: now + timeout };
+        let siblings =
+            layout.family.siblings().iter().filter(|_| matches!(operation, Operation::Write(_)));
+        let siblings =
+            siblings.map(|(id, name)| Some((self.layouts.get(id)?.clone(), name.clone())));
+        let Some(siblings) = siblings.collect() else {
+            return cx.reply(id, Err(Error::not_served()));
+        };
+        let request = AcceptedRequest { id, layout, deadline: now + timeout, siblings };
         match operation {
             Operation::Write(writes) => self.gateway.write(cx, request, writes),
             Operation::Get(ids) => {
@@ -50,6 +59,14 @@ impl Partitions {
                 cx.reply(id, Err(Error::Overloaded))
             }
             Operation::Check => self.checks.push(Check::new(cx, request)),
+        }
+    }
+
+    pub(super) fn begin_own_requests(&mut self) {
+        for OwnRequest { id, collection, operation } in std::mem::take(&mut self.cx.own_requests) {
+            let is_read = matches!(operation, Operation::Get(_));
+            let timeout = if is_read { LONGEST_ELECTION } else { 2 * LONGEST_ELECTION };
+            self.handle_request(id, collection, operation, timeout, self.cx.now);
         }
     }
 

@@ -101,6 +101,8 @@ pub(crate) enum PartitionCommand {
     Bury { ticket: ItemTicket, id: PointKey, version: u64 },
     /// Count one tick against every grave.
     AgeGraves,
+    /// Record that every sibling has these ids' latest writes. Since format 9.
+    Synced(Vec<PointKey>),
 }
 
 impl Format for PartitionCommand {
@@ -135,7 +137,7 @@ impl PartitionCommand {
             Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Connect { .. } | Self::AddBackEdges(_) => "link",
-            Self::Amend { .. } | Self::Bury { .. } | Self::AgeGraves => "write",
+            Self::Amend { .. } | Self::Bury { .. } | Self::AgeGraves | Self::Synced(_) => "write",
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",

@@ -54,7 +54,7 @@ pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
 use self::reclaim::Reclaim;
 use self::revival::Revivals;
 pub(crate) use self::revival::{Position, Seal};
-pub(crate) use self::writes::Intent;
+pub(crate) use self::writes::{Intent, Unsynced};
 use crate::WriteLayout;
 use crate::message::ItemTicket;
 
@@ -107,6 +107,9 @@ pub(crate) struct ProtocolState {
     pub reanchoring: Option<Reanchoring>,
     #[serde(with = "Since::<9>")]
     pub graves: Graves,
+    /// In a head: the writes that have begun, and that some sibling may lack.
+    #[serde(with = "Since::<9>")]
+    pub unsynced: BTreeMap<PointKey, Unsynced>,
 }
 
 impl Format for ProtocolState {
@@ -140,6 +143,8 @@ pub(crate) enum StateEvent {
     Buried { ticket: ItemTicket, id: PointKey },
     /// The id's write has finished, so its next write may begin.
     Finished { id: PointKey },
+    /// The siblings have it too. In a head, only then may the next begin.
+    Synced { id: PointKey },
     /// A message that a client waits for is in the outbox.
     Enqueued { to: PartitionId },
     /// A batch of outbox messages was applied, and is owed an ack.
@@ -189,6 +194,7 @@ impl PartitionState {
         counts.fresh + counts.tombstones + protocol.mailboxes.backlog() == 0
             && protocol.under_linked.is_empty()
             && protocol.offers.is_empty()
+            && protocol.unsynced.is_empty()
             && protocol.reanchoring.is_none()
             && !protocol.reclaim.is_in_round()
             && !protocol.reclaim.is_sweeping()
@@ -215,9 +221,20 @@ impl PartitionState {
                 self.protocol.totals.writes += u64::from(!is_reassignment);
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
                 self.intend(ticket, id, old, new, is_reassignment, coalesced_in);
+                if !is_reassignment {
+                    self.mark_unsynced(id);
+                }
             }
             PartitionCommand::Amend { ticket, merged, old, record } => {
-                self.intend_amendment(ticket, merged, old, record)
+                let id = record.id;
+                self.intend_amendment(ticket, merged, old, record);
+                self.mark_unsynced(id);
+            }
+            PartitionCommand::Synced(ids) => {
+                for id in ids {
+                    self.protocol.unsynced.remove(&id);
+                    self.events.push(StateEvent::Synced { id });
+                }
             }
             PartitionCommand::Bury { ticket, id, version } => {
                 self.protocol.graves.add(id, version);

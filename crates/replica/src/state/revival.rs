@@ -213,6 +213,7 @@ mod tests {
             let schema = Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 };
             let space = Arc::new(Space::new(schema));
             let layout = Arc::new(WriteLayout {
+                family: Default::default(),
                 fields: Default::default(),
                 collection: CollectionId(1),
                 router: Arc::new(Router::train(1, &space.point(&[1.0]), 1)),

@@ -56,6 +56,13 @@ pub(crate) struct Intent {
     merged: Vec<ItemTicket>,
 }
 
+/// A head's write that waits for its [siblings](crate::leader).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unsynced {
+    pub tickets: Vec<ItemTicket>,
+    pub owner: PartitionId,
+}
+
 impl Intent {
     /// Every item that ends as the write does.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
@@ -211,6 +218,15 @@ impl PartitionState {
             merged,
         };
         self.begin(id, intent, OutboxMessage::Amend { address, record });
+    }
+
+    /// At the directory: has the write that has just begun wait for the siblings, if there are any.
+    pub(super) fn mark_unsynced(&mut self, id: PointKey) {
+        if !self.layout.family.siblings().is_empty() {
+            let intent = &self.protocol.intents[&id];
+            let write = Unsynced { tickets: intent.tickets().collect(), owner: intent.owner };
+            self.protocol.unsynced.insert(id, write);
+        }
     }
 
     fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {

@@ -86,6 +86,7 @@ impl Cluster {
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
         let version = Default::default();
         let layout = Arc::new(WriteLayout {
+            family: Default::default(),
             fields: Default::default(),
             collection: COLLECTION,
             space: space.into(),

@@ -51,6 +51,9 @@ impl Service {
         validate_name(name)?;
         check_scope(name)?;
         settings.validate()?;
+        if !settings.is_plain() {
+            self.handle.require_newest_format("vectors can be named or optional")?;
+        }
         let (schema, target_recall) = (settings.schema(), settings.target_recall);
         let settings = Settings {
             name: name.to_owned(),
@@ -93,10 +96,11 @@ impl Service {
         if sums.is_empty() || self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
             return Ok(vec![of.count; sums.len()]);
         }
+        let columns = of.settings().point_schema().columns().len();
         let add_up = |status: &Status| {
             let own = status.partitions.iter().filter(|partition| partition.collection.0 == of.id);
             let (built, building): (Vec<_>, Vec<_>) =
-                own.map(|own| &own.figures.field_counts).partition(|it| it.len() == sums.len());
+                own.map(|own| &own.figures.field_counts).partition(|it| it.len() == columns);
             sums = (0..sums.len()).map(|at| built.iter().map(|counts| counts[at]).sum()).collect();
             building.is_empty().then_some(())
         };
@@ -116,9 +120,8 @@ impl Service {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         let describe = |(id, stored)| self.describe(id, stored, Some(&status));
-        let own = metadata
-            .published_collections()
-            .filter(|(_, stored)| check_scope(&stored.name).is_ok());
+        let own =
+            metadata.named_collections().filter(|(_, stored)| check_scope(&stored.name).is_ok());
         let mut collections: Vec<_> = own.map(describe).collect();
         collections.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(CollectionList { collections })
@@ -205,14 +208,6 @@ impl Service {
         let (count, count_is_current) = count_points(&own);
         let measured = self.handle.recall.measured(id);
         Collection {
-            name: stored.name.clone(),
-            id: id.0,
-            dim: stored.schema.dim as u32,
-            metric: stored.schema.metric,
-            datatype: stored.schema.datatype,
-            target_recall: stored.target_recall,
-            id_type: stored.point_schema.id_type,
-            fields: stored.point_schema.fields.clone(),
             count,
             count_is_current: is_complete && count_is_current,
             partitions: partitions as u32,
@@ -221,8 +216,13 @@ impl Service {
             measured_recall: measured.map(|measured| measured.recall),
             measured_recall_error: measured.map(|measured| measured.error),
             deleting: stored.is_dropping,
+            ..Collection::new(stored.name.clone(), id.0, settings_of(stored))
         }
     }
+}
+
+pub fn settings_of(stored: &Stored) -> CollectionSettings {
+    CollectionSettings::of(stored.schema, stored.target_recall, &stored.point_schema)
 }
 
 /// How many points the partitions have, and whether that is current. The sum of their vectors may have an id

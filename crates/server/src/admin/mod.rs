@@ -1,6 +1,6 @@
 //! The calls on collections and aliases, and how other calls find the collection that they name.
 
 pub mod aliases;
-mod collections;
+pub mod collections;
 pub mod maps;
 pub mod rounds;

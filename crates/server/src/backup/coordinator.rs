@@ -20,14 +20,14 @@ use trellis_api::proto::{
     BackedUp, BackupEvent, BackupRequest, CopyEvent, CopyOrder, CopyStep, Empty, backup_event,
     copy_event,
 };
-use trellis_api::{CLUSTER_HEADER, CollectionSettings, Error, validate_name};
+use trellis_api::{CLUSTER_HEADER, Error, validate_name};
 use trellis_backup::{Claim, Manifest, ObjectId, Place, Repository, is_outage};
-use trellis_cluster::CollectionMetadata;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use super::{Events, while_wanted};
 use crate::Handle;
+use crate::admin::collections::settings_of;
 use crate::gateway::access::check_key;
 
 /// How many rounds may fail once they have begun to copy.
@@ -131,17 +131,6 @@ fn own_fault(error: anyhow::Error) -> Error {
 
 fn blames_request(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|error: &Error| error.code.blames_request())
-}
-
-pub fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
-    CollectionSettings {
-        metric: stored.schema.metric,
-        datatype: stored.schema.datatype,
-        target_recall: stored.target_recall,
-        id_type: stored.point_schema.id_type,
-        fields: stored.point_schema.fields.clone(),
-        dim: stored.schema.dim as u32,
-    }
 }
 
 struct Coordinator<'a> {

@@ -8,7 +8,6 @@ mod coordinator;
 mod deletes;
 mod worker;
 
-pub use self::coordinator::settings_of;
 pub use self::worker::catch_up;
 
 use std::sync::Arc;

@@ -129,6 +129,9 @@ async fn read_whole(
         limits::fields(message)?;
         // The decoder's copy replaces the body, and the vectors are then made from that.
         let is_upsert = ["/Upsert", "/Merge"].iter().any(|call| head.uri.path().ends_with(call));
+        if is_upsert {
+            limits::vectors_of_points(message)?;
+        }
         let vector_bytes = if is_upsert { limits::decoded_vector_bytes(message) } else { 0 };
         call.claim(vector_bytes.max(bytes.len())).await?;
     }

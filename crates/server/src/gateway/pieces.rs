@@ -33,8 +33,7 @@ pub fn floats(reply: &GetReply) -> usize {
         .points
         .iter()
         .map(|point| {
-            point.vector.len()
-                + (point.string_id().len() + point.payload().len()) / size_of::<f32>()
+            point.numbers() + (point.string_id().len() + point.payload().len()) / size_of::<f32>()
         })
         .sum()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -16,16 +17,18 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 use trellis_api::{
     Alias, Collection, CollectionSettings, CollectionUpdate, Error, ErrorCode, GetReply, Id,
-    Outcome, Point, PointPage, Result, StoredPoint, WriteReply, payload,
+    Outcome, Point, PointPage, Result, StoredPoint, WriteReply, payload, vectors,
 };
 use trellis_cluster::CollectionMetadata;
 use trellis_qdrant::{
     ADVICE, Answer, Backend, Catalog, Filter, JsonBody, PayloadEdit, PointCall, Route, Target,
+    VectorChange,
 };
 use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
 use trellis_replica::Edit;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, Schema};
+use trellis_types::patch;
+use trellis_types::{CollectionId, IdType, PointSchema};
 
 use super::call::{Call, REPLY_PATIENCE};
 use super::connections::Charge;
@@ -196,17 +199,17 @@ impl OwnCalls<'_> {
     /// A target that `may_be_stale` costs no lookup, but may have been deleted long since. Calls on it then fail.
     async fn resolve(&self, name: &str, may_be_stale: bool) -> Result<Target> {
         let read = |stored: &CollectionMetadata| {
-            ready(Ok((stored.name.clone(), stored.schema, stored.point_schema.id_type)))
+            let PointSchema { id_type, ref named, .. } = stored.point_schema;
+            ready(Ok((stored.name.clone(), stored.schema, id_type, named.clone())))
         };
-        let (CollectionId(id), (name, schema, id_type)) =
+        let (CollectionId(id), (name, schema, id_type, named)) =
             self.service.resolve(name, may_be_stale.into(), read).await?;
         // Qdrant's clients would not try another server while this one opens the collection.
         self.service
             .handle
             .await_view(|view| view.collections.contains_key(&CollectionId(id)))
             .await;
-        let Schema { dim, metric, datatype } = schema;
-        Ok(Target { name: format!("{name}@{id}"), id, dim, metric, datatype, id_type })
+        Ok(Target { name: format!("{name}@{id}"), id, schema, id_type, named })
     }
 
     /// Counts a search or a write that has failed in another of its steps, such as a lookup or a get.
@@ -231,21 +234,30 @@ impl OwnCalls<'_> {
     async fn admit(
         &self,
         target: &Target,
-        PayloadEdit { json, replaces }: PayloadEdit,
+        PayloadEdit { json, replaces, has_paths }: PayloadEdit,
     ) -> Result<Edit> {
+        let (patch, json) = match has_paths {
+            true => {
+                self.service.handle.require_newest_format("a change of payload can have paths")?;
+                let patch = format!("[{json}]");
+                let contents = patch::contents(patch.as_bytes())
+                    .map_err(|_| Error::invalid("the change is too large"))?;
+                (Some(Edit::Patch(patch.into())), contents)
+            }
+            false => (None, json),
+        };
         let check = |stored: &CollectionMetadata| {
             ready(payload::validate(&json, &stored.point_schema.fields).map(drop))
         };
         self.service.resolve(&target.name, 1, check).await?;
-        Ok(if replaces { Edit::Replace(json.into()) } else { Edit::Merge(json.into()) })
+        Ok(patch.unwrap_or_else(|| {
+            if replaces { Edit::Replace(json.into()) } else { Edit::Merge(json.into()) }
+        }))
     }
 
     /// Charges for points, given the number of floats and the payload of each.
     fn hold<'p>(&self, points: impl Iterator<Item = (usize, &'p str)>) -> Result<()> {
-        let bytes = |(floats, json): (usize, &str)| {
-            POINT_BYTES + BYTES_PER_FLOAT * floats + PAYLOAD_COPIES * json.len()
-        };
-        self.points.lock().grow(points.map(bytes).sum())
+        self.points.lock().grow(points.map(bytes_of).sum())
     }
 
     /// Keeps and charges for only what is selected of the points.
@@ -261,8 +273,12 @@ impl OwnCalls<'_> {
             }
         }
         drop(self.call.take_charge());
-        self.hold(points.iter().map(|point| (point.vector.len(), point.payload()))).map(|()| points)
+        self.hold(points.iter().map(|point| (point.numbers(), point.payload()))).map(|()| points)
     }
+}
+
+fn bytes_of((floats, json): (usize, &str)) -> usize {
+    POINT_BYTES + BYTES_PER_FLOAT * floats + PAYLOAD_COPIES * json.len()
 }
 
 fn is_saved(reply: &WriteReply) -> bool {
@@ -333,12 +349,12 @@ impl Backend for OwnCalls<'_> {
     }
 
     async fn search(&self, target: &Target, query: Query) -> Result<Found> {
-        let &Target { id, dim, metric, datatype, id_type, .. } = target;
-        let own = self.service.target(CollectionId(id), Schema { dim, metric, datatype }, id_type);
+        let own = self.service.target(CollectionId(target.id), target.schema, target.id_type);
         let searches = Searches::on(self.service, self.call, &target.name, own);
         let (found, _charge) = self.counted(searches.run(query).await, |_| true)?;
-        let floats = found.vectors.first().map_or(0, Vec::len);
-        self.hold(found.reply.hits.iter().map(|hit| (floats, hit.payload()))).map(|()| found)
+        let floats = found.vectors.iter().map(|(unnamed, named)| vectors::numbers(unnamed, named));
+        self.hold(floats.chain(repeat(0)).zip(found.reply.hits.iter().map(|hit| hit.payload())))
+            .map(|()| found)
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
@@ -359,6 +375,29 @@ impl Backend for OwnCalls<'_> {
             reply
         });
         self.counted(tried, is_saved)
+    }
+
+    async fn change_vectors(
+        &self,
+        target: &Target,
+        changes: Vec<VectorChange>,
+        filter: &Filter,
+    ) -> Result<()> {
+        self.counted(
+            self.service.change_vectors(self.call, &target.name, changes, filter).await,
+            |()| true,
+        )
+    }
+
+    async fn allow_no_vector(&self, target: &Target) -> Result<()> {
+        match (&target.named, target.id_type) {
+            (None, IdType::String) => self.service.allow_bare(CollectionId(target.id)).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn other_target(&self, name: &str) -> Result<Target> {
+        self.resolve(name, false).await
     }
 
     async fn edit_payloads(&self, target: &Target, ids: Vec<Id>, edit: PayloadEdit) -> Result<()> {
@@ -465,11 +504,15 @@ impl Backend for OwnCalls<'_> {
     }
 
     fn hold_copy(&self, point: &StoredPoint) -> Result<()> {
-        self.hold([(point.vector.len(), point.payload())].into_iter())
+        self.hold([(point.numbers(), point.payload())].into_iter())
     }
 
     fn hold_batch(&self, bytes: usize, running: usize) -> Result<()> {
         self.points.lock().grow(bytes + running * STEPS_BYTES)
+    }
+
+    fn release(&self, point: &StoredPoint) {
+        self.points.lock().shrink(bytes_of((point.numbers(), point.payload())));
     }
 
     fn release_points(&self) {

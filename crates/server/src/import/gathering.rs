@@ -154,6 +154,11 @@ fn settings_of(start: &mut ImportStart) -> Result<Settings> {
     validate_name(&start.collection)?;
     let given = CollectionSettings::try_from(start.settings.take().unwrap_or_default())?;
     given.validate()?;
+    if !given.is_plain() {
+        return Err(Error::invalid(
+            "a collection with named or optional vectors is filled by upserts",
+        ));
+    }
     let (name, target_recall) = (start.collection.clone(), given.target_recall);
     Ok(Settings { name, schema: given.schema(), target_recall, point_schema: given.point_schema() })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trellis_api::{Hit, Result, SearchReply, Trace};
+use trellis_api::{Hit, Result, SearchReply, Trace, Vectors, vectors};
 use trellis_query::{Found, Groups, Query};
 use trellis_search::{Answer, EngineHit};
 use trellis_types::payload::MAX_REPLY_BYTES;
@@ -22,8 +22,8 @@ pub struct Collector<'a> {
     plan: &'a Plan,
     pub groups: Option<Groups>,
     hits: Vec<Hit>,
-    /// Each hit's key and vector, if it was [offered](Self::offer).
-    beside: Vec<(PointKey, Vec<f32>)>,
+    /// Each hit's key and vectors, if it was [offered](Self::offer).
+    beside: Vec<(PointKey, (Vec<f32>, Vectors))>,
     payload_bytes: usize,
     /// That of the string ids and the vectors.
     other_bytes: usize,
@@ -75,8 +75,9 @@ impl<'a> Collector<'a> {
         if self.plan.reads_points(self.query) {
             return None;
         }
-        let is_needed =
-            hit.payload.is_some() && (self.query.needs_payloads() || hit.id.is_hashed());
+        let may_be_bare = || self.plan.bare.as_ref().is_some_and(|bare| bare.suspects(hit));
+        let is_needed = hit.payload.is_some()
+            && (self.query.needs_payloads() || hit.id.is_hashed() || may_be_bare());
         let carried = answer.payloads.binary_search_by_key(&hit.id, |(id, ..)| *id).ok();
         carried.map(|at| &answer.payloads[at].2[..]).or((!is_needed).then_some(&[]))
     }
@@ -91,6 +92,7 @@ impl<'a> Collector<'a> {
     fn needs_only_keys(&self) -> bool {
         let Query { selection, .. } = self.query;
         self.plan.target.id_type == IdType::Integer
+            && self.plan.bare.is_none()
             && !selection.has_payload
             && !selection.has_vector
     }
@@ -119,9 +121,12 @@ impl<'a> Collector<'a> {
         if self.groups.as_mut().is_some_and(|groups| !groups.offer(id, distance, stored)) {
             return Ok(());
         }
-        let vector = if self.query.selection.has_vector { vector } else { Vec::new() };
-        self.other_bytes += size_of_val(&vector[..]);
-        self.beside.push((id, vector));
+        let selection = &self.query.selection;
+        let mut all =
+            if selection.has_vector { vectors::unpack(vector, stored) } else { Default::default() };
+        selection.trim_vectors(&mut all.0, &mut all.1);
+        self.other_bytes += size_of::<f32>() * vectors::numbers(&all.0, &all.1);
+        self.beside.push((id, all));
         self.add(candidate, stored)
     }
 
@@ -131,6 +136,9 @@ impl<'a> Collector<'a> {
         stored: &[u8],
     ) -> Result<()> {
         let Query { selection, grouping, .. } = self.query;
+        if self.plan.bare.is_some() && trellis_types::vectors::is_bare(stored) {
+            return Err(super::bare::behind());
+        }
         let (id, json) = unpack(key, self.plan.target.id_type, stored)?;
         let (id, string_id) = id.into_fields();
         let payload = json.and_then(|json| selection.of_payload(json));
@@ -178,7 +186,8 @@ impl<'a> Collector<'a> {
             servers: trace.servers.iter().map(|server| server.0).collect(),
         });
         let missing_partitions = missing_partitions.iter().map(|partition| partition.0).collect();
-        let vectors = beside.into_iter().map(|(_, it)| it).filter(|it| !it.is_empty()).collect();
+        let vectors =
+            beside.into_iter().map(|(_, it)| it).filter(|_| query.selection.has_vector).collect();
         Found { reply: SearchReply { hits, partial, missing_partitions, trace }, vectors, groups }
     }
 }

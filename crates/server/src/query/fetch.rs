@@ -66,7 +66,7 @@ impl Finder<'_> {
                 candidates.pop_front();
                 let now = match fetched.remove(&hit.id).flatten() {
                     Some(point) if filter.matches(hit.id, &point.payload).await == Some(true) => {
-                        Some((self.distance_now(&hit, &point, vector)?, point))
+                        self.distance_now(&hit, &point, vector)?.map(|distance| (distance, point))
                     }
                     _ => None,
                 };
@@ -120,20 +120,29 @@ impl Finder<'_> {
     }
 
     /// The distance of the version of a candidate that was read. A payload is read by its revision, so
-    /// only a whole point can be of a later version.
-    fn distance_now(&self, hit: &EngineHit, point: &StoredVector, vector: &[f32]) -> Result<f32> {
+    /// only a whole point can be of a later version, which may lack the vector.
+    fn distance_now(
+        &self,
+        hit: &EngineHit,
+        point: &StoredVector,
+        vector: &[f32],
+    ) -> Result<Option<f32>> {
         if !self.plan.reads_points(self.query) {
-            return Ok(hit.distance);
+            return Ok(Some(hit.distance));
         }
+        if let Some(terms) = &self.terms {
+            return Ok(terms.score_stored(&self.query.using, &point.payload).map(|score| -score));
+        }
+        let Some(own) = self.plan.vector_of(self.query, point) else { return Ok(None) };
         let space = &self.plan.target.space;
-        let now = space.distance(vector, &space.restore(&point.vector).map_err(Error::internal)?);
+        let now = space.distance(vector, &space.restore(&own).map_err(Error::internal)?);
         // Another processor may round the last digit differently.
         let is_unmoved = (hit.distance.next_down()..=hit.distance.next_up()).contains(&now);
-        Ok(if is_unmoved { hit.distance } else { now })
+        Ok(Some(if is_unmoved { hit.distance } else { now }))
     }
 
-    /// The vector of the point that a search is to be near.
-    pub async fn vector_of(&self, id: &Id, memory: &mut Reservation<'_>) -> Result<Vec<f32>> {
+    /// The point that a search is to be near.
+    pub async fn example(&self, id: &Id, memory: &mut Reservation<'_>) -> Result<StoredVector> {
         let key = id.key(self.plan.target.id_type)?;
         let patience = self.ends_at.saturating_duration_since(Instant::now());
         // Only the second can show that a point is absent, and only if no partition has been lost.
@@ -141,7 +150,7 @@ impl Finder<'_> {
             if let Some(point) =
                 self.read(wanted, 0, memory).await?.ok_or_else(late_read)?.points.pop()
             {
-                return Ok(point.vector);
+                return Ok(point);
             }
         }
         let metadata = self.searches.service.handle.metadata()?;
@@ -175,12 +184,13 @@ impl Finder<'_> {
         held_bytes: usize,
         memory: &mut Reservation<'_>,
     ) -> Result<Option<Read>> {
-        let bytes_per_point = match wanted {
-            Wanted::Payloads(_) => BYTES_PER_ID,
-            _ => bytes_to_read(self.plan.target.space.schema().dim),
+        let (target, pay_by) = (&self.plan.target, self.ends_at);
+        // Only the head has whole points.
+        let (collection, bytes_per_point) = match wanted {
+            Wanted::Payloads(_) => (target.graph, BYTES_PER_ID),
+            _ => (target.id, bytes_to_read(target.space.schema().dim)),
         };
         let (service, call) = (&*self.searches.service, &self.searches.call);
-        let (collection, pay_by) = (self.plan.target.id, self.ends_at);
         let reads = PaidReads { service, call, collection, bytes_per_point, pay_by };
         let mut attempt = reads.first_attempt(wanted);
         loop {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use trellis_api::{Error, ErrorCode, Result};
-use trellis_replica::{StoredVector, Wanted};
+use trellis_replica::Wanted;
 use trellis_search::{Answer, EngineHit, EngineRequest};
 use trellis_types::PointKey;
 use trellis_types::payload::{MAX_REPLY_BYTES, Payload};
@@ -60,13 +60,13 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<(Answer, bool)> {
         let (handle, ends_at) = (&self.searches.service.handle, self.ends_at);
-        let space = &self.plan.target.space;
+        let (space, collection) = (&self.plan.target.space, self.plan.target.id);
         let metadata = handle.metadata()?;
-        let lost = metadata.partitions_of(request.collection).filter(|&id| metadata.losses(id) > 0);
+        let lost = metadata.partitions_of(collection).filter(|&id| metadata.losses(id) > 0);
         let mut missing = BTreeSet::from_iter(lost);
         let is_out_of_reach = |partition: &_| {
             let view = handle.view();
-            let open = view.collections.get(&request.collection);
+            let open = view.collections.get(&collection);
             open.is_some_and(|open| open.layout.servers_of(*partition).is_empty())
         };
         // Even with no ids a partition must be asked, since only that shows that the collection exists.
@@ -74,11 +74,10 @@ impl Finder<'_> {
         // Few payloads are so large that twice as many do not fit in one read.
         let (mut at_once, began) = (2 * POINTS_PER_READ, Instant::now());
         let time = ends_at.saturating_duration_since(began).mul_f64(READING_SHARE);
-        let patience =
-            match metadata.partitions_of(request.collection).any(|id| is_out_of_reach(&id)) {
-                true => OUTAGE_PATIENCE.min(time / rest.len().div_ceil(at_once) as u32),
-                false => time,
-            };
+        let patience = match metadata.partitions_of(collection).any(|id| is_out_of_reach(&id)) {
+            true => OUTAGE_PATIENCE.min(time / rest.len().div_ceil(at_once) as u32),
+            false => time,
+        };
         let (mut nearest, mut partial) = (Nearest::default(), !missing.is_empty());
         let mut held_bytes = 0;
         let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
@@ -101,7 +100,9 @@ impl Finder<'_> {
             rest = later;
             partial |= !unanswered.is_empty();
             missing.extend(unanswered.into_iter().filter(is_out_of_reach));
-            for StoredVector { id, vector, payload, .. } in points {
+            for point in points {
+                let Some(vector) = self.plan.vector_of(self.query, &point) else { continue };
+                let (id, payload) = (point.id, point.payload.clone());
                 let Some(matches) = filter.matches(id, &payload).await else {
                     (partial, rest) = (true, &[]);
                     break;

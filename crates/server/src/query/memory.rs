@@ -44,7 +44,7 @@ fn walk_bytes(query: &Query, plan: &Plan) -> usize {
 /// What a search will probably take, with its hits' payloads and vectors.
 pub fn expected_bytes(service: &Service, query: &Query, plan: &Plan) -> usize {
     let payloads = match query.needs_payloads() {
-        true => service.usual_payloads.expected_bytes(plan.target.id, query.k),
+        true => service.usual_payloads.expected_bytes(plan.target.graph, query.k),
         false => 0,
     };
     let floats = if query.selection.has_vector { plan.target.space.schema().dim } else { 0 };
@@ -55,7 +55,7 @@ pub fn expected_bytes(service: &Service, query: &Query, plan: &Plan) -> usize {
 pub fn note_carried(service: &Service, query: &Query, plan: &Plan, answer: &Answer) {
     if query.needs_payloads() {
         let sizes = answer.payloads.iter().map(|(.., stored)| stored.len());
-        service.usual_payloads.note(plan.target.id, sizes);
+        service.usual_payloads.note(plan.target.graph, sizes);
     }
 }
 

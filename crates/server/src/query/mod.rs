@@ -12,6 +12,7 @@
 //! the *fast path*, [`Searches::only_walk`] and [`Searches::conclude`], which needs no task or boxed future.
 //! Any other search goes [in steps](Searches::run_in_steps), from wherever the fast path left it.
 
+mod bare;
 mod batch;
 mod collector;
 mod fetch;
@@ -21,6 +22,7 @@ mod plan;
 pub mod reply_memory;
 mod rounds;
 mod target;
+mod terms;
 
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -134,7 +136,8 @@ impl Searches {
 
     pub fn prepare(&self, query: Query) -> Search {
         self.call.key().iter().for_each(|key| _ = key.counts.searches.fetch_add(1, Relaxed));
-        let plan = self.known.as_ref().and_then(|target| Plan::new(&query, target).ok());
+        let plan =
+            self.known.as_ref().and_then(|target| Plan::new(&self.service, &query, target).ok());
         Search { query, plan, charge: self.call.new_charge() }
     }
 
@@ -208,7 +211,7 @@ impl Searches {
     /// metadata may be stale, so it may accept a search, but only a lookup may refuse one.
     async fn plan_anew(&self, query: &Query) -> Result<Plan> {
         if let Some(target) = self.known.as_ref().filter(|target| target.is_settled()) {
-            return Plan::new(query, target);
+            return Plan::new(&self.service, query, target);
         }
         let lookup = self.lookup.get_or_init(|| {
             let (service, name, longest) = (self.service.clone(), self.name.clone(), self.longest);
@@ -219,7 +222,7 @@ impl Searches {
         let count = |error: &_| self.service.count_failed(&self.name, Traffic::Searches, 1, error);
         let target = target.unwrap_or_else(|_| Err(late_lookup())).inspect_err(count)?;
         note_target(target.id, target.id_type);
-        Plan::new(query, &target)
+        Plan::new(&self.service, query, &target)
     }
 
     /// Has the engine walk the graph. A walk runs to its end even if its client leaves, so it holds the
@@ -237,7 +240,7 @@ impl Searches {
     fn finish(&self, plan: &Plan, found: Result<(Collector, Answer)>) -> Result<Found> {
         if found.as_ref().err().is_none_or(is_failure) {
             let answer = found.as_ref().ok().map(|(_, answer)| answer);
-            self.service.count_search(plan.target.id, answer, self.began.elapsed());
+            self.service.count_search(plan.target.graph, answer, self.began.elapsed());
         }
         found.map(|(collector, answer)| collector.finish(answer))
     }

@@ -1,16 +1,21 @@
 //! Checks a query against a collection, and works out what to ask the engine for.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_api::vectors::no_such_vector;
 use trellis_api::{Error, Result, limits};
 use trellis_filter::{Filter, Test};
 use trellis_query::{Near, Query};
+use trellis_replica::StoredVector;
 use trellis_search::EngineRequest;
-use trellis_types::{IdType, PointKey};
+use trellis_types::{IdType, PointKey, Sparse, vectors};
 
 use super::Target;
+use super::bare::BareWatch;
+use crate::service::Service;
 
 /// This share of a search's time is kept for reading its hits' records, if it may have to.
 const READING_SHARE: f64 = 0.2;
@@ -29,10 +34,23 @@ pub struct Plan {
     pub listed: Option<Vec<PointKey>>,
     /// The points whose groups are left out.
     pub earlier_hits: Vec<PointKey>,
+    /// Present if the graph may have bare points that this server does not know of.
+    pub bare: Option<BareWatch>,
+    /// Present if it is by a sparse vector.
+    pub sparse: Option<Sparse>,
 }
 
 impl Plan {
-    pub fn new(query: &Query, target: &Arc<Target>) -> Result<Self> {
+    pub fn new(service: &Service, query: &Query, target: &Arc<Target>) -> Result<Self> {
+        let sparse = target.points().and_then(|points| points.sparse(&query.using));
+        let target = &match (&query.near, sparse) {
+            (Near::Terms(_), None) => return Err(no_such_vector("sparse", &query.using)),
+            (Near::Vector(_), _) | (_, None) => service.target_using(target, &query.using)?,
+            _ => target.clone(),
+        };
+        if query.corpus.is_some() && !sparse.is_some_and(|sparse| sparse.idf) {
+            return Err(Error::invalid("only a sparse vector with an IDF has a `corpus`"));
+        }
         if let Near::Vector(vector) = &query.near {
             let or_id = if vector.is_empty() { "; give either `vector` or `id`" } else { "" };
             let checked = target.space.check_query(vector);
@@ -54,9 +72,20 @@ impl Plan {
                 (excluded, filter) = (ids.into_iter().collect(), rest);
             }
         }
-        if listed.is_some() && target.needs_fence() {
+        let mut bare = None;
+        match target.points().filter(|_| target.graph == target.id && sparse.is_none()) {
+            Some(points) if points.has_bare => {
+                filter = Some(filter.unwrap_or_default().and(Filter::has_vector(&query.using)));
+            }
+            // No other collection can come to have bare points.
+            Some(points) if points.named.is_some() || points.id_type == IdType::String => {
+                bare = Some(BareWatch::new(target.space.schema(), &query.near));
+            }
+            _ => {}
+        }
+        if (listed.is_some() || sparse.is_some()) && target.needs_fence() {
             // Its caller now makes a lookup.
-            return Err(Error::internal("getting listed ids brings no fence"));
+            return Err(Error::internal("only a walk brings a fence"));
         }
         Ok(Self {
             target: target.clone(),
@@ -64,6 +93,8 @@ impl Plan {
             excluded,
             listed,
             earlier_hits,
+            bare,
+            sparse,
         })
     }
 
@@ -71,7 +102,19 @@ impl Plan {
     /// Those among listed ids carry no more than one reply can, and a group may need more.
     pub fn reads_points(&self, query: &Query) -> bool {
         let has_named_groups = query.grouping.as_ref().is_some_and(|it| it.by.has_names());
-        query.selection.has_vector || self.listed.is_some() && has_named_groups
+        query.selection.has_vector
+            || self.sparse.is_some()
+            || self.listed.is_some() && has_named_groups
+    }
+
+    /// The vector that is searched by, of a point that has been read whole, if it has that.
+    pub fn vector_of<'p>(&self, query: &Query, point: &'p StoredVector) -> Option<Cow<'p, [f32]>> {
+        match vectors::section(&point.payload) {
+            Some(section) => {
+                Some(section.get(&query.using)?.floats().map_or((&point.vector).into(), Cow::from))
+            }
+            None => Some((&point.vector).into()),
+        }
     }
 
     /// The engine's request for one round.
@@ -87,9 +130,10 @@ impl Plan {
             beam: query.beam,
             is_exact: query.is_exact,
             filter,
-            ..EngineRequest::new(self.target.id, vector.to_vec(), k, time_left)
+            ..EngineRequest::new(self.target.graph, vector.to_vec(), k, time_left)
         };
-        let needs_records = query.needs_payloads() || self.target.id_type == IdType::String;
+        let needs_records =
+            query.needs_payloads() || self.target.id_type == IdType::String || self.bare.is_some();
         if needs_records && !self.reads_points(query) {
             request.carry_payloads(query.needs_payloads());
         }

@@ -45,6 +45,11 @@ impl ReplyMemory {
         self.charge.resize(charged_bytes).map(|()| self.bytes = bytes)
     }
 
+    /// Lets as many bytes be added later at no cost.
+    pub fn shrink(&mut self, less: usize) {
+        self.bytes = self.bytes.saturating_sub(less);
+    }
+
     /// Waits until the pool has room for the encoded reply, which would otherwise cost its connection.
     pub async fn leave_with(mut self, call: &Call, patience: Duration) -> Result<()> {
         if self.charge.resize(self.bytes).is_err() {

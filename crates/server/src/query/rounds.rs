@@ -18,6 +18,7 @@ use super::{Searches, Walked, refusal};
 use crate::gateway::connections::Charge;
 use crate::handle::from_node;
 use crate::reads::PAYLOAD_COPIES;
+use crate::reads::by_terms::Terms;
 
 /// A round is made this often at most while its candidates keep changing,
 const TRIES_IF_CHANGED: usize = 16;
@@ -31,6 +32,8 @@ pub struct Finder<'a> {
     pub plan: &'a Plan,
     pub ends_at: Instant,
     pub collector: Collector<'a>,
+    /// Present in a search by a sparse vector.
+    pub terms: Option<Terms>,
 }
 
 /// How often the present round has been made in vain.
@@ -56,7 +59,8 @@ impl Searches {
                 memory.reserve(&self.call, self.time_left(query)).await?;
             }
             let (ends_at, collector) = (self.began + query.time, Collector::new(query, plan));
-            let mut finder = Finder { searches: self, query, plan, ends_at, collector };
+            let mut finder =
+                Finder { searches: self, query, plan, ends_at, collector, terms: None };
             let last = finder.run(first.take(), &mut memory).await;
             if !memory.is_short() {
                 let kept_bytes = if last.is_ok() { finder.collector.memory_bytes() } else { 0 };
@@ -74,9 +78,20 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<Answer> {
         let query = self.query;
+        if let Some(sparse) = self.plan.sparse {
+            self.terms = Some(Box::pin(self.terms(sparse.idf, memory)).await?);
+        }
         let vector = match &query.near {
             Near::Vector(vector) => Cow::from(vector),
-            Near::Point(id) => Box::pin(self.vector_of(id, memory)).await?.into(),
+            Near::Point(id) if self.terms.is_none() => {
+                let point = Box::pin(self.example(id, memory)).await?;
+                self.plan
+                    .vector_of(query, &point)
+                    .ok_or_else(super::terms::lacking)?
+                    .into_owned()
+                    .into()
+            }
+            _ => Cow::default(),
         };
         if !self.plan.earlier_hits.is_empty() {
             Box::pin(self.leave_out_earlier_groups(memory)).await?;
@@ -110,6 +125,9 @@ impl Finder<'_> {
         let asked = request.k;
         let (mut answer, is_cut) = match (walked, &plan.listed) {
             (Some(walked), _) => (walked.map_err(refusal)?, false),
+            _ if let Some(terms) = &self.terms => {
+                (Box::pin(self.find_by_terms(terms, &request)).await?, false)
+            }
             (None, Some(ids)) => Box::pin(self.find_among(ids, &request, memory)).await?,
             (None, None) => (searches.walk(request, memory.charge).await.map_err(refusal)?, false),
         };

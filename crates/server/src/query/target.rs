@@ -7,20 +7,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_api::{Error, ErrorCode, GivenFilter, Result, parse_filter};
+use trellis_api::{Error, ErrorCode, GivenFilter, Result, parse_filter, vectors};
 use trellis_cluster::Metadata;
 use trellis_filter::Filter;
 use trellis_search::Answer;
 use trellis_security::Key;
-use trellis_types::{CollectionId, Fields, IdType, Schema};
+use trellis_types::{CollectionId, Fields, IdType, PointSchema, Schema};
 use trellis_vector::Space;
 
 use crate::gateway::access::check_key;
+use crate::handle::from_node;
 use crate::service::Service;
 
 /// The collection that a search is for.
+#[derive(Clone)]
 pub struct Target {
     pub id: CollectionId,
+    /// The collection whose graph is walked, which is a sibling for any vector but the first. `space` is of that.
+    pub graph: CollectionId,
     pub space: Arc<Space>,
     pub id_type: IdType,
     /// This server's copy, which has the collection's fields.
@@ -29,6 +33,7 @@ pub struct Target {
 }
 
 /// What a target is known from.
+#[derive(Clone)]
 enum Source {
     /// This server's copy of the metadata. If the collection has been dropped since, its partitions refuse.
     CachedName,
@@ -43,8 +48,12 @@ impl Target {
         let Some(metadata) = &self.metadata else {
             return Err(Error::unavailable("this server is starting; try another"));
         };
-        let points = metadata.collections.get(&self.id).map(|stored| &stored.point_schema.fields);
-        parse_filter(filter, self.id_type, points.unwrap_or(&Fields::new()), metadata.format())
+        let fields = self.points().map(|points| &points.fields);
+        parse_filter(filter, self.id_type, fields.unwrap_or(&Fields::new()), metadata.format())
+    }
+
+    pub fn points(&self) -> Option<&PointSchema> {
+        Some(&self.metadata.as_ref()?.collections.get(&self.id)?.point_schema)
     }
 
     /// Whether a further lookup could tell nothing new.
@@ -82,7 +91,7 @@ impl Service {
             true => Source::CachedAlias,
             false => Source::CachedName,
         };
-        Some(Arc::new(Target { id, space, id_type, metadata: Some(metadata), source }))
+        Some(Arc::new(Target { id, graph: id, space, id_type, metadata: Some(metadata), source }))
     }
 
     pub(super) async fn look_up_target(&self, name: &str, time: Duration) -> Result<Arc<Target>> {
@@ -90,11 +99,29 @@ impl Service {
         Ok(self.target(id, collection.schema, collection.point_schema.id_type))
     }
 
+    /// The same target, for a search by the dense vector `using`.
+    pub(super) fn target_using(&self, target: &Arc<Target>, using: &str) -> Result<Arc<Target>> {
+        let (points, metadata) = target
+            .points()
+            .zip(target.metadata.as_ref())
+            .ok_or_else(|| from_node(trellis_node::Error::not_served()))?;
+        if points.head_name() == Some(using) {
+            return Ok(target.clone());
+        }
+        let sibling = metadata.siblings(target.id).find(|&(_, name)| name == using);
+        let (graph, _) = sibling.ok_or_else(|| vectors::no_such_vector("dense", using))?;
+        let space = self.space_of(graph, metadata.collections[&graph].schema);
+        Ok(Arc::new(Target { graph, space, ..Target::clone(target) }))
+    }
+
+    fn space_of(&self, id: CollectionId, schema: Schema) -> Arc<Space> {
+        let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
+        open.unwrap_or_else(|| Arc::new(Space::new(schema)))
+    }
+
     /// The target for a collection that has been found already.
     pub fn target(&self, id: CollectionId, schema: Schema, id_type: IdType) -> Arc<Target> {
-        let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
-        let space = open.unwrap_or_else(|| Arc::new(Space::new(schema)));
-        let metadata = self.handle.metadata().ok();
-        Arc::new(Target { id, space, id_type, metadata, source: Source::Lookup })
+        let (space, metadata) = (self.space_of(id, schema), self.handle.metadata().ok());
+        Arc::new(Target { id, graph: id, space, id_type, metadata, source: Source::Lookup })
     }
 }

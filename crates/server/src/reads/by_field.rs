@@ -103,7 +103,7 @@ impl Service {
         }
         order.first = from.map_or(Ok(order.first), position_of)?;
         let ends = [order.first.0, u64::MAX].map(|rank| order.rank_of(rank));
-        field.span = Span { first: ends[0].min(ends[1]), last: ends[0].max(ends[1]) };
+        field.spans = vec![Span { first: ends[0].min(ends[1]), last: ends[0].max(ends[1]) }];
 
         let mut matches = Matches::of((self, call), &name, filter, None, deadline_ms).await?;
         let mut ranked =

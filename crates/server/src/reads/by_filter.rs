@@ -105,14 +105,7 @@ impl Service {
         deadline_ms: Option<u32>,
     ) -> Result<PointCount> {
         let mut matches = Matches::of((self, call), name, filter, None, deadline_ms).await?;
-        if let Some(count) = matches.count_quickly().await? {
-            return Ok(PointCount { count });
-        }
-        let mut count = 0;
-        while matches.cursor().is_some() {
-            count += matches.next_keys().await?.len() as u64;
-        }
-        Ok(PointCount { count })
+        Ok(PointCount { count: matches.count().await? })
     }
 
     pub async fn delete_by_filter(

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use trellis_api::Result;
 use trellis_api::proto::ScanReply;
-use trellis_filter::{FieldKeys, Filter};
+use trellis_api::{Error, Result};
+use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_store::{BlockCache, SlabKeys, SlotKey};
 use trellis_types::Address;
 
+use super::by_terms::{ScanThreads, Terms};
 use super::replica_scan::{begin_slice, failure, pack_keys};
 use super::summary::{Facet, MOST_VALUE_BYTES, MOST_VALUES, Order};
 use crate::gateway::call::Call;
@@ -21,6 +22,8 @@ pub struct FieldScan {
     pub field: Arc<FieldKeys>,
     pub cache: Arc<BlockCache>,
     pub slabs: Vec<SlabKeys>,
+    /// Present if the field is a sparse vector.
+    pub threads: Option<Arc<ScanThreads>>,
 }
 
 /// What work on a slab is given: the filter with its field, the cache, and a test of whether it must pause.
@@ -35,6 +38,34 @@ impl FieldScan {
         })
         .await
         .map(drop)
+    }
+
+    /// Makes the keys those of the vertices' scores under these `weights`, or with none, those of their terms' indices.
+    pub async fn combine_terms(&mut self, call: &Call, weights: Option<Vec<f32>>) -> Result<()> {
+        let indices = Vec::from_iter(self.field.spans.iter().map(|span| term_of(span.first).0));
+        if weights.as_ref().is_some_and(|weights| weights.len() != indices.len()) {
+            return Err(Error::invalid("give each term a weight"));
+        }
+        let terms = weights.map(|weights| Terms { indices, weights });
+        let combine = |terms: &mut Option<Terms>, slab: &mut SlabKeys, _: Tools| {
+            match terms {
+                Some(terms) => terms.add_up(&mut slab.keys),
+                None => slab.keys.iter_mut().for_each(|it| it.key = term_of(it.key).0.into()),
+            }
+            Ok(true)
+        };
+        self.each_slab(call, terms, combine).await.map(drop)
+    }
+
+    pub async fn offload<T: Send + 'static>(
+        &self,
+        call: &Call,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        match &self.threads {
+            Some(threads) => threads.run(call, work).await,
+            None => call.offload(work).await,
+        }
     }
 
     /// If there are too many values, it gives just enough to show that.
@@ -128,7 +159,7 @@ impl FieldScan {
                 }
                 Ok::<_, trellis_store::Error>((slabs, state, done))
             };
-            (self.slabs, state, done) = call.offload(slice).await?.map_err(failure)?;
+            (self.slabs, state, done) = self.offload(call, slice).await?.map_err(failure)?;
         }
         Ok(state)
     }

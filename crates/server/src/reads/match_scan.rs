@@ -12,6 +12,7 @@
 //! [finishes](super::field_scan) in its own way, and a facet then asks for the values of its commonest keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -27,6 +28,7 @@ use trellis_filter::Filter;
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
+use super::by_terms::Terms;
 use super::replica_scan::{self, failure, pack_keys, unpack_keys};
 use super::summary::{Facet, Order, Position};
 use crate::gateway::call::Call;
@@ -40,7 +42,7 @@ const TRIES: usize = 4;
 /// How often a server that is reading is checked for being down.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Sought {
     Count,
     /// The least key, and how many are wanted.
@@ -51,6 +53,9 @@ pub enum Sought {
         has_hashes: bool,
     },
     Order(Order),
+    /// How many have each index of a sparse vector. In this and the next, that vector is the field.
+    Frequencies,
+    Best(Order, Arc<Terms>),
 }
 
 #[derive(Default)]
@@ -93,8 +98,8 @@ impl Service {
         self.await_replicas(id).await;
         let mut failed = Vec::new();
         for _ in 0..TRIES {
-            let Some(parts) = self.share_out(call, (id, filter), wanted, &failed)? else { break };
-            match self.run_scan(parts, wanted).await {
+            let Some(parts) = self.share_out(call, (id, filter), &wanted, &failed)? else { break };
+            match self.run_scan(parts, wanted.clone()).await {
                 Ok(scanned) => {
                     let keys =
                         scanned.keys.len() + scanned.moved.len() + scanned.facet.counts.len();
@@ -127,7 +132,7 @@ impl Service {
         &self,
         call: &Call,
         (id, filter): (CollectionId, &Filter),
-        wanted: Sought,
+        wanted: &Sought,
         failed: &[ServerId],
     ) -> Result<Option<Vec<Part>>> {
         let (view, metadata, me) = (self.handle.view(), self.handle.metadata()?, self.handle.id()?);
@@ -161,10 +166,19 @@ impl Service {
             let (steps, sent) = unbounded();
             let (filter, is_count) =
                 (format::encode(filter).into(), !matches!(wanted, Sought::KeysFrom(..)));
-            let by_field = is_count && wanted != Sought::Count;
+            let by_field = is_count && *wanted != Sought::Count;
             let (collection, is_facet) = (id.0, matches!(wanted, Sought::Facet { .. }));
-            let begin =
-                Begin { collection, generation, partitions, filter, is_count, by_field, is_facet };
+            let is_for_terms = matches!(wanted, Sought::Frequencies | Sought::Best(..));
+            let begin = Begin {
+                collection,
+                generation,
+                partitions,
+                filter,
+                is_count,
+                by_field,
+                is_facet,
+                is_for_terms,
+            };
             steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
             if server == me {
                 let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
@@ -197,6 +211,7 @@ impl Service {
             first_key: pack_keys([first]),
             most_keys: most as u32,
             order: None,
+            weights: Vec::new(),
         };
         let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
         let by_field = match wanted {
@@ -204,6 +219,11 @@ impl Service {
                 self.finish_facet(&mut parts, finish, limit, has_hashes).await?
             }
             Sought::Order(order) => self.finish_order(&mut parts, finish, order).await?,
+            Sought::Frequencies => self.finish_facet(&mut parts, finish, 0, false).await?,
+            Sought::Best(order, terms) => {
+                let finish = Finish { weights: terms.weights.clone(), ..finish };
+                self.finish_order(&mut parts, finish, order).await?
+            }
             _ => return self.finish_matches(&mut parts, finish, wanted, (first, moved)).await,
         };
         Ok(Scanned { moved: moved.into_iter().collect(), ..by_field })

@@ -12,11 +12,12 @@ use std::time::Instant;
 use tokio::time::timeout_at;
 use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time, parse_filter};
 use trellis_cluster::CollectionMetadata;
-use trellis_filter::{FieldKeys, Filter};
+use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
 use trellis_types::{CollectionId, IdType, PointKey};
 
+use super::by_terms;
 use super::match_scan::{MOST_KEYS, Scanned, Sought};
 use super::paced_filter::PacedFilter;
 use super::paid_reads::PaidReads;
@@ -146,6 +147,17 @@ impl<'a> Matches<'a> {
         }
     }
 
+    pub async fn count(&mut self) -> Result<u64> {
+        if let Some(count) = self.count_quickly().await? {
+            return Ok(count);
+        }
+        let mut count = 0;
+        while self.cursor().is_some() {
+            count += self.next_keys().await?.len() as u64;
+        }
+        Ok(count)
+    }
+
     /// How many match, if a scan can tell.
     pub async fn count_quickly(&mut self) -> Result<Option<u64>> {
         if self.filter.is_some() && self.method == Method::Listing {
@@ -162,7 +174,8 @@ impl<'a> Matches<'a> {
             self.filter.insert(self.filter.clone().unwrap_or_default().and(field.filter()));
         let mut scanned = None;
         if !lists_ids {
-            let scan = self.service.scan_matches(self.call, (self.collection, filter), wanted);
+            let scan =
+                self.service.scan_matches(self.call, (self.collection, filter), wanted.clone());
             scanned = timeout_at(self.ends_at.into(), scan).await.map_err(|_| late())??;
         }
         if let Some(scanned) = &mut scanned {
@@ -172,7 +185,18 @@ impl<'a> Matches<'a> {
         self.method = Method::Listing;
         while self.cursor().is_some() && !scanned.facet.is_overfull() {
             for StoredVector { id, payload, .. } in self.next_points(usize::MAX).await? {
-                match wanted {
+                let terms = || field.values(&payload).into_iter().map(|(key, _)| term_of(key));
+                match &wanted {
+                    Sought::Frequencies => terms().for_each(|(index, _)| {
+                        *scanned.facet.counts.entry(index.into()).or_default() += 1
+                    }),
+                    Sought::Best(order, query) => {
+                        let rank = query
+                            .score(terms())
+                            .map(|score| order.rank_of(by_terms::key_of(score)));
+                        rank.into_iter()
+                            .for_each(|rank| order.offer((rank, id), &mut scanned.ranked))
+                    }
                     Sought::Order(order) => {
                         let ranks = order.ranks(field, &payload).into_iter();
                         ranks.for_each(|rank| order.offer((rank, id), &mut scanned.ranked))

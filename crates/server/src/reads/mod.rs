@@ -2,6 +2,7 @@
 
 mod by_field;
 mod by_filter;
+pub mod by_terms;
 mod field_scan;
 mod match_scan;
 pub mod matches;
@@ -14,7 +15,7 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use trellis_api::{
-    Error, ErrorCode, GetReply, Id, IdPage, Result, StoredPoint, limits, string_key,
+    Error, ErrorCode, GetReply, Id, IdPage, Result, StoredPoint, limits, string_key, vectors,
 };
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
@@ -197,8 +198,17 @@ pub fn cursor_at(key: PointKey, id_type: IdType) -> String {
 pub fn stored_point(found: StoredVector, id_type: IdType) -> Result<StoredPoint> {
     let (id, payload) = unpack(found.id, id_type, &found.payload)?;
     let (id, string_id) = id.into_fields();
-    let (vector, partition) = (found.vector, found.partition.0);
-    let point = StoredPoint { id, string_id, vector, payload, partition, ..StoredPoint::default() };
+    let ((vector, vectors), partition) =
+        (vectors::unpack(found.vector, &found.payload), found.partition.0);
+    let point = StoredPoint {
+        id,
+        string_id,
+        vector,
+        vectors,
+        payload,
+        partition,
+        ..StoredPoint::default()
+    };
     Ok(point.with_stamps(Payload::decode_with_stamps(&found.payload).unwrap_or_default().1))
 }
 

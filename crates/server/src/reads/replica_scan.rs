@@ -75,8 +75,16 @@ pub fn serve(
 
 impl ReplicaScan {
     fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
-        let Begin { collection, generation, partitions, filter, is_count, by_field, is_facet } =
-            begin;
+        let Begin {
+            collection,
+            generation,
+            partitions,
+            filter,
+            is_count,
+            by_field,
+            is_facet,
+            is_for_terms,
+        } = begin;
         let partitions = Vec::from_iter(partitions.into_iter().map(PartitionId));
         let (id, view) = (CollectionId(collection), handle.view());
         let absent = || Error::unavailable("this server lacks a replica");
@@ -94,6 +102,7 @@ impl ReplicaScan {
             field: field.into(),
             cache: handle.memory.cache.clone(),
             slabs: Vec::new(),
+            threads: is_for_terms.then(|| handle.scan_threads.clone()),
         });
         let (slabs, claim) = (VecDeque::new(), handle.memory.empty_claim());
         Ok(Self {
@@ -143,7 +152,10 @@ impl ReplicaScan {
                 (ids, slabs, keyed)
             };
             let (slabs, keyed);
-            (ids, slabs, keyed) = call.offload(slice).await?;
+            (ids, slabs, keyed) = match &self.by_field {
+                Some(scan) => scan.offload(call, slice).await?,
+                None => call.offload(slice).await?,
+            };
             self.slabs.extend(slabs);
             if let Some(scan) = &mut self.by_field {
                 key_bytes += keyed.iter().map(SlabKeys::memory_bytes).sum::<usize>();
@@ -182,11 +194,14 @@ impl ReplicaScan {
 
     async fn finish(&mut self, handle: &Handle, call: &Call, finish: Finish) -> Result<ScanReply> {
         self.watches.clear();
-        let Finish { addresses, first_key, most_keys, order } = finish;
+        let Finish { addresses, first_key, most_keys, order, weights } = finish;
         let moved = addresses.into_iter().map(unpack_address).collect();
         let first = unpack_keys(&first_key).next().unwrap_or(PointKey::FIRST);
         if let Some(scan) = &mut self.by_field {
             scan.settle(call, moved).await?;
+            if scan.threads.is_some() {
+                scan.combine_terms(call, order.map(|_| weights)).await?;
+            }
             let Some(order) = order else { return scan.count(call).await };
             let (is_descending, lists_each_value) = (order.descending, order.lists_each_value);
             let (first, most) = ((order.first_rank, first), most_keys.max(1) as usize);

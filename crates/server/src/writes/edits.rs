@@ -21,12 +21,12 @@ use crate::service::{Service, about};
 const MAX_SENT_FILTER_BYTES: usize = 2 << 10;
 
 /// One call's edit of any number of points.
-pub struct Editor<'a> {
+pub struct Editor<'a, E = Edit> {
     pub service: &'a Service,
     pub call: &'a Call,
     pub name: &'a str,
     pub collection: CollectionId,
-    pub edit: Edit,
+    pub edit: E,
     pub filter: Option<Arc<Filter>>,
     /// How many points have been edited.
     pub count: u64,
@@ -63,12 +63,6 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// The call's error, once `error` has stopped it.
-    pub fn failure(&self, error: Error) -> Error {
-        let is_in_doubt = error.code == ErrorCode::DeadlineExceeded;
-        if self.count == 0 || is_in_doubt { error } else { unfinished(&error.message) }
-    }
-
     async fn edit_matches(&mut self, keys: Vec<PointKey>) -> Result<()> {
         let write = |id| match (self.edit.clone(), self.filter.clone()) {
             (Edit::Merge(change), None) => Write::SetPayload { id, change },
@@ -79,8 +73,16 @@ impl Editor<'_> {
         };
         self.write(keys.into_iter().map(write).collect()).await.map(drop)
     }
+}
 
-    async fn read_matches(
+impl<E> Editor<'_, E> {
+    /// The call's error, once `error` has stopped it.
+    pub fn failure(&self, error: Error) -> Error {
+        let is_in_doubt = error.code == ErrorCode::DeadlineExceeded;
+        if self.count == 0 || is_in_doubt { error } else { unfinished(&error.message) }
+    }
+
+    pub(super) async fn read_matches(
         &self,
         keys: &[PointKey],
         charge: &mut Charge,
@@ -99,7 +101,7 @@ impl Editor<'_> {
     }
 
     /// Returns the ids that were absent, or failed their preconditions. Any other refusal is an error.
-    async fn write(&mut self, writes: Vec<Write>) -> Result<Vec<PointKey>> {
+    pub(super) async fn write(&mut self, writes: Vec<Write>) -> Result<Vec<PointKey>> {
         let keys = Vec::from_iter(writes.iter().map(Write::id));
         if keys.is_empty() {
             return Ok(keys);

@@ -6,6 +6,7 @@
 mod changes;
 pub mod edits;
 pub mod throttle;
+pub mod vectors;
 mod versions;
 
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Guard, Refusal, Versioned, Write, WriteOutcome, Written};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
-use trellis_vector::Space;
 
+use self::vectors::Spaces;
 use crate::gateway::call::{Call, UNCLAIMED_BYTES};
 use crate::reads::{BYTES_PER_ID, at_item};
 use crate::reports::counts::Traffic;
@@ -74,10 +75,15 @@ impl Service {
         points: Vec<Point>,
         write: impl Fn(Vec<f32>, PointKey, Bytes, Option<u64>) -> Write,
     ) -> Result<WriteReply> {
-        let write = |Point { id, string_id, vector, version, .. }, key, payload| {
-            (write(vector, key, payload, version), Id::of(id, string_id))
-        };
-        let vector_bytes = points.iter().map(|point| size_of_val(&point.vector[..])).sum();
+        let write =
+            |Point { id, string_id, vector, vectors, version, .. }, key, payload: Bytes, dim| {
+                let vector = trellis_api::vectors::of_head(key, (vector, vectors), &payload, dim);
+                (write(vector, key, payload, version), Id::of(id, string_id))
+            };
+        let vector_bytes = points
+            .iter()
+            .map(|it| size_of::<f32>() * trellis_api::vectors::numbers(&it.vector, &it.vectors))
+            .sum();
         let text_bytes =
             points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
         let batch = self
@@ -94,7 +100,7 @@ impl Service {
     ) -> Result<WriteReply> {
         let text_bytes =
             changes.iter().map(|change| change.string_id().len() + change.set.len()).sum();
-        let write = |sent: PayloadChange, id, change| {
+        let write = |sent: PayloadChange, id, change, _| {
             (changes::write(id, change, sent.version.is_some()), Id::of(sent.id, sent.string_id))
         };
         let batch =
@@ -159,7 +165,7 @@ impl Service {
         items: Vec<T>,
         [vector_bytes, text_bytes]: [usize; 2],
         validator: Validator<T>,
-        write: impl Fn(T, PointKey, Bytes) -> (Write, Id),
+        write: impl Fn(T, PointKey, Bytes, usize) -> (Write, Id),
     ) -> Result<Batch> {
         limits::batch("points", items.len())?;
         // Each vector and payload is copied into its stored form.
@@ -169,7 +175,8 @@ impl Service {
         let check = |stored: &CollectionMetadata| {
             let (items, schema, points) =
                 (items.clone(), stored.schema, stored.point_schema.clone());
-            let validate = move || Ok((points.id_type, validator(&items, schema, &points)?));
+            let validate =
+                move || Ok((points.id_type, schema.dim, validator(&items, schema, &points)?));
             async move {
                 if text_bytes <= MAX_INLINE_TEXT_BYTES {
                     return validate();
@@ -179,7 +186,7 @@ impl Service {
             }
         };
         let began = Instant::now();
-        let (collection, (id_type, valid)) = self
+        let (collection, (id_type, dim, valid)) = self
             .resolve(name, items.len(), check)
             .await
             .inspect_err(self.count_unwritten(name, items.len()))?;
@@ -187,7 +194,8 @@ impl Service {
         call.claim(copy_bytes + if copy_bytes > UNCLAIMED_BYTES { WRITE_PATH_BYTES } else { 0 })
             .await?;
         let items = Arc::into_inner(items).expect("their validation has ended").into_iter();
-        let writes = items.zip(valid).map(|(item, (key, bytes))| write(item, key, bytes)).collect();
+        let writes =
+            items.zip(valid).map(|(item, (key, bytes))| write(item, key, bytes, dim)).collect();
         Ok(Batch { collection, id_type, writes, spent })
     }
 
@@ -202,6 +210,9 @@ impl Service {
         };
         let (mut writes, mut results): (Vec<_>, Vec<_>) =
             batch.writes.into_iter().map(refused).unzip();
+        if writes.iter().any(vectors::is_bare) {
+            self.allow_bare(batch.collection).await?;
+        }
         let mut outdated = Vec::new();
         if writes
             .iter()
@@ -251,14 +262,13 @@ fn validate_points(
     schema: Schema,
     of: &PointSchema,
 ) -> Result<Vec<(PointKey, Bytes)>> {
-    let space = Space::new(schema);
+    let spaces = Spaces::new(schema, of);
     let validate = |point: &Point| {
         if point.stamps.is_some() {
             return Err(Error::invalid("only an import takes `stamps`; give `version`"));
         }
-        let stored = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
-        space.store(&point.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
-        Ok(stored)
+        let (key, stored) = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
+        Ok((key, spaces.with_vectors((&point.vector, &point.vectors), stored)?))
     };
     let placed = |(index, point): (usize, &Point)| {
         validate(point).map_err(|error| at_item("points", index, &point.id(), error))

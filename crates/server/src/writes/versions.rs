@@ -27,7 +27,7 @@ impl Service {
     ) -> Result<WriteReply> {
         let format = self.handle.metadata()?.format();
         let parse = |stored: &CollectionMetadata| {
-            let PointSchema { id_type, fields } = &stored.point_schema;
+            let PointSchema { id_type, fields, .. } = &stored.point_schema;
             ready(parse_filter(filter, *id_type, fields, format))
         };
         let (_, filter) = self.resolve(name, 1, parse).await?;
@@ -78,7 +78,7 @@ fn version_of(write: &Write) -> Option<u64> {
     match write {
         Write::Guarded { guard, .. } => match **guard {
             Guard::Version(version) | Guard::MergeVersion(version) => Some(version),
-            Guard::Holds(_) => None,
+            Guard::Holds(_) | Guard::Differs => None,
         },
         &Write::Versioned { write: Versioned::Delete(version), .. } => Some(version),
         _ => None,

@@ -38,6 +38,8 @@ pub enum Rule {
     PayloadIsCurrent,
     /// Once every write of a feed has been saved or found stale, each point is as if they had come in order.
     NewestVersionStands,
+    /// The graphs of a point's named vectors all have a write once it is saved, and all or none if it never is.
+    GraphsAgree,
     /// A vector that was refused, or never sent, is never returned.
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.

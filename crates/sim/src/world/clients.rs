@@ -270,6 +270,7 @@ impl World {
                 of_id(*id).chain(homes(vector).next_back()).collect()
             }
             Write::Delete { id }
+            | Write::Sync { id }
             | Write::SetPayload { id, .. }
             | Write::Edit { id, .. }
             | Write::Versioned { id, .. } => of_id(*id).collect(),

@@ -11,6 +11,7 @@ use trellis_types::ServerId;
 
 use crate::history::Time;
 
+#[allow(clippy::large_enum_variant, reason = "most events are of the large kind")]
 pub enum WorldEvent {
     /// An event on a server. If `boot` is set, the event is dropped unless that boot of the process
     /// is still running. A message from the network has no `boot`.
@@ -21,6 +22,8 @@ pub enum WorldEvent {
     Client,
     /// The consumer of a feed takes its replies, and sends a write.
     Feed,
+    /// The same for the writers of named vectors.
+    Family,
     /// The owner of the second name creates, imports or drops a collection.
     Owner,
     /// The operations on the second name take their next steps.
@@ -41,6 +44,7 @@ pub enum ServerEvent {
 }
 
 /// What wakes a server's control thread.
+#[allow(clippy::large_enum_variant, reason = "most events are of the large kind")]
 pub enum ControlEvent {
     Input(Input),
     Alarm,

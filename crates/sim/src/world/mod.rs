@@ -6,6 +6,7 @@ mod builds;
 mod clients;
 mod control;
 mod event_queue;
+mod family;
 mod feed;
 mod lifecycle;
 mod machine;
@@ -57,6 +58,7 @@ pub struct World {
     pub workload: Workload,
     pub owner: Owner,
     pub history: History,
+    pub family: family::Family,
     pub feed: feed::Feed,
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
@@ -105,6 +107,7 @@ impl World {
             workload: Workload::new(&scenario, &mut rng),
             owner: Owner::new(Workload::new(&scenario, &mut rng)),
             history: History::default(),
+            family: Default::default(),
             feed: Default::default(),
             fingerprint: 0,
             events: 0,
@@ -146,6 +149,7 @@ impl World {
                 }
                 WorldEvent::Inspection => self.inspect(),
                 WorldEvent::Client => self.act_as_client(),
+                WorldEvent::Family => self.write_to_family(),
                 WorldEvent::Feed => self.consume_feed(),
                 WorldEvent::Owner => self.act_as_owner(),
                 WorldEvent::NameSteps => self.take_name_steps(),

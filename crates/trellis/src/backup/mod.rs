@@ -5,6 +5,7 @@ mod source;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,9 +13,12 @@ use bytesize::ByteSize;
 use futures::TryStreamExt;
 use indicatif::{HumanCount, ProgressBar};
 use trellis_backup::{Contents, Manifest, Name, PACKS_AT_ONCE, Place, Pruned, Repository};
-use trellis_client::{Access, BackupRequest, Client, ErrorCode, ImportOptions, RowSource};
+use trellis_client::{
+    Access, BackupRequest, Client, CollectionSettings, ErrorCode, ImportOptions, RowSource,
+};
 
 use self::source::BackupRows;
+use crate::append::{batches_of, create_and_fill};
 use crate::output::{print, table};
 
 #[derive(clap::Subcommand)]
@@ -214,13 +218,25 @@ async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> R
     let contents = Contents::open(repository.clone(), &manifest).await?;
     let Manifest { name: from, settings, .. } = manifest.clone();
     let rows = Arc::new(BackupRows::new(contents, &settings));
+    let by_upserts = async |settings| {
+        let (points, progress) =
+            (batches_of(rows.clone(), BackupRows::points), ProgressBar::new(0));
+        create_and_fill(&client, (name, settings), (rows.len(), points), &progress).await
+    };
     if rows.is_empty() {
         client.create_collection(name, settings).await?;
-    } else {
+    } else if settings.is_plain() {
         let (metric, datatype) = (settings.metric, settings.datatype);
         let options =
             ImportOptions { metric, datatype, target_recall: Some(settings.target_recall) };
-        crate::import::import(&client, name, options, rows.clone()).await?;
+        match crate::import::import(&client, name, options, rows.clone()).await {
+            Err(_) if rows.has_met_bare.load(Ordering::Relaxed) => {
+                by_upserts(CollectionSettings { optional_vector: true, ..settings }).await?
+            }
+            imported => imported?,
+        };
+    } else {
+        by_upserts(settings).await?;
     }
     restore_deletes(&client, name, &repository, &manifest).await.with_context(|| {
         format!("`{name}` has all of its points, but not all versions of deleted ones; delete it, and restore again")

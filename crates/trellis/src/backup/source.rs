@@ -3,16 +3,18 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
-use trellis_api::string_key;
+use trellis_api::{string_key, vectors};
 use trellis_backup::{Contents, Row};
 use trellis_client::{
-    CollectionSettings, IdType, PointSchema, RowSource, RowTexts, Rows, SourceError,
+    CollectionSettings, IdType, Point, PointSchema, RowSource, RowTexts, Rows, SourceError,
+    StoredPoint,
 };
 use trellis_types::payload::Payload;
 use trellis_vector::Space;
@@ -32,6 +34,8 @@ pub struct BackupRows {
     schema: PointSchema,
     recent: Mutex<VecDeque<(usize, CachedPack)>>,
     runtime: Handle,
+    /// Set once a bulk import has been given up, since a point has no vector. That can be newer than the settings.
+    pub has_met_bare: AtomicBool,
 }
 
 impl BackupRows {
@@ -46,6 +50,7 @@ impl BackupRows {
             schema,
             recent: Mutex::default(),
             runtime: Handle::current(),
+            has_met_bare: false.into(),
         }
     }
 
@@ -69,24 +74,53 @@ impl BackupRows {
         Ok(RowTexts { string_id, payload, version })
     }
 
-    async fn read_range(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>)> {
-        let (mut rows, mut texts, mut next) = (Rows::default(), Vec::new(), range.start);
+    async fn for_each(
+        &self,
+        range: Range<u64>,
+        mut visit: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
+        let mut next = range.start;
         while next < range.end {
             let pack = self.starts.partition_point(|&start| start <= next) - 1;
             let (start, end) = (self.starts[pack], self.starts[pack + 1].min(range.end));
             let cached = self.cached(pack);
             let all = cached.get_or_try_init(|| self.contents.read(pack)).await?;
-            for row in &all[(next - start) as usize..(end - start) as usize] {
-                rows.ids.push(row.id.bits() as u64);
-                rows.vectors.extend(self.space.load(&row.vector));
-                texts.push(self.texts(row)?);
-            }
+            all[(next - start) as usize..(end - start) as usize].iter().try_for_each(&mut visit)?;
             next = end;
         }
+        Ok(())
+    }
+
+    async fn read_range(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>)> {
+        let (mut rows, mut texts) = (Rows::default(), Vec::new());
+        let add = |row: &Row| {
+            if trellis_types::vectors::is_bare(&row.payload) {
+                self.has_met_bare.store(true, Ordering::Relaxed);
+                bail!("a point has no vector");
+            }
+            rows.ids.push(row.id.bits() as u64);
+            rows.vectors.extend(self.space.load(&row.vector));
+            self.texts(row).map(|own| texts.push(own))
+        };
+        self.for_each(range, add).await?;
         if texts.iter().all(|texts| *texts == RowTexts::default()) {
             texts.clear();
         }
         Ok((rows, texts))
+    }
+
+    /// Some rows as the points of upserts.
+    pub fn points(&self, range: Range<u64>) -> Result<Vec<Point>> {
+        let mut points = Vec::new();
+        let add = |row: &Row| {
+            let RowTexts { string_id, payload, version } = self.texts(row)?;
+            let version = StoredPoint::default().with_stamps(&version.unwrap_or_default()).version;
+            let (vector, vectors) = vectors::unpack(self.space.load(&row.vector), &row.payload);
+            let id = trellis_client::Id::of(row.id.bits() as u64, string_id);
+            points.push(Point { vectors, payload, version, ..Point::new(id, vector) });
+            Ok(())
+        };
+        self.runtime.block_on(self.for_each(range, add)).map(|()| points)
     }
 
     /// A pack has the points of a few cells, so a sample needs every pack. That also finds any damage

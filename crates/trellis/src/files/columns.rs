@@ -7,7 +7,7 @@ use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Schema, TypePtr};
 use trellis_client::IdType;
 
-use super::export::VERSION_NAME;
+use super::export::{VECTORS_NAME, VERSION_NAME};
 use super::pandas::RangeIndex;
 use super::payload_column;
 
@@ -46,6 +46,7 @@ pub struct Columns {
     /// `None` if rows are to be numbered.
     pub ids: Option<(TypePtr, IdType)>,
     pub versions: Option<TypePtr>,
+    pub named_vectors: Option<TypePtr>,
     /// The members of the payload.
     pub payload: Vec<TypePtr>,
     /// Whether they begin with a [`payload_column`], to which the others are added.
@@ -55,9 +56,14 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// The ids, the versions, and then the members of the payload.
+    /// The ids, the versions, the named vectors, and then the members of the payload.
     pub fn others(&self) -> impl Iterator<Item = &TypePtr> {
-        self.ids.iter().map(|(ids, _)| ids).chain(&self.versions).chain(&self.payload)
+        self.ids
+            .iter()
+            .map(|(ids, _)| ids)
+            .chain(&self.versions)
+            .chain(&self.named_vectors)
+            .chain(&self.payload)
     }
 
     pub fn range_of(&self, column: &TypePtr) -> Option<&RangeIndex> {
@@ -138,8 +144,11 @@ impl ColumnChoice {
              or --row-ids to number its rows"
         );
         let versions = self.find_versions(&leaves)?;
+        let named_vectors =
+            named(&leaves, VECTORS_NAME).ok().map(|it| schema.get_column_root_ptr(it.index));
         let is_accounted_for = |leaf: &Leaf| {
-            leaf.name == name(first)
+            leaf.name == VECTORS_NAME
+                || leaf.name == name(first)
                 || versions == Some(leaf.index)
                 || ids.is_some_and(|(index, _)| index == leaf.index)
                 || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
@@ -157,7 +166,7 @@ impl ColumnChoice {
         let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
         let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
         let versions = versions.map(|index| schema.get_column_root_ptr(index));
-        Ok(Columns { vectors, ids, versions, payload, is_json, ranges: Vec::new() })
+        Ok(Columns { vectors, ids, versions, named_vectors, payload, is_json, ranges: Vec::new() })
     }
 
     /// Whether a column that holds neither vectors nor ids goes into the payload.

@@ -26,6 +26,8 @@ const VECTORS: &str =
 const PAYLOADS: &str = "optional binary payload (STRING);";
 /// A version in digits, or else which version wrote which part. An import finds it by this name.
 pub const VERSION_NAME: &str = "trellis_version";
+/// A JSON object with a row's named vectors. A file that has this column may have rows whose `vector` is empty.
+pub const VECTORS_NAME: &str = "trellis_vectors";
 const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
 const CHECKSUM_KEY: &str = "trellis.checksum";
@@ -48,6 +50,7 @@ pub struct Export {
     id_type: IdType,
     has_payloads: bool,
     has_versions: bool,
+    is_plain: bool,
     group: Vec<StoredPoint>,
     group_bytes: usize,
 }
@@ -70,12 +73,20 @@ impl Export {
         has_versions: bool,
     ) -> Result<Self> {
         let id_type = settings.id_type;
-        let has_payloads = has_payloads || id_type == IdType::String;
+        let is_plain = settings.is_plain();
+        let has_versions = has_versions || !is_plain;
+        let has_payloads = has_payloads || has_versions || id_type == IdType::String;
+        let named = if is_plain {
+            String::new()
+        } else {
+            format!("optional binary {VECTORS_NAME} (STRING);")
+        };
         let versions = format!("optional binary {VERSION_NAME} (STRING);");
         let versions = if has_versions { &versions } else { "" };
         let ids = if id_type == IdType::String { STRING_IDS } else { INTEGER_IDS };
         let payloads = if has_payloads { PAYLOADS } else { "" };
-        let schema = format!("message {SCHEMA_NAME} {{ {ids} {VECTORS} {payloads} {versions} }}");
+        let schema =
+            format!("message {SCHEMA_NAME} {{ {ids} {VECTORS} {payloads} {versions} {named} }}");
         let properties = WriterProperties::builder().set_dictionary_enabled(false);
         let (schema, properties) = (parse_message_type(&schema)?.into(), properties.build().into());
         let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
@@ -87,6 +98,7 @@ impl Export {
             id_type,
             has_payloads,
             has_versions,
+            is_plain,
             group: Vec::new(),
             group_bytes: 0,
         })
@@ -100,14 +112,18 @@ impl Export {
 
     pub fn push(&mut self, point: StoredPoint) -> Result<()> {
         assert!(self.can_hold(&point));
-        let fits = point.vector.len() == self.dim
+        ensure!(
+            !self.is_plain || !point.vector.is_empty(),
+            "the collection has just had its first point with no vector; export it again"
+        );
+        let fits = [0, self.dim].contains(&point.vector.len())
             && point.string_id.is_some() == (self.id_type == IdType::String);
         ensure!(fits, "the collection was replaced by another");
         if self.group_bytes >= GROUP_BYTES {
             self.write_group()?;
         }
         self.group_bytes += size_of_val(&point)
-            + size_of_val(&point.vector[..])
+            + size_of::<f32>() * point.numbers()
             + point.string_id().len()
             + point.payload().len();
         self.group.push(point);
@@ -161,13 +177,16 @@ impl Export {
         let repeated: Vec<i16> = (0..self.dim).map(|index| (index > 0).into()).collect();
         let mut column = group.next_column()?.expect("the schema has vectors");
         for StoredPoint { vector, .. } in &points {
-            column.typed::<FloatType>().write_batch(vector, Some(&defined), Some(&repeated))?;
+            let levels =
+                if vector.is_empty() { [&[0][..], &[0]] } else { [&defined[..], &repeated] };
+            column.typed::<FloatType>().write_batch(vector, Some(levels[0]), Some(levels[1]))?;
         }
         column.close()?;
 
-        let texts: [fn(&mut StoredPoint) -> Option<String>; 2] = [
+        let texts: [fn(&mut StoredPoint) -> Option<String>; 3] = [
             |point| point.payload.take(),
             |point| point.stamps.take().or(point.version.map(|version| version.to_string())),
+            |point| serde_json::to_string(&point.vectors).ok(),
         ];
         for text_of in texts {
             let Some(mut column) = group.next_column()? else { break };

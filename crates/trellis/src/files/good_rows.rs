@@ -42,7 +42,7 @@ struct Window {
 
 pub fn point_bytes(point: &Point) -> usize {
     size_of_val(point)
-        + size_of_val(&point.vector[..])
+        + size_of::<f32>() * trellis_api::vectors::numbers(&point.vector, &point.vectors)
         + point.string_id().len()
         + point.payload().len()
 }
@@ -157,7 +157,7 @@ impl RowSource for GoodRows {
 
     fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
         let (mut rows, mut texts) = (Rows::default(), Vec::new());
-        for Point { id, string_id, vector, payload, version, stamps } in
+        for Point { id, string_id, vector, payload, version, stamps, .. } in
             self.points(range).map_err(|error| format!("{error:#}"))?
         {
             rows.ids.push(id);

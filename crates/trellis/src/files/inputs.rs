@@ -110,6 +110,10 @@ impl Format {
 }
 
 impl Input {
+    fn has_named_vectors(&self) -> bool {
+        matches!(&self.format, Format::Parquet(parquet) if parquet.has_named_vectors())
+    }
+
     fn choose_payload(&mut self, options: &ReadOptions) -> Result<()> {
         self.listed.columns.retain(|column| options.columns.is_payload(&column.name));
         let names = Vec::from_iter(self.listed.columns.iter().map(|it| it.name.as_str()));
@@ -188,7 +192,7 @@ impl Inputs {
             files.iter().find_map(|file| Some((file.format.describe().2?, &file.listed.name)));
         let first = &first.listed.name;
         ensure!(
-            (1..=MAX_DIM).contains(&dim),
+            (1..=MAX_DIM).contains(&dim) || dim == 0 && files.iter().all(Input::has_named_vectors),
             "cannot import {first}: its vectors have {dim} components; use 1 to {MAX_DIM}"
         );
         for Input { listed: Listed { name, .. }, format, .. } in &files {
@@ -232,6 +236,11 @@ impl Inputs {
         let (id_type, defaults) =
             (self.id_type.unwrap_or_default(), CollectionSettings::new(self.dim as u32));
         self.exported.clone().unwrap_or(CollectionSettings { id_type, ..defaults })
+    }
+
+    /// Whether every file has a column of named vectors.
+    pub fn have_named_vectors(&self) -> bool {
+        self.files.iter().all(Input::has_named_vectors)
     }
 
     /// Fails unless the parts of exports are all there, and of one run for each collection.

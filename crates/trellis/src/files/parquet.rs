@@ -14,7 +14,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::schema::types::TypePtr;
 use serde_json::Value;
 use trellis_api::proto::ExportRun;
-use trellis_client::{CollectionSettings, IdType, Part, Point, StoredPoint};
+use trellis_client::{CollectionSettings, IdType, Part, Point, StoredPoint, Vectors};
 
 use super::columns::Columns;
 use super::folders::FolderType;
@@ -23,7 +23,7 @@ use super::json::Json;
 use super::pandas::{self, RangeIndex};
 use super::records::{BATCH_ROWS, Records, find_value, row_group};
 use super::values::{to_id, to_json};
-use super::vectors::{Vector, VectorReader};
+use super::vectors::{EMPTY, Vector, VectorReader};
 use super::{ReadOptions, export, payload_column};
 
 /// It holds no open file, since a folder may have thousands.
@@ -93,7 +93,8 @@ impl Parquet {
         };
         let dim = parquet
             .usual_dim()?
-            .or(parquet.settings.as_ref().map(|settings| settings.dim as usize));
+            .or(parquet.settings.as_ref().map(|settings| settings.dim as usize))
+            .or(parquet.has_named_vectors().then_some(0));
         Ok(Self { dim, ..parquet })
     }
 
@@ -111,6 +112,10 @@ impl Parquet {
         }
         lengths.sort_unstable();
         Ok(lengths.get(lengths.len() / 2).copied())
+    }
+
+    pub fn has_named_vectors(&self) -> bool {
+        self.columns.named_vectors.is_some()
     }
 
     pub fn id_type(&self) -> Option<IdType> {
@@ -195,6 +200,16 @@ fn to_version(value: Json, column: &str) -> Result<(Option<u64>, Option<String>)
     Ok((Some(version.ok_or_else(unfit)?), stamps))
 }
 
+fn to_vectors(value: Json) -> Result<Vectors, String> {
+    let text = match value {
+        Json::Null => return Ok(Vectors::new()),
+        Json::Scalar(Value::String(text)) => text,
+        other => other.text(),
+    };
+    serde_json::from_str(&text)
+        .map_err(|bad| format!("`{}` is not an object of vectors: {bad}", export::VECTORS_NAME))
+}
+
 /// Runs `read`, and turns a panic into an error, because the Parquet library panics on some damaged
 /// pages. The error ends the import, so no state that the panic left inconsistent is used again.
 fn contained<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -248,6 +263,13 @@ impl RowCursor {
             Some(column) => to_version(next(column)?, column.name())?,
             None => (None, None),
         };
+        let (vector, vectors) = match &columns.named_vectors {
+            Some(column) => (
+                vector.or_else(|why| if why == EMPTY { Ok(Vec::new()) } else { Err(why) }),
+                to_vectors(next(column)?)?,
+            ),
+            None => (vector, Vectors::new()),
+        };
         let (mut whole, mut values) = (None, Vec::new());
         for (at, column) in columns.payload.iter().enumerate() {
             match next(column)? {
@@ -260,6 +282,7 @@ impl RowCursor {
             payload: shared.payload(whole, values)?,
             version,
             stamps,
+            vectors,
             ..Point::new(id, vector?)
         })
     }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use trellis_api::payload;
+use trellis_api::{Error, payload, vectors};
 use trellis_client::{CollectionSettings, Id, IdType, Point, PointSchema};
 use trellis_vector::Space;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,7 +48,7 @@ impl BadRows {
 
 /// What a collection takes.
 pub(super) struct Rules {
-    space: Space,
+    spaces: BTreeMap<String, Space>,
     pub points: PointSchema,
     /// An export may hold vectors that are too short for a new write, or payloads from before their fields
     /// were declared. A collection that is made from it takes those.
@@ -57,22 +57,36 @@ pub(super) struct Rules {
 
 impl Rules {
     pub fn new(settings: &CollectionSettings, is_restore: bool) -> Self {
-        Self { space: Space::new(settings.schema()), points: settings.point_schema(), is_restore }
+        let spaces =
+            settings.dense().map(|(name, schema)| (name.to_owned(), Space::new(schema))).collect();
+        Self { spaces, points: settings.point_schema(), is_restore }
     }
 
     /// A good row's id and the bits of its key, or else the end of a line that begins with its place.
     fn check(&self, row: Row, is_exported: bool) -> Result<(Id, u128), String> {
-        let Point { id, string_id, vector, payload, .. } =
+        let Point { id, string_id, vector, vectors, payload, .. } =
             self.conform(row.map_err(|bad| format!(": {bad}"))?, is_exported);
         let (id, payload) = (Id::of(id, string_id), payload.as_deref());
         let bad = |reason: String| format!(", id {id:.80}: {reason}");
-        let (stored, checked) = if self.is_restore && is_exported {
+        let is_as_stored = self.is_restore && is_exported;
+        let checked = if is_as_stored {
             let undeclared = PointSchema { id_type: self.points.id_type, ..PointSchema::default() };
-            (self.space.restore(&vector), payload::to_import(&id, payload, &undeclared))
+            payload::to_import(&id, payload, &undeclared)
         } else {
-            (self.space.store(&vector), payload::to_store(&id, payload, &self.points))
+            payload::to_store(&id, payload, &self.points)
         };
-        stored.map_err(|reason| bad(reason.to_string()))?;
+        let store = |name: &str, vector: &[f32]| {
+            let space = self.spaces.get(name)?;
+            let stored = if is_as_stored { space.restore(vector) } else { space.store(vector) };
+            Some(
+                stored
+                    .map(|it| (space.schema().datatype, it))
+                    .map_err(|bad| Error::invalid(bad.to_string())),
+            )
+        };
+        let stored = checked.as_ref().map_or(&[][..], |(_, stored)| stored);
+        vectors::to_store((&vector, &vectors), stored, &self.points, store)
+            .map_err(|error| bad(error.message))?;
         let (key, _) = checked.map_err(|error| bad(error.message))?;
         Ok((id, key.bits()))
     }

@@ -13,7 +13,7 @@ use super::columns::VectorColumns;
 /// A vector, or why its row has none.
 pub type Vector = Result<Vec<f32>, &'static str>;
 
-const EMPTY: &str = "the vector is null or empty";
+pub const EMPTY: &str = "the vector is null or empty";
 
 pub enum VectorReader {
     List(Box<NumberReader>),

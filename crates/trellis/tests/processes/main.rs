@@ -24,6 +24,7 @@ mod life_cycle;
 mod long_vectors;
 mod magnitudes;
 mod monitoring;
+mod named_vectors;
 mod operate;
 mod payloads;
 mod peaks;

@@ -121,10 +121,11 @@ pub fn append<T: Format>(value: &T, bytes: &mut Vec<u8>) {
 /// Like [`append`], for a value that is known to need at least version `least`. It is then encoded only once.
 pub fn append_from(least: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) {
     let start = bytes.len();
-    let needed = append_in(least, value, bytes);
-    if needed > least {
+    let (mut tried, mut needed) = (least, append_in(least, value, bytes));
+    // A field that was left out may have newer ones within it.
+    while needed > tried {
         bytes.truncate(start);
-        append_in(needed, value, bytes);
+        (tried, needed) = (needed, append_in(needed, value, bytes));
     }
     NEWEST_ENCODED.set(NEWEST_ENCODED.get().max(needed));
 }
@@ -263,6 +264,16 @@ mod tests {
         assert_eq!(decode_in_later_build(&bytes[1..]), value);
         let error = decode::<Before>(&bytes[1..]).unwrap_err().to_string();
         assert!(error.contains(&format!("it is in format {NEXT}")), "{error}");
+    }
+
+    #[test]
+    fn a_new_field_within_a_new_field_is_kept() {
+        #[derive(Serialize, Deserialize)]
+        struct Outer(#[serde(with = "Since::<{ NEXT - 1 }>")] Option<Item>);
+        impl Format for Outer {
+            const NAME: &'static str = "example";
+        }
+        assert_eq!(encode(&Outer(Some(Item(2, Some(7))))), [NEXT as u8, 1, 2, 1, 7]);
     }
 
     #[test]

@@ -9,12 +9,12 @@ use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
 use trellis_types::{PointKey, payload};
 
-use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, Waiting, has_room};
+use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
-use crate::{Edit, Precondition, Refusal, Versioned};
+use crate::{Edit, Family, Precondition, Refusal, Versioned};
 
 /// Further changes join a write until they have this many bytes, which bounds the time of one merge.
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
@@ -52,9 +52,7 @@ impl DirectoryOwner {
         }
         queue.record = None;
         // Gets need not wait for a change that has not begun.
-        let is_get = |waiting: &Waiting| matches!(waiting.request.action, Action::Locate);
-        queue.waiting.make_contiguous().sort_by_key(|waiting| !is_get(waiting));
-        let has_gets = is_get(&queue.waiting[0]);
+        let has_gets = queue.bring_gets_forward();
         self.ready.extend(has_gets.then_some(id));
         if has_gets || is_first_to_wait {
             turn.cx.resume_soon();
@@ -179,10 +177,10 @@ impl DirectoryOwner {
             return turn.cx.respond(ticket, ItemResponse::Stalled);
         };
         let changed = changed.and_then(|(new, merged)| {
-            Ok((
-                payload::keep_stamps(&record.payload, new).ok_or(Refusal::PayloadTooLarge)?,
-                merged,
-            ))
+            // A sibling's payload is a copy of its head's, with whatever that has beside it.
+            let is_copy = matches!(turn.state.layout.family, Family::Sibling(..));
+            let new = if is_copy { Some(new) } else { payload::keep_beside(&record.payload, new) };
+            Ok((new.ok_or(Refusal::PayloadTooLarge)?, merged))
         });
         let (payload, merged) = match changed {
             Ok(changed) => changed,

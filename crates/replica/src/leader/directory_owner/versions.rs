@@ -6,8 +6,9 @@ use trellis_filter::Json;
 use trellis_store::WholeRecord;
 use trellis_types::PointKey;
 use trellis_types::misfit::contain_request;
-use trellis_types::payload::Payload;
+use trellis_types::payload::{Payload, with_vectors_of};
 use trellis_types::stamps::{Age, Draft};
+use trellis_types::vectors::section;
 
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::leader::LeaderTurn;
@@ -96,6 +97,11 @@ fn judge(
             Guard::Holds(only_if) => {
                 queue.check(&only_if, old).map(|()| Verdict::Intend(Resolved::Upsert(upsert)))
             }
+            Guard::Differs => Ok(match record().filter(|record| record.vector == upsert.vector) {
+                Some(record) if record.payload == upsert.payload => Verdict::Repeat,
+                Some(_) => Verdict::Amend(upsert.payload.into()),
+                None => Verdict::Intend(Resolved::Upsert(upsert)),
+            }),
             Guard::Version(version) => judge_upsert(upsert, version, false, record(), grave),
             Guard::MergeVersion(version) => judge_upsert(upsert, version, true, record(), grave),
         },
@@ -124,10 +130,16 @@ fn judge_upsert(
     if merges { draft.merge(version, given) } else { draft.upsert(version, given) }?;
     match (draft.age, draft.takes_vector, record) {
         (Age::Newer, true, _) => {
-            let payload = Bytes::from(draft.finish()?);
+            let payload = with_vectors_of(&upsert.payload, draft.finish()?);
+            let payload = Bytes::from(payload.ok_or(Refusal::PayloadTooLarge)?);
             Ok(Verdict::Intend(Resolved::Upsert(Upsert { payload, ..upsert })))
         }
-        (_, true, Some(record)) if record.vector != upsert.vector => Err(Refusal::Stale),
+        (_, true, Some(record))
+            if record.vector != upsert.vector
+                || section(&record.payload) != section(&upsert.payload) =>
+        {
+            Err(Refusal::Stale)
+        }
         (.., record) => amendment(draft, record.ok_or(Refusal::Stale)?),
     }
 }

@@ -1,0 +1,204 @@
+//! Ranks points by a sparse vector. Its terms follow no cell, so this is a [scan](super::match_scan) of every partition.
+//!
+//! A sparse vector's column has a key for each term, of its index and then its value. So a query's terms are spans of
+//! keys, and no record is read but those of the best. The scans have threads of their own: see [`ScanThreads`].
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::oneshot;
+use trellis_api::{Error, ErrorCode, GivenFilter, Result};
+use trellis_filter::{FieldKeys, Filter, term_of};
+use trellis_store::SlotKey;
+use trellis_types::{CollectionId, Fields, IdType, PointKey, vectors};
+
+use super::match_scan::Sought;
+use super::matches::Matches;
+use super::summary::Order;
+use crate::gateway::call::Call;
+use crate::host::panics::contain;
+use crate::host::priority::Priority;
+use crate::service::Service;
+
+/// A collection with more cells, which is one of over 20 million points, would hold those threads for too long.
+const MAX_CELLS: usize = 12_000;
+/// There is one thread for scans to so many that search.
+const SEARCH_THREADS_PER_THREAD: usize = 4;
+
+/// A query's indices in order, and the weight of each.
+#[derive(Clone, Default, PartialEq)]
+pub struct Terms {
+    pub indices: Vec<u32>,
+    pub weights: Vec<f32>,
+}
+
+impl Terms {
+    /// The dot product with a sparse vector, unless they share no index. Any order of its `terms` gives the same.
+    pub fn score(&self, terms: impl Iterator<Item = (u32, f32)>) -> Option<f32> {
+        let product = |(index, value): (u32, f32)| {
+            Some(
+                f64::from(self.weights[self.indices.binary_search(&index).ok()?])
+                    * f64::from(value),
+            )
+        };
+        let sum = terms.filter_map(product).reduce(|sum, product| sum + product)?;
+        Some((sum as f32).clamp(f32::MIN, f32::MAX) + 0.0)
+    }
+
+    /// The same for the vector `name` of a stored payload.
+    pub fn score_stored(&self, name: &str, stored: &[u8]) -> Option<f32> {
+        self.score(vectors::section(stored)?.get(name)?.terms())
+    }
+
+    /// Replaces the keys of each vertex's terms by one key of its score.
+    pub(super) fn add_up(&self, keys: &mut Vec<SlotKey>) {
+        keys.sort_unstable_by_key(|it| (it.place, it.key));
+        let of_vertex = |own: &[SlotKey]| {
+            let mut scored = own[0];
+            scored.key = key_of(self.score(own.iter().map(|it| term_of(it.key)))?);
+            Some(scored)
+        };
+        *keys = keys.chunk_by(|a, b| a.place == b.place).filter_map(of_vertex).collect();
+    }
+}
+
+/// Keys are in the order of their scores.
+pub(super) fn key_of(score: f32) -> u64 {
+    let bits = score.to_bits();
+    (if score.is_sign_negative() { !bits } else { bits | 1 << 31 }).into()
+}
+
+fn score_of(key: u64) -> f32 {
+    let key = key as u32;
+    f32::from_bits(if key >> 31 == 0 { !key } else { key ^ 1 << 31 })
+}
+
+/// A few threads at a low priority, so that however many scans there are, searches of graphs keep their cores.
+pub struct ScanThreads(std::sync::OnceLock<ThreadPool>, usize);
+
+impl ScanThreads {
+    pub fn new(search_threads: usize) -> Self {
+        Self(Default::default(), search_threads.div_ceil(SEARCH_THREADS_PER_THREAD))
+    }
+
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        call: &Call,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let pool = self.0.get_or_init(|| {
+            let builder =
+                ThreadPoolBuilder::new().num_threads(self.1).thread_name(|_| "terms".into());
+            builder
+                .start_handler(|_| Priority::Background.assume())
+                .build()
+                .expect("a thread can be started")
+        });
+        let ((reply, done), held) = (oneshot::channel(), call.clone());
+        pool.spawn_fifo(move || {
+            if !reply.is_closed() {
+                drop((reply.send(contain(work)), held));
+            }
+        });
+        done.await.map_err(Error::internal)?
+    }
+}
+
+/// A filter that has been parsed already.
+struct Parsed(Option<Filter>);
+
+impl GivenFilter for Parsed {
+    fn parse(&self, _: IdType, _: &Fields) -> Result<Option<Filter>> {
+        Ok(self.0.clone())
+    }
+
+    fn check_for_write(&self) -> Result<()> {
+        Err(Error::internal("a search's filter chooses no write"))
+    }
+}
+
+/// The scans of one search by the sparse vector `name`.
+pub struct TermScans<'a> {
+    pub service: &'a Service,
+    pub call: &'a Call,
+    pub collection: CollectionId,
+    pub name: &'a str,
+    pub ends_at: Instant,
+}
+
+impl TermScans<'_> {
+    /// Multiplies each weight by its term's inverse document frequency, among the matches that have the vector.
+    pub async fn weigh(&self, terms: &mut Terms, corpus: Option<&Filter>) -> Result<()> {
+        let frequencies = async {
+            let field = FieldKeys::of_terms(self.name, &terms.indices);
+            self.matches(corpus.cloned()).await?.summarise(&field, Sought::Frequencies).await
+        };
+        let documents = async {
+            let having = corpus.cloned().unwrap_or_default().and(Filter::has_vector(self.name));
+            self.matches(Some(having)).await?.count().await
+        };
+        let (frequencies, documents) = futures::try_join!(frequencies, documents)?;
+        for (&index, weight) in terms.indices.iter().zip(&mut terms.weights) {
+            // Points may be written between the two counts.
+            let having =
+                frequencies.facet.counts.get(&index.into()).map_or(0, |&it| it.min(documents))
+                    as f64;
+            *weight *= ((documents as f64 - having + 0.5) / (having + 0.5)).ln_1p() as f32;
+        }
+        Ok(())
+    }
+
+    /// The `k` matches that score best, of those that share a term with the query.
+    pub async fn best(
+        &self,
+        terms: &Terms,
+        filter: Option<&Filter>,
+        k: usize,
+    ) -> Result<Vec<(PointKey, f32)>> {
+        let order = Order {
+            is_descending: true,
+            lists_each_value: false,
+            first: (0, PointKey::FIRST),
+            most: k,
+        };
+        let (field, wanted) = (
+            FieldKeys::of_terms(self.name, &terms.indices),
+            Sought::Best(order, Arc::new(terms.clone())),
+        );
+        let ranked = self.matches(filter.cloned()).await?.summarise(&field, wanted).await?.ranked;
+        Ok(ranked.into_iter().map(|(rank, id)| (id, score_of(order.rank_of(rank)))).collect())
+    }
+
+    async fn matches(&self, filter: Option<Filter>) -> Result<Matches<'_>> {
+        let cells = self
+            .service
+            .handle
+            .view()
+            .collections
+            .get(&self.collection)
+            .map(|it| it.layout.router.cells_in_use());
+        if cells.is_some_and(|cells| cells > MAX_CELLS)
+            && filter.as_ref().and_then(Filter::listed_ids).is_none()
+        {
+            let advice = "the collection is too large to search by a sparse vector, except among a list of ids";
+            return Err(Error::new(ErrorCode::TooLarge, advice));
+        }
+        let left_ms =
+            self.ends_at.saturating_duration_since(Instant::now()).as_millis().max(1) as u32;
+        let name = format!("@{}", self.collection.0);
+        Matches::of((self.service, self.call), &name, &Parsed(filter), None, Some(left_ms)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_keep_the_order_of_scores() {
+        let scores = [f32::MIN, -1.5, -1e-40, 0.0, 1e-40, 2.0, f32::MAX];
+        assert!(scores.map(key_of).is_sorted_by(|a, b| a < b));
+        assert_eq!(scores.map(key_of).map(score_of), scores);
+    }
+}

@@ -1,0 +1,34 @@
+# Named vectors, sparse vectors and points with no vector
+
+[docs/vectors.md](../docs/vectors.md) says what users get. This page says why it is built so.
+
+## A head and siblings
+
+| Design | Why not |
+|---|---|
+| One directory entry with several addresses | It changes intents, hand-overs, generations and backups, and searches would still not be isolated |
+| Gateways write each graph | A gateway that dies leaves the graphs different |
+
+So the head is an ordinary collection whose record has the whole point, and each further dense vector has an ordinary hidden collection. Growth, balance, recall and repair work on those unchanged.
+
+- **A sync carries no data.** The sibling holds the id's queue while it reads the head. So late and repeated syncs are harmless, and any leader can send them.
+- **The mark `unsynced` is replicated** by the entry that begins a write, and is apart from the intent. A sibling's read would otherwise queue behind the write that waits for it.
+- **Only a collection that has siblings, or a point that has a section, has new bytes.** The golden files of the others are unchanged.
+
+## No vector
+
+A point that lacks the head's vector gets a stand-in, hashed from its id, and searches get a filter. A fifth state of slots would save that filter and the stand-in's memory, but `is_live` would have to be
+told apart from "has a record" in 27 files, and a collection of only such points could never split.
+
+A collection gets the filter only once `has_bare` is committed, which comes before its first such point. A gateway that has yet to hear of it sees that from the replicas' columns (`server/src/query/bare.rs`).
+
+## Sparse vectors
+
+Terms follow no cell, so no router can help. A term is one key of a hidden integer column, with its index above its value, and a search is the scan that facets and orders use. So it is exact while points
+move, and needs no new format of storage. With `idf` it takes three scans: of the terms' frequencies, of the points that have the vector, and of the scores.
+
+## Left to do
+
+- A bulk import of such collections, and adding a vector to one that exists.
+- A sibling's partition that is lost or revived is not rebuilt from the head, although it could be.
+- Fusion and BM25's tokenizer are only in Qdrant's API.

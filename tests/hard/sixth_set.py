@@ -48,6 +48,17 @@ def by_zipf(rng, parts, shape, exponent):
 
 
 @case
+def centres_and_parts(rng):
+    """For the in-process harness's narrow filters, which leave a query few rows of its part."""
+    centres, parts = normal(rng, 500, 96), 0.65 * normal(rng, 4000, 96)
+
+    def part(count):
+        return by_zipf(rng, parts, count, 0.5) + 0.3 * normal(rng, count, 96)
+
+    return Case(by_zipf(rng, centres, ROWS, 0.8) + part(ROWS), {"part": part(QUERIES)}, "cosine")
+
+
+@case
 def voices_and_phrases(rng):
     """A strong voice plus a weaker phrase, at any loudness."""
     voices, phrases = normal(rng, 2000, 96), 0.8 * normal(rng, 20_000, 96)

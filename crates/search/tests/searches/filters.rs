@@ -13,7 +13,7 @@ use trellis_store::{Record, VectorIndex};
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, FieldType, Moment};
 
-use crate::effort::noise;
+use crate::effort::{noise, perturbed};
 use crate::rig::{Rig, request};
 use crate::trials::{rely_on, trial, truth};
 use crate::{SCHEMA, home_partition, ids, partition_of, replicas, supersede};
@@ -157,29 +157,51 @@ fn a_scan_keeps_the_usual_effort_until_trials_of_scans_lower_or_raise_it() {
     let requests = Vec::from_iter(queries.chunks(DIM).map(|query| below("id", 600.0, query)));
     let (tried, asked) = requests.split_at(1500);
     let trials = Vec::from_iter(tried.iter().map(|request| trial(&mut rig, request.clone())));
-    // The mean rung, recall and codes of searches that go by these trials.
+    // The lowest rung of searches that go by these trials, and their mean rung, recall and codes.
     let mut means_by = |trials: &[Trial]| {
         let mut evidence = Evidence::default();
         evidence.add(trials);
         rely_on(&mut rig, &evidence);
-        let mut sums = [0.0; 3];
+        let (mut lowest, mut sums) = (Rung::EXACT, [0.0; 3]);
         for request in asked {
             let (answer, truth) = (rig.search(request.clone()).unwrap(), truth(&mut rig, request));
             assert!(!answer.partial && answer.trace.steps == 0);
-            let rung = answer.trace.rung.expect("it has climbed").index() as f32;
-            let own = [rung, recall(&answer.hits, &truth), answer.trace.scanned as f32];
+            let rung = answer.trace.rung.expect("it has climbed");
+            lowest = lowest.min(rung);
+            let own =
+                [rung.index() as f32, recall(&answer.hits, &truth), answer.trace.scanned as f32];
             sums.iter_mut().zip(own).for_each(|(sum, own)| *sum += own);
         }
-        sums.map(|sum| sum / asked.len() as f32)
+        (lowest, sums.map(|sum| sum / asked.len() as f32))
     };
-    let (untried, earned) = (means_by(&[]), means_by(&trials));
-    assert_eq!(untried[0], Rung::USUAL.index() as f32);
+    let ((lowest, untried), (_, earned)) = (means_by(&[]), means_by(&trials));
+    assert_eq!(lowest, Rung::USUAL);
     assert!(
         earned[0] < 2.0 && earned[1] >= 0.97 && earned[2] < untried[2],
         "{earned:?} {untried:?}"
     );
 
     let misses = std::array::from_fn(|rung| if rung < 7 { 0.2 } else { 0.0 });
-    let raised = means_by(&Vec::from_iter(trials.iter().map(|&trial| Trial { misses, ..trial })));
-    assert!(raised[0] == 7.0 && raised[2] > untried[2], "{raised:?} {untried:?}");
+    let (lowest, raised) =
+        means_by(&Vec::from_iter(trials.iter().map(|&trial| Trial { misses, ..trial })));
+    assert!(lowest == Rung::FALLBACK && raised[2] > untried[2], "{raised:?} {untried:?}");
+}
+
+/// Each row is one of a few strong centres and one of many weak parts. A query is a part alone, so the centroids
+/// say little of its neighbours, and the nearest cells seldom have one that matches.
+#[test]
+fn a_scan_finds_the_few_matches_that_share_only_a_part_with_the_query() {
+    const PARTS: usize = 201;
+    let (centres, parts) = (noise(ROWS..ROWS + 97), noise(2 * ROWS..2 * ROWS + PARTS as u64));
+    let pairs = centres.chunks(DIM).cycle().zip(parts.chunks(DIM).cycle()).take(ROWS as usize);
+    let sums = pairs.flat_map(|(centre, part)| centre.iter().zip(part).map(|(a, b)| a + 0.5 * b));
+    let (plan, indexes) = indexes_of(&perturbed(&Vec::from_iter(sums), 0.1, 3 * ROWS));
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    rely_on(&mut rig, &Evidence::default());
+    let found = parts.chunks(DIM).map(|part| {
+        let request = EngineRequest { k: 1, ..below("id", 400.0, part) };
+        recall(&rig.search(request.clone()).unwrap().hits, &truth(&mut rig, &request))
+    });
+    let mean = found.sum::<f32>() / PARTS as f32;
+    assert!(mean >= 0.99, "{mean}");
 }

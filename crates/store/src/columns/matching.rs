@@ -124,6 +124,12 @@ impl<'a> Matcher<'a> {
         }
     }
 
+    /// About how many of so many `live` vertices match, if the conditions have nothing to do with each other.
+    pub fn expected_matches(&self, live: usize) -> f32 {
+        let share = |&(breadth, _): &(usize, _)| breadth.min(live) as f32 / live.max(1) as f32;
+        live as f32 * self.conditions.iter().map(share).product::<f32>()
+    }
+
     #[inline]
     fn sieve(&self, test: &Test) -> Option<&(Question<'a>, Sieve)> {
         self.sieves.get(self.filter.position(test)?)?.as_ref()

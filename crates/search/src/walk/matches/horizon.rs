@@ -26,6 +26,10 @@ const HORIZON_SIGMAS: f32 = 2.3;
 const USUAL_DEVIATION: f32 = 1.2;
 /// Best vertices are grouped if they count as fewer observations than this.
 const GROUPED: f64 = 12.0;
+/// With less [contrast](Walk::contrast) than this, a vertex that shares just a part with the query may be a result
+/// in any cell, and a narrow filter leaves too few of those to show it. Such a scan falls back until trials prove less.
+const FAINT: f32 = 0.55;
+const ARBITRARY_CELLS: usize = 15;
 /// For each rung, the factors on the deviations and on the patience. The top one has no horizon.
 const LADDER: [(f32, f32); Rung::COUNT - 1] = [
     (1.0, 0.5),
@@ -33,11 +37,11 @@ const LADDER: [(f32, f32); Rung::COUNT - 1] = [
     (1.0, 0.75),
     (1.0, 0.87),
     (1.0, 1.0),
-    (1.15, 1.25),
-    (1.3, 1.5),
-    (1.6, 2.0),
+    (1.2, 1.4),
+    (1.5, 2.0),
     (2.0, 3.0),
-    (3.0, 5.0),
+    (2.6, 4.0),
+    (3.4, 6.0),
 ];
 
 /// Where the best vertices lie: their centroids' scores, and what those come to.
@@ -59,15 +63,21 @@ impl Horizon {
     pub const NONE: Self = Self { score: f32::INFINITY, deviation: 1.0 };
 }
 
+/// The rung of a scan for which trials have not proved less than the usual one.
+fn untried(contrast: f32) -> Rung {
+    if contrast < FAINT { Rung::FALLBACK } else { Rung::USUAL }
+}
+
 impl Walk<'_, '_> {
     /// The horizon if it is before this `score`, and otherwise some point from there to the horizon. The guards
     /// cost the most, and are seldom needed to show that a scan goes on.
     pub(super) fn horizon_if_before(&mut self, score: f32) -> Horizon {
-        let factors = LADDER.get(self.rung_of_scan().index());
-        let Some((&(wider, longer), sources)) = factors.zip(self.sources()) else {
+        let Some(Sources { mut scores, mean, deviation, observations }) = self.sources() else {
             return Horizon::NONE;
         };
-        let Sources { mut scores, mean, deviation, observations } = sources;
+        let Some(&(wider, longer)) = LADDER.get(self.rung_of_scan().index()) else {
+            return Horizon::NONE;
+        };
         let sigmas = wider * HORIZON_SIGMAS * self.baton.progress.walk.effort.caution();
         let mut end = mean + sigmas * deviation;
         if end < score {
@@ -85,10 +95,10 @@ impl Walk<'_, '_> {
     }
 
     /// A search that began as a walk has earned its rung as one, and a fixed beam earns none.
-    fn rung_of_scan(&self) -> Rung {
+    fn rung_of_scan(&mut self) -> Rung {
         let walk = &self.baton.progress.walk;
         let has_earned = walk.expanded.is_empty() && !walk.effort.is_fixed;
-        self.baton.climb.rung().max(if has_earned { Rung::LEAN } else { Rung::USUAL })
+        self.baton.climb.rung().max(if has_earned { Rung::LEAN } else { untried(self.contrast()) })
     }
 
     /// Ends the lean scan, at the rung that scans with its signs have earned. Returns whether that is news.
@@ -96,20 +106,35 @@ impl Walk<'_, '_> {
         if !self.baton.climb.is_lean() || self.baton.progress.walk.effort.is_fixed {
             return false;
         }
-        let Some(signs) = self.signs_of_scan() else { return false };
+        let Some(sources) = self.sources() else { return false };
+        let contrast = self.contrast();
+        let signs = self.signs_of_scan(sources, contrast);
         let kind = SearchKind::of(self.baton.query.k, true).scanning();
-        self.baton.climb.begin(collection.earned_rung(kind, false, &signs), false);
+        let earned = collection.earned_rung(kind, false, &signs);
+        let rung = if earned < Rung::USUAL { earned } else { earned.max(untried(contrast)) };
+        self.baton.climb.begin(rung, false);
         self.baton.progress.results.trace.signs = Some(signs);
         true
     }
 
+    /// How much worse most centroids score than the home's, as a share of the results' [scale](Self::scale).
+    fn contrast(&mut self) -> f32 {
+        let router = self.graph.layout.starting_router();
+        let mut scores: [f32; ARBITRARY_CELLS] = std::array::from_fn(|nth| {
+            let cell = CellId((nth * router.cell_count() / ARBITRARY_CELLS) as u32);
+            self.scoring.score(self.point, router.centroid(cell))
+        });
+        let typical = *scores.select_nth_unstable_by(ARBITRARY_CELLS / 2, f32::total_cmp).1;
+        (typical - self.baton.progress.walk.cells.home_score) / self.scale()
+    }
+
     /// Unlike a walk's, these describe the filter as well as the query.
-    fn signs_of_scan(&mut self) -> Option<Signs> {
-        let Sources { scores, mean, deviation, observations } = self.sources()?;
+    fn signs_of_scan(&self, sources: Sources, contrast: f32) -> Signs {
+        let Sources { scores, mean, deviation, observations } = sources;
         let (scan, cells) = (&self.notes.matches, &self.baton.progress.walk.cells);
         let in_deviations = |score: f32| ((score - cells.home_score) / deviation).asinh().exp();
         let rank = self.ranked().partition_point(|at| at.1 <= mean);
-        Some(Signs::of([
+        Signs::of([
             // The share of the vertices that match.
             (scan.matches as f32 / scan.slots as f32).sqrt(),
             // How far down the order the best lie, and how far from the home.
@@ -120,9 +145,8 @@ impl Walk<'_, '_> {
             (observations as f32 / scores.len() as f32).sqrt(),
             // How much the last result differs from its centroid.
             in_deviations(self.notes.beam.score_at(self.baton.judged()) - mean + cells.home_score),
-            // Whether every cell here with a match has been considered.
-            1.0 + f32::from(scan.has_all),
-        ]))
+            contrast,
+        ])
     }
 
     /// `None` if there are too few to go by.

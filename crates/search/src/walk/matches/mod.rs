@@ -20,6 +20,7 @@ use trellis_types::{CellId, PartitionId};
 
 use super::{Notes, OutOfSlice, Walk};
 use crate::baton::filtering::{CellOrder, Plan};
+use crate::ladder::rung::Rung;
 use crate::view::CollectionView;
 
 /// The router first ranks so many cells, and four times as many whenever they run out, up to the most.
@@ -27,7 +28,9 @@ const RANKED_CELLS: (usize, usize) = (256, 1024);
 /// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition, and to
 /// at most half of its cells.
 const RARE_SLABS: usize = 32;
-/// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
+/// Matches are *few* if the collection has at most so many for each result.
+const FEW_PER_RESULT: usize = 30;
+/// Rare or few matches are *scattered* if a slab has no more than this many on average. Any partition may have
 /// the best of them.
 const SCATTERED: usize = 4;
 /// The matches of so many cells are listed at once. Each takes as long as following so many edges, for each condition.
@@ -111,18 +114,36 @@ impl Walk<'_, '_> {
         // Earlier holders that toured have taken no hints.
         self.notes.counts.wants_hints |=
             self.ranked().is_empty() && !self.baton.progress.walk.effort.is_fixed;
-        match rare {
+        let is_rare = rare.is_some();
+        match rare.or_else(|| self.expects_few_matches().then(|| self.cells_here())) {
             Some(cells) if self.are_scattered(&cells) => {
                 let scan = &mut self.notes.matches;
                 (scan.has_all, scan.is_scattered) = (true, true);
                 scan.to_list.extend(cells.into_iter().filter(|&cell| scan.scanned.insert(cell)));
             }
-            Some(cells) => self.queue_all_of(cells),
-            None => self.queue_ranked(),
+            Some(cells) if is_rare => self.queue_all_of(cells),
+            _ => self.queue_ranked(),
         }
     }
 
-    /// Judges by a sample of the cells that have any match. An earlier holder's part must not be scored again.
+    /// Whether the histograms here give the collection so few matches that any horizon would take in most of them.
+    fn expects_few_matches(&self) -> bool {
+        let (here, graph) = (&self.notes.matches.here, &self.graph);
+        let expected = here.iter().filter_map(|&(partition, _)| {
+            let live = graph.replicas.get(partition)?.graph.counts().live();
+            Some(graph.matcher_of(partition)?.expected_matches(live))
+        });
+        let most = FEW_PER_RESULT * self.baton.judged() * here.len();
+        self.ranked().is_empty()
+            && expected.sum::<f32>() * graph.layout.partitions.len() as f32 <= most as f32
+    }
+
+    fn cells_here(&self) -> Vec<CellId> {
+        let here = self.notes.matches.here.iter().filter_map(|at| self.graph.replicas.get(at.0));
+        here.flat_map(|index| index.graph.cells()).collect()
+    }
+
+    /// Judges by a sample of the cells that may have a match. An earlier holder's part must not be scored again.
     fn are_scattered(&mut self, cells: &[CellId]) -> bool {
         let sample = cells.iter().copied().step_by(cells.len() / (LISTED_AT_ONCE / 2) + 1);
         let sample = Vec::from_iter(sample);
@@ -176,6 +197,7 @@ impl Walk<'_, '_> {
     pub(super) fn may_match_strays(&self) -> bool {
         let MatchScan { matches, slots, .. } = self.notes.matches;
         !self.baton.scans_matches()
+            || self.baton.climb.rung() > Rung::USUAL
             || matches as f32 * STRAYS_AMONG_RESULTS
                 >= self.notes.counts.rules.missed_share * (slots * self.baton.query.k) as f32
     }
@@ -283,9 +305,7 @@ impl Walk<'_, '_> {
         }
         let needs_more = !scan.has_all && self.ranked().last().is_none_or(|last| last.1 <= horizon);
         if needs_more && !self.rank_more_for_matches() {
-            let replicas = self.graph.replicas;
-            let here = self.notes.matches.here.iter().filter_map(|at| replicas.get(at.0));
-            self.queue_all_of(Vec::from_iter(here.flat_map(|index| index.graph.cells())));
+            self.queue_all_of(self.cells_here());
         }
         needs_more
     }

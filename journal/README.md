@@ -526,3 +526,4 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
 - [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.
 - [bug-790-narrow-filters-missed-parts.md](bug-790-narrow-filters-missed-parts.md): narrow filters missed the few rows that share a part with the query.
+- [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.

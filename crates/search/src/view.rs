@@ -56,12 +56,9 @@ pub struct CollectionView {
 }
 
 impl CollectionView {
-    /// The rung that a search needs, given its signs, and whether most vertices around it may be results.
-    pub(crate) fn earned_rung(&self, kind: SearchKind, is_broad: bool, signs: &Signs) -> Rung {
-        self.evidence.with(|evidence| match is_broad {
-            true => evidence.rung_if_broad(kind, signs, self.target_recall),
-            false => evidence.rung(kind, signs, self.target_recall),
-        })
+    /// The rung that a search needs, given its signs.
+    pub(crate) fn earned_rung(&self, kind: SearchKind, signs: &Signs) -> Rung {
+        self.evidence.with(|evidence| evidence.rung(kind, signs, self.target_recall))
     }
 
     /// Whether `long` has all that a search must know of a partition's longest vectors.

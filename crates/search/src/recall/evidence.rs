@@ -23,6 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Rung, Signs};
 
+/// From this share of matches on, a walk is like one without a filter, for up to two and a half times its results.
+pub(crate) const BROAD_SHARE: f32 = 0.4;
 /// A kind's counts fade by a factor of e over so many of its trials,
 const TRIALS_PER_FADE: f32 = 8000.0;
 /// and all counts do while this share of the collection is written.
@@ -210,18 +212,16 @@ impl Evidence {
         }
     }
 
-    /// The same for a search that most vertices around its query match. A filtered one then walks as any other
-    /// does, so it may take the rung of those, unless its own kind's trials refute that.
-    pub fn rung_if_broad(&self, kind: SearchKind, signs: &Signs, target: f32) -> Rung {
-        let plain = self.rung(SearchKind { is_filtered: false, ..kind }, signs, target);
-        match kind.is_filtered {
-            true => self.table(kind).lowest_unrefuted(
-                plain.min(Rung::USUAL),
-                signs,
-                allowed_misses(target),
-            ),
-            false => plain,
-        }
+    /// The same for a filtered walk, around whose query this `share` of the vertices match. It takes no less than it
+    /// would without a filter, for as many results as it passes. If few match, it takes the usual rung at least.
+    pub fn rung_of_walk(&self, (k, share): (usize, f32), signs: &Signs, target: f32) -> Rung {
+        let (passed, least) = match share >= BROAD_SHARE {
+            true => (k, Rung::LEAN),
+            // Stored rows are tried for a hundred results at most.
+            false => (k.max(100.min((k.max(10) as f32 / share) as usize)), Rung::USUAL),
+        };
+        let plain = self.rung(SearchKind::of(passed, false), signs, target).max(least);
+        self.table(SearchKind::of(k, true)).lowest_unrefuted(plain, signs, allowed_misses(target))
     }
 
     /// The lowest rung at which a kind's trials miss little and about alike, or else the usual one.

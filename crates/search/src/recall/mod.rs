@@ -24,6 +24,7 @@ mod sampler;
 
 pub use self::blends::{blend, unlisted_outlier};
 pub use self::budget::TrialBudget;
+pub(crate) use self::evidence::BROAD_SHARE;
 pub use self::evidence::{Evidence, SearchKind, SharedEvidence, Trial};
 pub use self::meter::{MeasuredRecall, RecallMeter, RecallSums, recall};
 pub use self::replay::Replay;

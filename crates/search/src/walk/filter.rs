@@ -15,6 +15,7 @@ use super::Walk;
 use crate::baton::filtering::Plan;
 use crate::graph::local_graph::LocalGraph;
 use crate::ladder::effort::FEWEST_JUDGED;
+use crate::recall::BROAD_SHARE;
 
 /// So many of the nearest cells show what share of the vertices match.
 const SAMPLED_CELLS: usize = 4;
@@ -22,8 +23,6 @@ const SAMPLED_CELLS: usize = 4;
 /// than a scan's, so the share grows by this power of it.
 const WALKED_SHARE: f32 = 0.07;
 const WALKED_BY_SIZE: f32 = 0.25;
-/// From this share on, it is like a walk without a filter for up to two and a half times as many results.
-const BROAD_SHARE: f32 = 0.4;
 /// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
 const SLACK_POWER: f32 = 0.55;
 /// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.

@@ -1,15 +1,20 @@
 //! The end of the lean walk: the first holder reads its signs, and climbs to the rung that they have earned.
 
 use super::Walk;
+use crate::baton::filtering::Plan;
 use crate::ladder::signs::Signs;
 use crate::recall::SearchKind;
 use crate::view::CollectionView;
 
 impl Walk<'_, '_> {
     pub(super) fn climb(&mut self, collection: &CollectionView) {
-        let (signs, query) = (self.signs(), &self.baton.query);
-        let kind = SearchKind::of(query.k, query.filter.is_some());
-        let earned = collection.earned_rung(kind, self.is_broad(), &signs);
+        let (signs, k) = (self.signs(), self.baton.query.k);
+        let earned = match self.baton.progress.walk.filtering.plan {
+            Plan::Walk(share) => collection.evidence.with(|evidence| {
+                evidence.rung_of_walk((k, share), &signs, collection.target_recall)
+            }),
+            _ => collection.earned_rung(SearchKind::of(k, false), &signs),
+        };
         self.baton.climb.begin(earned, self.has_time_to_spare);
         self.baton.progress.results.trace.signs = Some(signs);
     }

@@ -154,13 +154,17 @@ fn two_uncommon_bins_make_only_a_search_for_one_result_fall_back() {
 }
 
 #[test]
-fn a_broad_filter_takes_the_rung_of_no_filter_until_its_own_trials_refute_that() {
+fn a_filtered_walk_takes_no_less_than_it_would_without_its_filter() {
     let filtered = SearchKind::of(10, true);
-    let mut evidence = after(&[(4000, trial(COMMON, 0.0, 0))]);
-    let rungs = [COMMON, unlike(2)].map(|signs| evidence.rung_if_broad(filtered, &signs, 0.95));
-    assert_eq!(rungs, [Rung::LEAN, Rung::USUAL]);
+    let hundred = Trial { kind: SearchKind::of(100, false), ..trial(COMMON, 0.0, 0) };
+    let mut evidence = after(&[(4000, trial(COMMON, 0.0, 0)), (1000, hundred)]);
+    let rungs = |share| [COMMON, unlike(2)].map(|it| evidence.rung_of_walk((10, share), &it, 0.95));
+    assert_eq!(
+        [0.5, 0.2].map(rungs),
+        [[Rung::LEAN, Rung::FALLBACK], [Rung::USUAL, Rung::FALLBACK]]
+    );
     evidence.add(&[Trial { kind: filtered, ..trial(COMMON, 0.1, 2) }; 30]);
-    assert_eq!(evidence.rung_if_broad(filtered, &COMMON, 0.95).index(), 2);
+    assert_eq!(evidence.rung_of_walk((10, 0.5), &COMMON, 0.95).index(), 2);
 }
 
 /// The trials of a stream in which one in `period` misses this share below a rung.

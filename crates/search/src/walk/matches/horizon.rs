@@ -110,7 +110,7 @@ impl Walk<'_, '_> {
         let contrast = self.contrast();
         let signs = self.signs_of_scan(sources, contrast);
         let kind = SearchKind::of(self.baton.query.k, true).scanning();
-        let earned = collection.earned_rung(kind, false, &signs);
+        let earned = collection.earned_rung(kind, &signs);
         let rung = if earned < Rung::USUAL { earned } else { earned.max(untried(contrast)) };
         self.baton.climb.begin(rung, false);
         self.baton.progress.results.trace.signs = Some(signs);

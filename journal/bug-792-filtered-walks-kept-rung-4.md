@@ -7,3 +7,10 @@
 **Fix.** A filtered walk takes at least the rung that its signs earn without a filter, for as many results as it passes.
 
 **Test.** `a_filtered_walk_takes_no_less_than_it_would_without_its_filter`.
+
+| In process, on 400 such queries at k = 10 | 50% | 30% | 10% |
+|---|---|---|---|
+| Recall before | 0.939 | 0.951 | |
+| After | 1.000 | 0.998 | 0.996 |
+
+**Cost.** The 1M stand-in's ordinary queries at 10% and 20% end at rungs 4.7 and 4.9 on average, not 4. At 50% and 80% they score 3,000 to 3,600 codes at k = 100, and 4,000 with no filter.

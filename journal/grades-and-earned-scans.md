@@ -59,3 +59,24 @@ Over 17 cases of the hard suite, with nine filters and k of 1, 10 and 100, the l
 
 ## Tours
 A tour of ten servers visits 4.5 of them, and none twice. Three complete sets of servers would make that 3.3, but ten servers do not divide by three. Some would hold a third more than others, at the cost of every search. It was not built.
+
+## What it gave
+These are single runs at 2.5M on ten servers, on a host whose load was between 70 and 280, and before the fixes of bugs 790 and 792, which add effort where contrast is faint. Trust the codes, and take the times as rough.
+
+| | Before | After |
+|---|---|---|
+| The mix at k = 100: servers' µs; codes | 5,400; 27,000 | 3,100; 9,000 |
+| No filter, µs | 1,743 | 1,589 |
+| 10%; 1%: codes | 73,936; 14,188 | 32,828; 6,318 |
+| One seller, µs | 15,336 | 2,173 |
+| A page of 100 under a filter of 1%, ms of CPU | 837 | 49 |
+| A count of 1%, ms | 38 | 26 |
+| A get of 100, ms | 36 | 19 |
+| The Python client, µs a search | 1,370 | 454 |
+
+## What is left
+- The mix has not been rated again at 10M, and no call has been timed beside Qdrant or faiss. Areas, dates and words have not been timed again.
+- Postings still belong to slabs, so a narrow range costs the cells and not its matches.
+- A count still waits for two renewals of leases, and a broad scroll lists whole pages of the directory. Neither has been shown to take under 5 ms.
+- `a_scan_finds_the_few_matches_that_share_only_a_part_with_the_query` passes without the rule for faint contrast, so it does not guard that rule. It should also assert that the trace's rung is the fallback's.
+- Unfiltered, `centres-and-parts` had 1.3% of poor replies at k = 100. That was not compared with the code from before these changes.

@@ -32,3 +32,16 @@ move, and needs no new format of storage. With `idf` it takes three scans: of th
 - A bulk import of such collections, and adding a vector to one that exists.
 - A sibling's partition that is lost or revived is not rebuilt from the head, although it could be.
 - Fusion and BM25's tokenizer are only in Qdrant's API.
+
+## Other people's suites
+
+Each ran once against one server, with its tests unchanged. A plug-in sent Haystack's `:memory:` stores to the server, and another supplied two names that Qdrant's suite imports from a newer Schemathesis.
+
+| Suite | Before | Now | Why the rest fail |
+|---|---|---|---|
+| qdrant-client's congruence | 3% | 287 of 435 | Multivectors, keys with an index, formulas, distance matrices and errors' wording |
+| Qdrant's API tests | 3% | 398 of 1,356 | Over 500 have a fixture with a multivector or a quantized datatype. Others need snapshots, strict mode or errors' wording |
+| Haystack's store and filters | 45% | 162 of 166 | Three delete by `must: []`, which is refused on purpose. One sees the plug-in |
+
+Some get an answer that differs from Qdrant's. [docs/qdrant.md](../docs/qdrant.md#what-differs) has three of the causes: 3 matches 3.0, UUIDs scroll in another order, and a change that names an absent point changes no other.
+The rest are ties in facets and in `mmr`, a context's score that differs by 0.00001, and settings that are not echoed.

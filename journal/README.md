@@ -6,6 +6,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, which says how the parts fit t
 
 A figure here was measured when its decision was made, often on a busy machine, and may be out of date. For the performance
 of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d7f54cc.md](runs-to-d7f54cc.md) has every run up to that release.
+- [where-the-time-goes.md](where-the-time-goes.md): importing and searching 2B vectors on 144 machines, by phase and by part of a search, beside the limits.
 - [where-the-time-goes-on-one-host.md](where-the-time-goes-on-one-host.md): the holds and imports at 10M and 100M, by part of a search and by thread, beside their limits.
 - [runs-of-b01cb7d9.md](runs-of-b01cb7d9.md): the rated load against 5b5237a6, three runs each.
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
@@ -521,10 +522,12 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
+- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Open.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
 - [bug-781-nested-new-field-was-dropped.md](bug-781-nested-new-field-was-dropped.md): a new field within a new field was not encoded.
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
 - [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.
 - [bug-790-narrow-filters-missed-parts.md](bug-790-narrow-filters-missed-parts.md): narrow filters missed the few rows that share a part with the query.
+- [bug-793-import-waits-for-a-slow-server.md](bug-793-import-waits-for-a-slow-server.md): an import waited for replicas that would never get leases. Open, with a patch.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.

@@ -9,7 +9,9 @@ Nothing over 100M had run, and no one host can store more.
 3. **Wide.** On 144 small machines, with the router for 2B and few rows: do the router, the metadata, linking's fetches, the outline and `check` work at that width?
 4. **Full size.** Do recall, hand-offs and the import hold at 2B, at 50,000 searches a second beside writes, with a machine lost? At what load does it break, and where does the time go?
 
-[where-the-time-goes.md](where-the-time-goes.md) answers the fourth. This page has the rest, and what was changed because of them. Every figure is from one run, on virtual machines (Zen 4) whose
+A fifth came at the end: what was the exact recall of the saved replies? That took 11,000 s of CPU, on one machine of 32 cores.
+
+[where-the-time-goes.md](where-the-time-goes.md) answers the fourth. This page has the rest, and what was changed because of them. Every figure is from one run, on virtual machines (Zen 4, but Zen 5 at full size) whose
 hosts had other tenants, and whose packets pass through a tunnel that uses the same cores. Data is the stand-in as f16.
 
 ## Planning
@@ -37,7 +39,7 @@ So a builder of 14M rows would have fetched about **215 GB** of codes, over link
 | Batches in the order of cells' numbers, not of partitions | 1.1 to 1.3 times | We guessed that they would be more compact. |
 | Drop the cells that few vertices want, at eight times the present cost | about 0.65 times, by estimate | Loses about 3% of neighbours, for every later search. |
 | Four-bit codes | 0.53 times, by arithmetic | Too coarse where data has few dimensions. |
-| **Send a cell its visitors, where they are smaller than it** (`link/sent_visits.rs`) | [measured at 2B](where-the-time-goes.md) | The same graph, bit for bit. |
+| **Send a cell its visitors, where they are smaller than it** (`link/sent_visits.rs`) | 92 GB, [measured at 2B](where-the-time-goes.md) | The same graph, bit for bit. |
 
 A visitor takes 118 bytes, with the limits of its lists, and only hits come back. Visitors that left at the start of a batch had loose limits and came back with dozens of hits,
 so a quarter of the fetched cells now go first. Requests no longer block a thread each: up to eight waves are under way, and back-edges and directory entries leave while the next are made.
@@ -54,7 +56,7 @@ In every group of machines a few lost 40 to 60% of their time to their hosts, an
 **Loans end the tail, but not the waiting.** The slow machine of the six still had to give everyone its codes, and the other five waited 87 to 136 s for answers, longest for its.
 Copies of the codes on a partition's other two servers would let a builder go round it. They would triple the codes' memory, and were not built.
 
-A sender now gives a server another batch of rows only once it has answered the last. At 2B the slowest machine was sent about a third fewer bytes than the rest.
+A sender now gives a server another batch of rows only once it has answered the last. In the first try at 2B the slowest machine was sent about a third fewer bytes than the rest.
 
 ## What 144 servers broke
 - **The router had one source.** 143 copies of 455 MB would take five minutes. It now spreads in tiers of three (`node/src/member/router_tiers.rs`): 51 and 55 s in the two rehearsals.
@@ -62,10 +64,11 @@ A sender now gives a server another batch of rows only once it has answered the 
 - **A third of the cluster was called slow, and then another third.** A bad link is blamed on the end whose zone has more of them, and amid noise one zone always has the most. The idle cluster had about 50 elections a second,
   and without zones about 5. A zone is now blamed only if it has an end of four bad links in five, and a server only for one link in 16 of its own. **That was not tried on these machines with zones:** the full run had none.
 - **Every server began a batch of trials at once,** and each batch has all servers scan. By arithmetic that is four minutes of a core on each, past the scans' time-out. They now take turns at random, by whether they are scanning.
-- **`check` started again after any election.** Its 600 s were no obstacle, since they count from its last progress. It now carries on unless a client has written, and starts again only if it then finds a fault.
+- **`check` started again after any election.** Its 600 s were no obstacle, since they count from its last progress. It now carries on unless a client has written, and starts again only if it then finds a fault. At full size it [still did not finish](bug-720-check-at-two-billion.md).
 
 The dense rehearsal was cut from 83M rows to 42M, to try the loans sooner. Its disks peaked at 8.4 GB, for 7.8 GB at the end, and no insert was refused.
 
 ## Not mended
-- A lost machine that is also a sender ends the import, and so does any loss once partitions are being written. None of about 300 machines was lost.
+- A lost machine that is also a sender ends the import, and so does any loss once partitions are being written. The first try at 2B ended that way, at a cost of 170 core-hours.
 - A client's outline misses the home of 14% of queries, which costs each a hand-off.
+- Probes and sweeps still grow with the number of partitions.

@@ -64,7 +64,7 @@ The build had the [first form of the fix for 660](bug-660-create-answers-with-an
 | Seeds | What the checker said | Now |
 |---|---|---|
 | 70000457 | The metadata has no majority. | Fixed: [661](bug-661-two-voters-while-a-move-is-put-off.md). |
-| 70000253, 70000557; by its message also 70000763 | A lookup is refused. | It was sent within the grace period, to a server whose syncs had been failing, and which retries its disk once a second. The promises allow that, so the checker seems too strict. It has not been changed. |
+| 70000253, 70000557; by its message also 70000763 | A lookup is refused. | It was sent within the grace period, to a server whose syncs had been failing, and which retries its disk once a second. The promises allow that, so the checker was wrong. It now excuses a refusal within the grace period by a server that has no data directory open, and nothing else. Seed 21 later failed in the same way. |
 | 70000632 | Three servers wait for a running one, which had twice started on a bare mount point. | It looks like [628](bug-628-once-unmounted-witness.md). Not confirmed. |
 | 70000366, 70000489, 70000544, 70000861 | A write, a get or a search misses a short deadline after the grace period. | Not traced. They resemble [630](bug-630-writes-stall-after-grace.md). |
 | 70000841 | A partition stays down while two servers of four are. | Not traced. |

@@ -98,6 +98,8 @@ pub struct NameOperation {
     pub server: usize,
     pub call: NameCall,
     pub sent: Time,
+    /// Whether the server then had no data directory open, as after its log has failed.
+    pub was_closed: bool,
     /// `None` if the client cannot tell what became of the request.
     pub response: Option<(Time, NameResponse)>,
 }

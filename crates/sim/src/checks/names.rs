@@ -135,7 +135,10 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
         for operation in history.name_operations.iter().filter(is_bound) {
             let due = operation.sent.max(calm.from) + PROMPTLY;
             let is_answered = operation.response.is_some_and(|(at, _)| at <= due);
+            // A server whose disk has just been mended is still the faulty one, until it tries that again.
+            let is_in_grace = operation.sent < calm.from;
             if operation.sent + GRACE >= calm.from
+                && !(is_in_grace && operation.was_closed && is_refused(operation))
                 && due <= calm.to
                 && !calm.troubled.contains(&operation.server)
                 && (!is_answered || is_refused(operation))

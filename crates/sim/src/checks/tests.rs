@@ -283,7 +283,7 @@ const NEW: CollectionId = CollectionId(2);
 fn about_name(sent_s: f32, call: NameCall, response: Option<NameResponse>) -> NameOperation {
     let sent = Time::from_secs_f32(sent_s);
     let response = response.map(|response| (sent + Time::from_secs(1), response));
-    NameOperation { server: 0, call, sent, response }
+    NameOperation { server: 0, call, sent, was_closed: false, response }
 }
 
 fn create(sent_s: f32, collection: CollectionId) -> NameOperation {

@@ -181,11 +181,11 @@ impl World {
     }
 
     fn begin(&mut self, server: usize, call: NameCall) {
-        if self.machines[server].process.is_none() {
-            return;
-        }
+        let Some(process) = &self.machines[server].process else { return };
+        let was_closed = process.node.inspect().is_none();
         let (operation, sent) = (self.history.name_operations.len(), self.now());
-        self.history.name_operations.push(NameOperation { server, call, sent, response: None });
+        let record = NameOperation { server, call, sent, was_closed, response: None };
+        self.history.name_operations.push(record);
         let mut task = OwnerTask { operation, awaited: None, wake_at: sent, import: None };
         let request = match call {
             NameCall::Lookup | NameCall::Drop(_) => {

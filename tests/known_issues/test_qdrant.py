@@ -103,11 +103,11 @@ def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
         ("POST", f"{POINTS}/delete", {"filter": unfilled}),
         ("POST", f"{POINTS}/delete", {"points": [3], "keys": ["a"]}),
         ("POST", f"{POINTS}/payload/clear", {"points": [3], "keys": ["c"]}),
-        ("POST", f"{POINTS}/query", {"query": [0, 0], "prefetch": {}}),
+        ("POST", f"{POINTS}/query", {"prefetch": {"query": [0, 0]}}),
         ("POST", f"{POINTS}/query/groups", {"query": [0, 0], "group_by": "a", "offset": 1}),
         # What a client makes of deleting the index on "..".
         ("DELETE", "/collections/c/", None),
-        ("PUT", "/collections/d", {"vectors": {"": PLANE, "image": PLANE}}),
+        ("PUT", "/collections/d", {"vectors": {"a": PLANE}, "sparse_vectors": {"a": {}}}),
     ]:
         assert lab.call(method, path, body)[0] == 400, body
     qdrant(lab, "/delete", points=["3"])

@@ -27,8 +27,13 @@ A collection gets the filter only once `has_bare` is committed, which comes befo
 Terms follow no cell, so no router can help. A term is one key of a hidden integer column, with its index above its value, and a search is the scan that facets and orders use. So it is exact while points
 move, and needs no new format of storage. With `idf` it takes three scans: of the terms' frequencies, of the points that have the vector, and of the scores.
 
+**Its cost at size is not known, and the aim of 5 ms of CPU for a hybrid search is not shown.** One server had a million made-up titles of eight words, with 32 dimensions, in a development build on a busy host.
+It was still reassigning after the load, which took 1.9 cores. A hybrid search then took 135 ms, nearly all in the sparse part, and a dense one 2 to 4 ms.
+
 ## Left to do
 
+- Measure a sparse search on a settled collection, dense searches beside a flood of sparse ones, and the time of a write that has siblings. The docs' "twice as long" is from its steps.
+- Plant a bug for `crates/sim/tests/named_vectors.rs`. Nothing yet shows that it catches a sibling that is left stale.
 - A bulk import of such collections, and adding a vector to one that exists.
 - A sibling's partition that is lost or revived is not rebuilt from the head, although it could be.
 - Fusion and BM25's tokenizer are only in Qdrant's API.

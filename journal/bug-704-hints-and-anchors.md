@@ -25,6 +25,10 @@ Such searches now begin again.
 **Cost.** After a partition's first delete, its leader reads all of its records once, and about 65 bytes for each vector of 96 dimensions go through the log (by arithmetic).
 That is paid from the budget for sweeps.
 
+**That cost was too high.** At 100M the lap began ten minutes after the leaders did. From then on p99 doubled, a search took 240 µs more, and 39 KB were written for each insert, where it is 8 at 10M. (That the lap was the cause is by reading, and by its timing.)
+So an import now rounds each slab's mean to the grid, unless the slab is so small or has such an outlier that one point could move it by a step. Such slabs never need other anchors.
+For the rest, and for older imports, a lap rests after each slab that it changes: for 5 s, or less if it must to end within a twentieth of `--erase-within-s`.
+
 **Centroids.** An import of one row, or with a far outlier, made that point a centroid, and so could a revision. No new centroid is made from fewer than two points.
 **Left:** a router cannot change without moving vectors, so centroids stay exact means, and older routers keep theirs. A frame's origin stays too. That is known issue 711.
 

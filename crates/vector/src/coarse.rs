@@ -21,6 +21,16 @@ pub fn centre_of(points: &[Vec<f32>]) -> Vec<f32> {
     }
 }
 
+/// The mean of points at these squared distances from it, rounded as a coarse centre is. There is none if they are
+/// too few, or one of them could move it by a step.
+pub fn coarse_mean(mean: &[f32], squared_offsets: Vec<f32>) -> Option<Vec<f32>> {
+    let (count, farthest) =
+        (squared_offsets.len(), squared_offsets.iter().copied().reduce(f32::max)?);
+    let step = step(mean.len(), squared_offsets)?;
+    (count >= CROWD && farthest.sqrt() < step * count as f32)
+        .then(|| mean.iter().map(|&x| round(x, step)).collect())
+}
+
 /// Whether `centre` is coarse for points at these squared distances from it. Their spread may have
 /// doubled since it was made.
 pub fn is_coarse(centre: &[f32], squared_offsets: impl ExactSizeIterator<Item = f32>) -> bool {

@@ -31,7 +31,7 @@ mod space;
 mod table;
 
 pub use apart::Apart;
-pub use coarse::{CROWD, centre_of, is_coarse, median_point};
+pub use coarse::{CROWD, centre_of, coarse_mean, is_coarse, median_point};
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use cut::lowest_positions;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
-use trellis_vector::mean;
+use trellis_vector::{coarse_mean, mean, squared_distance};
 
 use super::{Edge, SLAB_SLOTS, Slab, SlabId, SlotState};
 
@@ -38,7 +38,10 @@ pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
     vertices: &[(&[Address], u32)],
     points: impl Fn() -> I,
 ) -> Slab {
-    let mut slab = Slab::new(id, mean(dim, points()), max_degree);
+    // An exact mean would give a deleted point away, so after the first delete the slab would be coded again.
+    let mean = mean(dim, points());
+    let offsets = points().map(|point| squared_distance(point.as_ref(), &mean)).collect();
+    let mut slab = Slab::new(id, coarse_mean(&mean, offsets).unwrap_or(mean), max_degree);
     slab.has_radii = true;
     slab.set_dictionary(&most_used_slabs(vertices));
     slab.reserve(vertices.len());

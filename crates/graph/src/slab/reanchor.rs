@@ -1,6 +1,6 @@
 //! Replacing a slab's anchors, so that none gives a deleted point away.
 //!
-//! An anchor begins as a point, or as an exact mean, from which the other points can be subtracted. It
+//! An anchor may begin as a point, or as an exact mean, from which the other points can be subtracted. It
 //! is *harmless* while it is a live point, or if it is a *coarse centre* of many live ones. The slab
 //! alone shows that, so anchors that older builds stored need no history.
 //! See journal/bug-704-hints-and-anchors.md.

@@ -38,6 +38,19 @@ fn a_bulk_cell_keeps_its_vertices_in_order_across_slabs() {
 }
 
 #[test]
+fn a_bulk_slab_needs_no_other_anchor_unless_one_point_could_be_worked_out_from_its_mean() {
+    let needs_others = |count: u32, last: f32| {
+        let spread = |n: u32| [n * 7919 % 1009, n * 104_729 % 997].map(|x| x as f32 / 7.0);
+        let points = Vec::from_iter((1..count).map(spread).chain([[last; 2]]));
+        let vertex = |point| BuiltVertex { point, neighbours: &[], place: 0 };
+        let vertices = Vec::from_iter(points.iter().map(|point| vertex(&point[..])));
+        build_cell(CELL, 4, &vertices)[0].next_anchors().is_some()
+    };
+    let cases = [(1000, 0.3), (20, 0.3), (1000, 30_000.3)];
+    assert_eq!(cases.map(|(count, last)| needs_others(count, last)), [false, true, true]);
+}
+
+#[test]
 fn a_slab_keeps_every_edge_however_many_slabs_they_lead_to() {
     let edges = |slot: u32| Vec::from_iter((1..=4).map(|nth| abroad(4 * slot + nth)));
     let graph = line(4096, edges);

@@ -1,7 +1,8 @@
 //! Finds the anchors that may give a deleted point away, and has them replaced (see `state::reanchoring`).
 //!
 //! After deletes it makes a *lap* of the partition's slabs. Most need nothing: a large slab is given
-//! coarse anchors once, and keeps them.
+//! coarse anchors once, and keeps them. But that costs as much as writing its vectors again, so a lap that finds
+//! many to do spreads them over the time that it has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,8 @@ use crate::upkeep::{Booking, Chore};
 
 /// The longest rest before a lap. A new leader begins with one, so it must be short beside a leader's life.
 const LONGEST_REST: Duration = Duration::from_secs(600);
+/// The longest rest after a slab has been given other anchors.
+const LONGEST_REST_IN_LAP: Duration = Duration::from_secs(5);
 /// One command has the codes of this many components, which take 32 KiB.
 const COMPONENTS_PER_PIECE: usize = 1 << 16;
 const PIECE_COST: Duration = Duration::from_millis(1);
@@ -34,6 +37,9 @@ pub(super) struct AnchorEraser {
     /// The second matters to a cell that was empty then, and is filled again before it is released.
     deletes: (u64, usize),
     began: Moment,
+    /// The lap's rest after each slab that it changes, and when the present one ends.
+    rest_in_lap: Duration,
+    rests_until: Moment,
     /// A job is running, or its command has yet to be applied.
     is_waiting: bool,
     paused_until: Moment,
@@ -46,13 +52,16 @@ impl AnchorEraser {
             lap: Vec::new(),
             deletes: (0, 0),
             began: now,
+            rest_in_lap: Duration::ZERO,
+            rests_until: Moment::ZERO,
             is_waiting: false,
             paused_until: Moment::ZERO,
             booking: Booking::default(),
         }
     }
 
-    pub fn poll(&mut self, turn: &mut LeaderTurn) {
+    /// A lap does not rest while it `is_hurried`.
+    pub fn poll(&mut self, turn: &mut LeaderTurn, is_hurried: bool) {
         let (cx, state) = (&mut *turn.cx, turn.state);
         if self.is_waiting || cx.now < self.paused_until {
             return;
@@ -62,9 +71,11 @@ impl AnchorEraser {
         if self.lap.is_empty() && deletes != self.deletes && cx.now >= self.began + rest {
             self.lap.extend(state.index.read().graph.all_slabs().map(|slab| slab.id()));
             (self.deletes, self.began) = (deletes, cx.now);
+            let for_each = cx.erase_within.round_period() / (2 * self.lap.len().max(1) as u32);
+            self.rest_in_lap = for_each.min(LONGEST_REST_IN_LAP);
         }
         let under_way = state.protocol.reanchoring.as_ref();
-        if (under_way.is_some() || !self.lap.is_empty())
+        if (under_way.is_some() || !self.lap.is_empty() && (is_hurried || cx.due(self.rests_until)))
             && !turn.proposals.is_backed_up()
             && cx.may_do(&mut self.booking, Chore::Sweep, Duration::ZERO)
         {
@@ -104,6 +115,7 @@ impl AnchorEraser {
             let Some(slab) = index.graph.slab(id) else { continue };
             slots += slab.slots();
             if let Some(sources) = sources(&index, slab) {
+                self.rests_until = turn.cx.now + self.rest_in_lap;
                 self.spawn(turn, move |space| {
                     let anchors = sources.into_iter().map(|source| source.anchor(space));
                     let anchors = anchors.collect::<Result<Vec<_>>>()?.concat().into();

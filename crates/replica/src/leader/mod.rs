@@ -352,8 +352,9 @@ impl Leader {
         self.linking.poll(turn.cx, state);
         back_edges::decline_old_offers(turn);
         self.reclaim_scheduler.poll(turn);
-        self.anchor_eraser.poll(turn);
-        self.orphans.poll(turn, self.reclaim_scheduler.is_hurried(turn.cx.now));
+        let is_hurried = self.reclaim_scheduler.is_hurried(turn.cx.now);
+        self.anchor_eraser.poll(turn, is_hurried);
+        self.orphans.poll(turn, is_hurried);
         self.reassigner.poll(turn);
         self.proposals.flush(cx, groups, state.partition)
     }

@@ -24,6 +24,45 @@ fn in_partition(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>, parti
 }
 
 #[test]
+fn slabs_get_new_anchors_one_at_a_time_unless_a_check_waits() {
+    let anchors = |cluster: &Cluster| {
+        let of_partition = |&partition| {
+            let index = cluster.searchable(partition).next().unwrap().read();
+            Vec::from_iter(index.graph.all_slabs().map(|slab| slab.main_anchor().to_vec()))
+        };
+        Vec::from_iter(cluster.placement.keys().map(of_partition))
+    };
+    let most_changed = |cluster: &Cluster, before: &[Vec<Vec<f32>>]| {
+        let count = |(new, old): (Vec<Vec<f32>>, &Vec<Vec<f32>>)| {
+            new.iter().filter(|it| !old.contains(it)).count()
+        };
+        anchors(cluster).into_iter().zip(before).map(count).max().unwrap()
+    };
+    let mut cluster = Cluster::new(9);
+    // A lap begins after 8 s, and has half as long.
+    let within = trellis_replica::EraseWithin(Duration::from_secs(80));
+    for server in cluster.servers.values_mut() {
+        let unused = trellis_replica::Partitions::new(
+            server.id,
+            0,
+            std::sync::Arc::new(trellis_store::NoGate),
+        );
+        server.partitions = std::mem::replace(&mut server.partitions, unused).erasing(within);
+    }
+    insert(&mut cluster, 0..80);
+    insert(&mut cluster, 80..400);
+    save(&mut cluster, deletes(0..80));
+    let before = anchors(&cluster);
+    while most_changed(&cluster, &before) == 0 {
+        cluster.run_for(Duration::from_millis(50));
+    }
+    cluster.run_for(Duration::from_millis(400));
+    assert_eq!(most_changed(&cluster, &before), 1);
+    assert_sound(&mut cluster, 320);
+    assert!(most_changed(&cluster, &before) > 1);
+}
+
+#[test]
 fn a_new_partition_gets_no_edge_from_a_replica_whose_rounds_would_leave_it_out() {
     let mut cluster = Cluster::whose_logs_know_of(4, 2);
     let is_listed_by_an_old_one =

@@ -39,7 +39,8 @@ a beat for each search thread, up to four. So a loader that sends much keeps the
 
 Entries fall by more than the beat grows, because a step seldom misses a long beat and needs one of its own.
 
-**The price** is that a client which waits for each reply gets a third as many, while searches keep the cluster busy.
+**The price** is that a client which waits for each reply gets a third as many, while searches keep the cluster busy. An overwrite that moves its vector takes six entries in a row, which would be 350 ms.
+So the steps after a write's first two keep the short beat. A stream of such overwrites therefore saves little.
 
 ## What the simulator showed
 Its random runs now draw all three beats. That gave the feed of versioned writes an order that [it had never had](bug-760-delete-between-a-change-and-a-merge.md).

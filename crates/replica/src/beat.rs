@@ -87,6 +87,12 @@ impl EntryPace {
         self.if_in_this_beat(ALL_SETTLED, now).filter(|_| self.is_long()).unwrap_or(now)
     }
 
+    /// The next of the short beats that a long one is made of.
+    pub fn next_short_beat(&self, now: Moment) -> Option<Moment> {
+        let beat = self.beat.filter(|_| self.is_long())?;
+        Some(Beat { period: Beat::SHORTEST, ..beat }.after(now))
+    }
+
     /// When to make the linking visits that wait now.
     pub fn time_for_visits(&self, now: Moment) -> Moment {
         self.next(if self.is_long() { ALL_SETTLED + 2 } else { ACKED }, now)

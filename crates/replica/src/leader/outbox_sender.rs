@@ -147,6 +147,9 @@ impl OutboxSender {
         while let Some(batch) = next {
             let batch = batch.skip_to(*accepted);
             *accepted += batch.messages.len() as u64;
+            if batch.messages.iter().any(|it| it.id().is_some() && !it.begins_write()) {
+                turn.proposals.keep_short_beat(turn.cx);
+            }
             if batch.messages.iter().any(OutboxMessage::is_urgent) {
                 turn.proposals.push_step(PartitionCommand::Deliver { from, batch }, turn.cx);
             } else if !batch.messages.is_empty() {
@@ -220,7 +223,10 @@ impl OutboxSender {
                     .tickets()
                     .for_each(|ticket| cx.respond(ticket, ItemResponse::Saved(intent.owner)));
             }
-            awaited |= !intent.is_last_step(message) || directory_owner.is_awaited(id);
+            if !intent.is_last_step(message) || directory_owner.is_awaited(id) {
+                turn.proposals.keep_short_beat(cx);
+                awaited = true;
+            }
         }
         route.sent = route.flow.handle_ack(ack.next, route.sent);
         route.acked = ack.next;

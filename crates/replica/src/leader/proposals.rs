@@ -44,6 +44,8 @@ pub(crate) struct Proposals {
     has_overflowed: bool,
     /// One of the commands is a step of a write that has begun, and has just missed a beat.
     is_late: bool,
+    /// When to propose them at the latest, if one is a step of a write that has several more.
+    short_beat: Option<Moment>,
 }
 
 impl Proposals {
@@ -85,6 +87,12 @@ impl Proposals {
         self.is_late |= cx.entry_pace.is_just_past(cx.now);
     }
 
+    /// Proposes the waiting commands on the next short beat. An overwrite takes six entries in a row, and
+    /// only the two that all writes take wait for a long one.
+    pub fn keep_short_beat(&mut self, cx: &WriteContext) {
+        self.short_beat = self.short_beat.or(cx.entry_pace.next_short_beat(cx.now));
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.has_waiting() && self.unapplied.is_empty()
     }
@@ -118,7 +126,9 @@ impl Proposals {
         let due = self.due?.max(self.paused_until);
         if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
             || !cx.due(due)
-            || !(self.has_overflowed || cx.may_propose(self.is_late))
+            || !(self.has_overflowed
+                || cx.may_propose(self.is_late)
+                || self.short_beat.is_some_and(|at| cx.due(at)))
         {
             return None;
         }
@@ -159,7 +169,7 @@ impl Proposals {
         self.back_edges.drain(..back_edges);
         self.has_overflowed = self.has_waiting();
         if !self.has_overflowed {
-            (self.due, self.is_late) = (None, false);
+            (self.due, self.is_late, self.short_beat) = (None, false, None);
         }
         Some((index, tickets))
     }

@@ -63,6 +63,27 @@ fn a_beat_four_times_as_long_takes_under_a_third_of_the_entries() {
 }
 
 #[test]
+fn an_overwrite_that_moves_waits_for_only_two_long_beats() {
+    let mut cluster = Cluster::new(6);
+    let beat = Beat { period: 4 * Beat::SHORTEST, offset: Duration::ZERO };
+    cluster.servers.values_mut().for_each(|server| server.partitions.set_beat(Some(beat)));
+    let mut longest = Duration::ZERO;
+    for round in 0..8 {
+        let write = Write::upsert(7.into(), vector_in(&mut cluster, 1 + round % 4));
+        let (began, request) = (cluster.now, cluster.begin_write(ServerId(0), vec![write]));
+        // Other writes keep every server on the beat.
+        while !cluster.replies.contains_key(&request) {
+            let id = 100 + cluster.now.as_nanos() / 1_000_000;
+            let writes = upserts(&mut cluster, [id]);
+            cluster.begin_write(ServerId(1), writes);
+            cluster.run_for(Duration::from_millis(1));
+        }
+        longest = longest.max(cluster.now - began);
+    }
+    assert!(longest < 5 * beat.period, "{longest:?}");
+}
+
+#[test]
 fn a_turn_polls_only_the_replicas_that_have_a_part_in_it() {
     let mut cluster = Cluster::new(5);
     let directory = PartitionId(1);

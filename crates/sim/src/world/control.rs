@@ -53,9 +53,8 @@ impl World {
     /// Now and then a server begins or ceases to pace its entries, on a beat that no other shares.
     fn revise_beat(&mut self, server: usize, moment: Moment) {
         if self.rng.chance(0.005) {
-            let offset = self.rng.up_to(self.beats[0]);
-            let period = self.beats[offset.as_nanos() as usize % self.beats.len()];
-            let beat = Beat { period, offset };
+            let offset = self.rng.up_to(4 * Beat::SHORTEST);
+            let beat = Beat { period: Beat::SHORTEST * (1 << (offset.as_nanos() % 3)), offset };
             let beat = self.rng.chance(0.3).then_some(beat);
             self.process(server).node.handle(Input::Beat(beat), moment);
         }

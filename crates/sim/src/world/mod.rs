@@ -77,8 +77,6 @@ pub struct World {
     pub is_reviving: bool,
     /// The servers that those which start from now on are told to do without.
     pub without_witnesses: Vec<ServerId>,
-    /// The beats that servers may keep, the longest first.
-    beats: Vec<Duration>,
     reverted: Option<snapshots::Reverted>,
     /// For each partition, the last entry that a process had applied when it ended.
     applied_by_the_dead: BTreeMap<PartitionId, u64>,
@@ -93,8 +91,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut rng = SeededRng::new(seed);
-        let beats = [4, 2, 1].map(|times| trellis_node::Beat::SHORTEST * times).into();
-        Self { beats, ..Self::of(Scenario::draw(seed, &mut rng), rng) }
+        Self::of(Scenario::draw(seed, &mut rng), rng)
     }
 
     pub fn of(scenario: Scenario, mut rng: SeededRng) -> Self {
@@ -121,7 +118,6 @@ impl World {
             layout: None,
             is_reviving: false,
             without_witnesses: Vec::new(),
-            beats: vec![Duration::from_millis(16)],
             reverted: None,
             upgrade: UpgradeProgress::NotBegun,
             format: FormatVersion::FLOOR,

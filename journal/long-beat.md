@@ -43,6 +43,7 @@ Entries fall by more than the beat grows, because a step seldom misses a long be
 So the steps after a write's first two keep the short beat. A stream of such overwrites therefore saves little.
 
 ## What the simulator showed
-Its random runs now draw all three beats. That gave the feed of versioned writes an order that [it had never had](bug-760-delete-between-a-change-and-a-merge.md).
-The scripted runs keep their one beat of 16 ms. With all three, the one in which a server is a few milliseconds away failed 21 of 20,009 searches, where it allows 20. With any one beat of 12.5, 16, 25 or 50 ms it failed 6, 10, 13 and 10.
-So the beat is not the cause, but that test has little margin. Those failures were not traced.
+Its random runs draw all three beats. That gave the feed of versioned writes an order that [it had never had](bug-760-delete-between-a-change-and-a-merge.md).
+The scripted runs draw them too. At first the one in which a server is a few milliseconds away then failed 21 of 20,009 searches, where it allows 20. With any one beat of 12.5, 16, 25 or 50 ms it failed 6, 10, 13 and 10.
+For a while those runs were left on their old beat, which was wrong. One random run also had an overwrite pass its deadline of 830 ms. Since an overwrite's later steps keep the short beat, the first fails 12 of 20,210, all at their deadline of 54 ms.
+A shorter time as provisional would explain that, but these counts are too small to show it, and the test has little margin. Those failures were not traced.

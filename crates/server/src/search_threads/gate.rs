@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use trellis_store::Gate;
 
 /// How long the gate keeps new walks out while it waits for running walks to end. After that it
-/// reopens until those stragglers have ended, and tries again. Each further try waits four times as
-/// long, since all of a collection's walks may be slow.
+/// reopens until those stragglers have ended, and tries again. Each further try waits half as long
+/// again, since all of a collection's walks may be slow. More often another has just lost its core, so it
+/// grows no faster. See journal/long-beat.md.
 const PATIENCE: Duration = Duration::from_micros(500);
 /// Once the gate has been closed for this long and walks are waiting, it reopens for the same time.
 const TIME_SLICE: Duration = Duration::from_millis(2);
@@ -160,7 +161,7 @@ impl Gate for WalkGate {
             state.shift = 1 - shift;
             self.admit(state);
             state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
-            patience *= 4;
+            patience += patience / 2;
         }
         state.begin_activity(activity);
         state.delay = asked.elapsed();
@@ -173,8 +174,11 @@ impl Gate for WalkGate {
 
     fn walk(&self, walk: &mut dyn FnMut()) {
         // Nobody waits for this walk, so it is no reason to pause a run of changes.
-        let _pass = self.enter_counted(true, |state| &mut state.unhurried);
-        walk()
+        let pass = self.enter_counted(true, |state| &mut state.unhurried);
+        walk();
+        drop(pass);
+        // This thread may have taken its core from a search's walk, for which the gate would have to wait.
+        std::thread::yield_now();
     }
 
     fn ease(&self) {

@@ -64,7 +64,14 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
         coordinated[search.server] += 1;
         let may_be_hedged = coordinated[search.server] <= LEARNING_SEARCHES;
         let travel = messages * ONE_WAY + u32::from(may_be_hedged) * FIRST_HEDGE_DELAY;
-        (answer.trace.handoffs(), (answered - search.sent).saturating_sub(travel))
+        let wait = (answered - search.sent).saturating_sub(travel);
+        if wait >= 3 * ONE_WAY {
+            println!(
+                "search {} of its server waited {wait:?}: {search:?}",
+                coordinated[search.server]
+            );
+        }
+        (answer.trace.handoffs(), wait)
     };
     let operations = world.history.operations.iter();
     operations.filter(|o| matches!(o.call, ClientCall::Search { .. })).map(wait_of).collect()

@@ -80,3 +80,5 @@ Its random runs draw all three beats. That gave the feed of versioned writes an 
 The scripted runs draw them too. At first the one in which a server is a few milliseconds away then failed 21 of 20,009 searches, where it allows 20. With any one beat of 12.5, 16, 25 or 50 ms it failed 6, 10, 13 and 10.
 For a while those runs were left on their old beat, which was wrong. One random run also had an overwrite pass its deadline of 830 ms. Since an overwrite's later steps keep the short beat, the first fails 12 of 20,210, all at their deadline of 54 ms.
 A shorter time as provisional would explain that, but these counts are too small to show it, and the test has little margin. Those failures were not traced.
+The real beats also showed [an older wrong answer](bug-761-a-read-cut-short-was-taken-for-proof.md).
+`distant_servers` failed once with them (a search waited 18.1 ms, where 12 are allowed). It passed after a rebase, which is no fix: that was not traced either.

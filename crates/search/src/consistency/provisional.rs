@@ -318,3 +318,10 @@ pub(crate) fn note_old_vectors(baton: &mut Baton) {
         !(pending_hit.read_after_removal.is_some() && was_read(pending_hit.id()))
     });
 }
+
+/// Discards the pending hits whose old vertices' slots were to be read, when reading has been cut
+/// short. The next visit would take a read that was never made for proof that the old vector has
+/// gone. The reply must already be partial.
+pub(crate) fn give_up_unread(baton: &mut Baton) {
+    baton.progress.pending_hits.retain(|pending_hit| pending_hit.read_after_removal.is_none());
+}

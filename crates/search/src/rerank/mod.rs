@@ -158,6 +158,7 @@ impl Reranking {
                 self.baton.begin_filter_turn();
                 if self.shortlist.drop_postponed() {
                     self.baton.mark_partial(Reason::Deadline);
+                    provisional::give_up_unread(&mut self.baton);
                 }
             }
             let mut batch = self.next_batch(cache.as_deref(), now);
@@ -213,6 +214,7 @@ impl Reranking {
         if self.has_failed_read || now >= self.ends_at() && !is_first {
             if !self.round.is_empty() || self.reads_out > 0 {
                 self.baton.mark_partial(Reason::Deadline);
+                provisional::give_up_unread(&mut self.baton);
             }
             return Vec::new();
         }

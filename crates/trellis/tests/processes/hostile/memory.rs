@@ -67,7 +67,8 @@ impl Target {
         })
     }
 
-    /// Fills the server, and restarts it with 20 MiB more than it takes. Returns that budget too.
+    /// Fills the server, and restarts it with 23 MiB more than it took, of which the restart uses up to 3.
+    /// Returns that budget too.
     ///
     /// Its size is measured, since a quarter is the program's pages, which vary with the build and the kernel.
     fn crowded(self) -> (Self, u64) {
@@ -77,7 +78,7 @@ impl Target {
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
         let target = self.restart(&["--memory=128MiB"]);
         assert_within(target.peak_mib(), 128);
-        let budget_mib = (target.peak_mib() + 20).max(128);
+        let budget_mib = (target.peak_mib() + 23).max(128);
         let target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
         println!("crowded: {} of {budget_mib} MiB", target.peak_mib());
         (target, budget_mib)

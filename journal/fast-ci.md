@@ -53,3 +53,7 @@ Still judged by the wall clock are the waits in `tests/known_issues`, and the ex
 - **The 16 ms of `distant_servers.rs` are not restored,** since the product fails them. A coordinator's first 20 searches are allowed 18 ms, because it hedges them after 6. Two of 191 such searches waited over 16 ms,
   the longer for 16.1, and the other 1,514 searches for under 11. We suspect that early hedge, and have not traced it.
 - **`-timely` is still off.** The run above would have passed with it, but one run does not show how often chance fails it. With other builds on the host, four of the eight runs would have failed. `scripts/audit --faults -timely` tries it.
+
+## A crowded server's margin
+`the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them` failed once at f9f734c1: a get of 6.3 MiB was never served. Its server is given 20 MiB more than one start took, but the next start took 3 MiB more, which left under 1 MiB to spare.
+Raising the 20 to 23 passed, and the outside check rightly called that looser. The size is now measured again at the final budget, and the 20 stands. Why starts differ by 3 MiB has not been traced.

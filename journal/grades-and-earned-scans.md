@@ -78,5 +78,5 @@ These are single runs at 2.5M on ten servers, on a host whose load was between 7
 - The mix has not been rated again at 10M, and no call has been timed beside Qdrant or faiss. Areas, dates and words have not been timed again.
 - Postings still belong to slabs, so a narrow range costs the cells and not its matches.
 - A count still waits for two renewals of leases, and a broad scroll lists whole pages of the directory. Neither has been shown to take under 5 ms.
-- `a_scan_finds_the_few_matches_that_share_only_a_part_with_the_query` passes without the rule for faint contrast, so it does not guard that rule. It should also assert that the trace's rung is the fallback's.
+- `a_scan_finds_the_few_matches_that_share_only_a_part_with_the_query` first passed without the rule for faint contrast, since it has so few rows. It now also checks the rung.
 - Unfiltered, `centres-and-parts` had 1.3% of poor replies at k = 100. That was not compared with the code from before these changes.

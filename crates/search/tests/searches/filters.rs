@@ -198,10 +198,15 @@ fn a_scan_finds_the_few_matches_that_share_only_a_part_with_the_query() {
     let (plan, indexes) = indexes_of(&perturbed(&Vec::from_iter(sums), 0.1, 3 * ROWS));
     let mut rig = Rig::new(SCHEMA, &plan, &indexes);
     rely_on(&mut rig, &Evidence::default());
+    let mut fallen_back = 0;
     let found = parts.chunks(DIM).map(|part| {
         let request = EngineRequest { k: 1, ..below("id", 400.0, part) };
-        recall(&rig.search(request.clone()).unwrap().hits, &truth(&mut rig, &request))
+        let answer = rig.search(request.clone()).unwrap();
+        fallen_back += usize::from(answer.trace.rung >= Some(Rung::FALLBACK));
+        recall(&answer.hits, &truth(&mut rig, &request))
     });
     let mean = found.sum::<f32>() / PARTS as f32;
     assert!(mean >= 0.99, "{mean}");
+    // So few rows hide a short scan's misses, which show among 500,000.
+    assert!(fallen_back > PARTS * 9 / 10, "{fallen_back}");
 }

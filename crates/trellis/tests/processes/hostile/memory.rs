@@ -67,8 +67,7 @@ impl Target {
         })
     }
 
-    /// Fills the server, and restarts it with 23 MiB more than it took, of which the restart uses up to 3.
-    /// Returns that budget too.
+    /// Fills the server, and restarts it with 20 MiB more than it takes. Returns that budget too.
     ///
     /// Its size is measured, since a quarter is the program's pages, which vary with the build and the kernel.
     fn crowded(self) -> (Self, u64) {
@@ -76,12 +75,18 @@ impl Target {
         std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 760_000] }.fbin()).unwrap();
         let url = format!("http://{}", self.address);
         succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
-        let target = self.restart(&["--memory=128MiB"]);
+        let mut target = self.restart(&["--memory=128MiB"]);
         assert_within(target.peak_mib(), 128);
-        let budget_mib = (target.peak_mib() + 23).max(128);
-        let target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
-        println!("crowded: {} of {budget_mib} MiB", target.peak_mib());
-        (target, budget_mib)
+        // One start may take 3 MiB more than the last, so the size is measured again at the final budget.
+        loop {
+            let budget_mib = (target.peak_mib() + 20).max(128);
+            target = target.restart(&[&format!("--memory={budget_mib}MiB")]);
+            assert_within(target.peak_mib(), 128);
+            println!("crowded: {} of {budget_mib} MiB", target.peak_mib());
+            if target.peak_mib() + 20 <= budget_mib {
+                return (target, budget_mib);
+            }
+        }
     }
 
     /// Makes a collection `wide`. Returns a get whose reply is over 30 MB, though it is tiny itself.

@@ -23,11 +23,12 @@ A *cell* is one kind, one k (1, 10 and mostly 100) and one such traffic. It coun
 | 94f333c2 | 3 | 102 | 30,896 | 6 | 0.996 | 0.907 |
 | 63fe8474 | 18 | 569 | 131,368 | 9 | 0.971 | 0.900 |
 | f9f734c1 | 9 | 269 | 74,159 | 0 | 0.957 | 0.983 |
+| 7bb001a6 | 12 | 475 | 117,048 | 0 | 0.960 | 0.987 |
 
-The sets are 40 of the 148 in `tests/hard`, three of those at 3M rows, seven with random filters added, and twelve new ones, of which seven have filters. No reply had a duplicate, a deleted id, a wrong distance or a hit that failed its filter.
+The sets are 40 of the 148 in `tests/hard`, three of those at 3M rows (two on the last build), seven with random filters added, and twelve new ones, of which seven have filters. No reply had a duplicate, a deleted id, a wrong distance or a hit that failed its filter.
 The fixes were made on the sets of 790 and 792. Five other filtered sets then had 0.983 or more.
 
-**The least margin** is in `scenes-with-objects`. At 3M rows `pair` had 0.957 ± 0.006 in overload. At 400,000, `strong` at k = 100 fell from 0.971 to 0.961 ± 0.003 between 63fe8474 and f9f734c1.
+**The least margin** is in `scenes-with-objects`. At 3M rows `pair` had 0.957 ± 0.006 in overload, and 0.960 at 7bb001a6. At 400,000, `strong` at k = 100 fell from 0.971 to 0.961 ± 0.003 between 63fe8474 and f9f734c1.
 
 ## Faults (promises 1 to 5, 8, 9 and 13 to 18)
 
@@ -45,10 +46,15 @@ lost packets, hung disks, power cuts, and empty or old disks, often several at o
 | Before 2d586dac | The same, with the recorder mended | 17,409 | 19 | none |
 | f9f734c1 | Upgrade | 46,684 | 15 | none |
 | f9f734c1 | Bursts, every client, named vectors, backups | 38,902 | 16 | none |
+| **7bb001a6** | Upgrade | 55,137 | 16 | none |
+| **7bb001a6** | Bursts, every client, named vectors, backups | 28,686 | 13 | 29 replies over 500 ms late |
+| **7bb001a6** | Old disks, upset drains, named vectors, erasure | 39,543 | 11 | none |
+| **7bb001a6** | Two replicas lost; all 271 searches that needed them said so | 13,524 | 3 | none |
 
-- The late replies came through the recorder's own Python process, 13 of them while it was importing a library.
+- Every such late reply came through the recorder's one Python process, for several clients at once, and none over plain HTTP. Thirteen came while it imported a library. The rest were not traced.
 - The "refused" write was a `PUT` during a power cut. The recorder's HTTP library repeats those, and a second try that cannot connect was counted as a refusal. That fits, but the record cannot prove it.
-- The project's audit, beside its benchmark, found no breach in 63fe8474. In one pair on overloaded servers, writes resumed 3.0 to 10.1 s after repairs, against 1.0 to 3.5 s at 778dea0f. **That needs a quiet host.**
+- The project's audit, beside its benchmark, found no breach in 63fe8474. Without the benchmark it found none in 7bb001a6, amid 11 faults and in the erasure of imported rows.
+- In one pair on overloaded servers, writes resumed up to 10.1 s after repairs at 63fe8474, against 3.5 s at 778dea0f. At 7bb001a6 and a light load the longest was 2.1 s. **The comparison needs a quiet host.**
 
 ## New features
 
@@ -64,11 +70,11 @@ lost packets, hung disks, power cuts, and empty or old disks, often several at o
 
 All are as strict as before, except 791 and these:
 
-- **`crowded()` in the hostile tests has 3 MiB more,** after a failure. That eases "the smaller get is served" and "the peak is within the budget". Measuring after the restart would keep the old limit.
+- At 7bb001a6, `crowded()` in the hostile tests had 3 MiB more, after a failure. Its replacement has the old 20 MiB again, measured at the final budget.
 - The simulator's check of names excuses a refusal within the grace period, by a server with no directory open. The promises allow that.
 - The test of untried scans now requires the usual rung of the lowest, and not of all, since 790's fix lets some climb. Nothing there bounds how many do.
 
 ## Not judged
 
-Promise 4, the 0.1% of promise 7, the 2 s of grace, and promises 10 to 12. In the recorded runs, up to 14% of replies came over 15 ms late. Not tried: the rest of `tests/hard`, more than 3M rows,
+Promise 4, the 0.1% of promise 7, the 2 s of grace, and promises 10 to 12. In the recorded runs, up to 16% of replies came over 15 ms late. Not tried: the rest of `tests/hard`, more than 3M rows,
 recall after minutes of traffic or of named vectors at size, BM25, tiers of routers, machines that go back with their memory, zones, and `revive`.

@@ -87,6 +87,25 @@ The aim at 100M is 900 s. The import took 37,400 s of CPU, which 32 cores need 1
 - **The collection ages.** After the first run's writes a search took 165 steps and 0.54 hand-offs, up from 159 and 0.50, and 4% more CPU. The earlier runs had written several times as much.
 - **p99 is erratic near the limit.** Probes of 4 s gave 20.4 ms at 31,800 and 10.1 at 32,800, and 34 and then 12 at 37,900. Each trial has another hot region, and the 1.6% of long searches straddle the 99th percentile.
 
+## Again at f9f734c1
+
+This is the best of [three rounds](runs-of-f9f734c1.md) at 10M: 32,258 a second for 60 s, at 541 µs a search and 50 for the generator. Little has moved but the writes' CPU.
+
+| ms | Lateness | Batching and sockets | Queues | Gate | Walking | Leases | Hand-offs | All | Steps; hand-offs |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical | 0.48 | 1.49 | 0.64 | 0.08 | 0.20 | 0.62 | 0.42 | 3.94 | 126; 0.28 |
+| Slowest 1% | 0.84 | 2.60 | 3.98 | 1.28 | 1.29 | 0.03 | 4.52 | 14.55 | 514; 2.2 |
+
+| Threads | User | Kernel | Waiting for a core | On disk |
+|---|---|---|---|---|
+| Search | 12.65 | 1.70 | 3.31 | 0 |
+| Control | 1.26 | 0.35 | 0.41 | 0 |
+| Others, such as linking | 0.98 | 0.05 | not counted | 0 |
+| Jobs | 0.04 | 0.07 | 0.07 | 0.32 |
+| Trials | 0.34 | 0.01 | 0.05 | 0 |
+
+The machine sent 191 MB/s in 113,000 packets. Of the slow searches in bursts, 45% followed a wait for a walk at the gate, and 41% a late generator.
+
 ## What stands in the way
 
 - **The rated load comes with over a third of the cores idle.** It is set by the queues that the long searches meet in series, and not by the CPU.

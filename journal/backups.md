@@ -80,3 +80,23 @@ On the idle machine, at 1ee3939b, the rises were then [26%, 9% and 18%](../docs/
 
 The f16 backup was restored onto one server, and its 10,058,062 ids were compared with listings from before and after the job. Each came once. None was missing that both listings had, and none was there that neither had.
 Of the job's inserts it had the first 5,361 without a gap, and 32 of the next 112, which span an eighth of a second. Every exported vector equalled the generator's, rounded to f16.
+
+## The rules in detail
+
+- Every write that was saved before `create` began, unless a later write replaced it. That is so however ids move between partitions meanwhile.
+- Each id once. One that was written in the backup's first second has its old state or its new one.
+- If a server fails, the others begin again, and keep what has been written. So they do if its disk or its way to the place is silent, for 15 s at the start or 60 s later.
+  If the server that was called fails, or loses the place for `--patience-s`, `create` begins again through up to two others.
+- A server that has another place, such as an empty mount point, is gone round too. If most of those that answer do not share one place, there is no backup.
+- If a partition has no majority for `--patience-s`, 60 by default, or is lost for good, there is no backup.
+- A backup exists only once its last file, `NAME.json`, is written. Every file has a checksum, and `restore` refuses a backup with any that is damaged or missing.
+
+- Before `prune` deletes a backup, it reads all of a newer one that it keeps. If none of those is whole, or one has lost its list of files, it deletes nothing and exits 1.
+  If a kept backup's list is beyond repair, delete its `NAME.json`, and prune again.
+- It refuses while a backup is running. One that has been silent for ten minutes, by the store's clock, counts as interrupted. If that one was only paused, it fails when it goes on.
+  An empty `NAME.pruned` keeps it from being listed, should it still write its manifest.
+- Backups that begin while it runs are safe. It needs no conditional writes, only a store whose reads and listings show finished writes.
+
+A folder has several clusters' backups if they share a place, or after a restore onto a new cluster. `list` shows which cluster made each.
+An empty file `NAME.CLUSTER.cluster` says so too, so a damaged manifest is never taken for another cluster's. Backups of earlier builds lack that file:
+if the manifest of one cannot be read, and what is left of it does not name a later backup's cluster, mend or delete it, or give `--name`.

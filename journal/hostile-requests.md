@@ -118,3 +118,47 @@ Every difference is smaller than the spread. On three servers, a stream took 115
 - Only a search's coordinator charges for it, and a search whose client has left runs on until it ends or its deadline passes.
 - Without TLS, anyone who speaks the servers' protocol correctly is taken for a server, and may send messages of 64 MiB.
 - The memory budget is exceeded if the data leaves less than the smallest pools, or than one upsert of the largest size.
+
+## The rules in detail
+
+A message between servers may have 64 MiB, or 8 MiB for a baton, and must arrive within 30 s of its first bytes.
+
+**Memory.** Requests in flight count against `--memory`, and the block cache shrinks to make room for them.
+
+- Reads may use a sixth of `--memory`, and writes another sixth. If the stored data leaves less than that, the two budgets
+  shrink, down to 8 MiB each.
+- A request is charged four times the size of its body. Large requests may use only three quarters of a budget. Each
+  connection also has 64 KiB of its own, which is enough for an ordinary search.
+- Whatever one key holds of a budget, the other keys together may still use an eighth of it. If many keys fill it, that eighth goes to those that hold least.
+  Each key can always have an equal part of three eighths of it, or a 128th if that is less.
+- When there is no room, an HTTP/1.1 upload waits for up to 10 s, an import's sample for up to 25 s, and a get or a write that
+  has been read for up to 3 s. A search of a batch waits until its deadline. Other requests do not wait. The request is then refused with `overloaded` (429), and may be sent again.
+- Payloads are charged before they are read, and only those in a reply count against its limit. A search, scroll or count waits for that memory until its deadline.
+- A request stays charged until the server has finished with it, even if its client has hung up.
+- A request that takes over 6 MiB is served only if the server really has that to spare. Otherwise it waits and is refused in the same way, and
+  smaller batches still work. A batch of searches needs three times its hits' payloads, and its searches beyond what fits are refused. The largest get needs 36 MiB, and the largest upsert about 80, or up to 145 as JSON with very short numbers.
+
+**Connections.** The limit on API connections is the least of `max_connections` (10,000 by default), half of the process's
+file descriptors, and one for each 512 KiB of `--memory`. The server logs the limit when it starts. At the limit, a new
+connection is not refused. Instead the server closes a connection from the caller that has the most, where a caller is an address
+and a key: the one with the slowest unfinished request if many are unfinished, or else the one that has been idle longest. A key
+with under half of an equal share of the connections is spared.
+
+**Callers with no key.** On a server with TLS, a connection counts towards that limit only once it has shown a key. Until then
+it uses neither budget, and can displace only others like it.
+
+- Such connections have a quarter as many places of their own, from 16 to 512. For up to 5 s they may also borrow places that no
+  client is using. Half of their own places may go to those that have made a request with no key.
+- Handshakes wait in lines that take turns. Addresses that have shown the same keys share a line, and so do those that have shown none.
+- When such connections are too many, the server closes one that stalls where most do, in the longest line, from the range of addresses that has a crowd.
+- If an address that has shown a key opens 64 connections within a quarter of a second, its further ones wait in a second queue of the kernel's for the next 10 s.
+  So `ss` shows two listeners on the port.
+- A connection that replays another's TLS hello is closed. So a check of health should ask for `/healthz`, and not send a fixed hello.
+- A connection's first request is answered at once. Later ones with no key share about 1,000 answers a second, and after 32 of
+  them the connection is ended.
+
+Connections from other servers do not count towards that limit. They may use another quarter of the descriptors, and one that
+is not from a known server is closed after 30 s of silence.
+
+**Searches.** A search with a wide beam yields to writes and to other searches every few hundred steps, and stops at its
+deadline.

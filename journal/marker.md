@@ -52,3 +52,14 @@ A copy draws a new branch when it is revived, or when it is admitted while anoth
 **Chosen.** The thread that talks to the keeper checks it every 100 ms, logs its end, and starts another, at most once a second. Each new keeper is sent the present positions at once, and not only the next change.
 
 A file that was deleted under its keeper, as by a cleaner of caches, did the same harm. The keeper now checks its paths at each write and once a second, and fails if one has gone. Its successor makes the file again.
+
+## The rules in detail
+
+A server keeps a 264-byte *marker* on another device than its data, which says how far its log has got. If the data's volume goes back to a snapshot, the server then knows by itself.
+A small second process, `trellis keep-marker`, writes it, so a hung device holds nothing up. The server restarts that process if it dies, and makes the file again if it is deleted. Without a marker only witnesses can notice an old disk.
+
+So **give the data a volume of its own.** The marker then goes in `~/.local/state/trellis`, in `.trellis-markers` beside the volume's mount point, and in `/var/cache/trellis` if that exists. The server's log says where.
+`--marker-dir DIR` names one place instead, which servers may share, and `--marker-dir off` does without. It must not be snapshotted together with the data.
+
+A marker knows a disk at any path, and so a copy of it too. A copy that is behind its original waits for `trellis revive`. One that has been revived, or was started while its original ran, has a marker of its own from then on.
+Any other copy is taken for the disk itself, having moved. So to try out a copy of a stopped cluster on the same host, give it another `--marker-dir`, or the original will need a revival.

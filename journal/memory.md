@@ -59,3 +59,14 @@ Simply lowering the headroom would have taken the same slack from servers with s
 The first decoding of the short entries had a branch for each edge, and cost a search 5 µs. A list's entries are now decoded together.
 
 A test builds such a slab, and checks for 3% of room. **No 100M collection was run again,** and tombstones can take that room in a long stream of deletes.
+
+## The rules in detail
+
+Replicas may take 90% of a server's `--memory`, but leave at least 88 MiB and need never leave more than 256. A server that is too small for
+that holds 58 MiB of them, and with under 128 MiB it does not start. Replicas are placed only within 87%, and at
+least 6 MiB short of the limit. Vectors of over 512 dimensions lower the limit by up to 31 MiB, on servers of 128 MiB or more. Near it, upserts wait for
+checkpoints. Every collection
+also takes about 300 bytes a dimension on every server, even if it is empty. Upserts can fill a server further, so a server may also be
+given as much as a partition's other servers hold, if it is no smaller than they are. Read replicas make way for a rebuild or a move.
+
+Until replicas take 90%, a server still takes an overwrite whose old vector it holds.

@@ -115,3 +115,17 @@ A tick used to start a round whenever it found an entry on just two disks, even 
 An election with a voter down gains a round trip and a sync.
 
 Availability is worse than before in three cases: two of four servers dying, three of one committee dying together, and a restart without R notaries, which now waits even in groups whose voters are all up.
+
+## How long a restart waits
+
+| What happened | Then |
+|---|---|
+| A server restarts, and all others are up, even if a disk hangs | It waits for one round trip. |
+| Servers restart, and enough of their notaries are up | They wait about a second. |
+| One of three servers dies, and another restarts | It waits for the dead one, unless that had ended 0.3 s earlier. If the dead one only fell silent, that is 1 s for an orderly restart, and 11 s for a crash. These times are by the restarting server's own clock, so on one that runs 4% slow the 11 s take 11.46 s. |
+| A server restarts, and its disk knows of no other server | It waits until every other address in its `join` list has been started, with or without data. Take out any that never joined. With no such address it needs `--alone`. |
+| A server restarts while it has the only vote of a partition or the metadata, as when a cluster grows from one server | It waits for every server of the cluster. |
+| One of four or five servers dies, and two others restart together | They wait for the dead one, with the same exceptions as among three. |
+| A server starts without its data, on another volume or a bare mount point | It vouches for nobody until it has been rebuilt. If others wait for it, mount its volume, or end the wait. |
+| A server starts from a directory in format 3 | It waits for every server of the cluster. |
+| A server starts from a directory in formats 4 to 6 | It waits for every server with which it shared a partition or the metadata, unless it knew that one to be dead. |

@@ -88,3 +88,25 @@ empty view, and said so; now it says that it is unavailable.
 - A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
   ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).
 - A disk with under 1 MiB free refuses deletes too, since they take room in the log. Deleting a collection still works.
+
+## The rules in detail
+
+If a replica's checkpoints keep failing, `trellis status` warns that its server "cannot take a checkpoint", and that server's log says why. The replica stops following its group, and catches up
+once a checkpoint succeeds. If no majority is left, upserts to the partition are not saved meanwhile.
+
+If a replica is far behind, and its disk cannot hold both its old files and a peer's, it removes the old ones first. It does so only while a majority serves the partition without it.
+
+The metadata goes on from the newest copy that any server has. Changes that are only in a survivor's log are kept if they follow from that
+copy and begin no drop, since they may never have been committed.
+
+A revived partition takes writes, gets and searches only once all other partitions of its collection have leaders.
+
+The server renames the log's files to `set-aside-N-*`, starts with an empty log, and is rebuilt by its peers. It removes those
+files once it votes again wherever it should, and every partition has a leader. If its disk is too full for the
+rebuild, it removes them as soon as every partition has had a leader for five seconds. If one of its partitions has fewer than three
+replicas, it refuses to start instead, and changes nothing. The empty file `reached-log-N` is part of the log: it is how the
+server notices that the log's end is missing.
+
+If the log gives read errors, the server keeps trying, and is not ready. It sets the log aside only when the errors have lasted
+for five seconds, and each of its partitions has a leader without it. If a file of the log keeps refusing writes, the
+server goes on in a new one. If that fails too, it is not ready, and its peers replace it as they do a dead server.

@@ -54,3 +54,13 @@ run, with the present timer, named both servers again.
 - A burst is matched with a stall by time alone. The client does not report which server a slow search was waiting for.
 - Time in the network cannot be told from time in a socket. The kernel's receive timestamps would separate them.
 - `walk` includes routing and reranking from the cache, and the waits between the slices of a long walk.
+
+## The rules in detail
+
+A search's time starts when a server reads it from its socket. If the thread is held up, the search waits in the socket unseen, and
+is slow only for the client. So the log also has each **stall**: 4 ms or more for which a search thread did not serve its connections.
+
+`GET /v1/slow-log` returns one server's log. Its `searches` are those that it coordinated, and its `visits` are the times of 2 ms or more
+that it spent on other servers' searches, under the same `ticket`. Each list keeps the 16 worst entries of every tenth of a second, failures
+first, and the last 1,024 in all. So the log is a sample, and the metrics have the totals. To follow a log, pass each
+reply's `now_us` as the next call's `since_us`. A restart empties it.

@@ -156,6 +156,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [freezing-format-7.md](freezing-format-7.md): what the golden files lacked, and the last reading of changed tests.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
+- [manual.md](manual.md): rewriting the manual for an operator, and where its details went.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
 - [fast-ci.md](fast-ci.md): running the tests in lanes and with caches, and what the flaky ones turned out to be.
 - [blind-cases.md](blind-cases.md): ten hard cases that were written with no knowledge of the search, and their first results.

@@ -67,3 +67,8 @@ server's copy. That the API demands one or the other is tested only with real pr
 |---|---|
 | A replica vouches during a switch | 7 of 12 such seeds, the first being 1 |
 | The fence is ignored | 2 of 68, which were 97 and 146. It needs a server with a stale copy that still reaches the others, so a directed test stalls a disk. |
+
+## Naming a collection by its id
+
+- A reply's `Trellis-Collection-Id` header says which collection answered, and `Trellis-Id-Type` gives its `id_type`. In a call's path, `@ID` or `NAME@ID` stands for just that collection, and never for a later one.
+  Use it to keep several requests to one collection, as the Python client and `import --append` do.

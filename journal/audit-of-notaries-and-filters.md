@@ -50,7 +50,7 @@ Every changed test from 3b96171 to 8350802 was compared with its old form. No fa
 | Since 3c39e6d, Miri skips two tests under AVX-512, whose instructions it lacks | Narrower. Only the sanitizer checks those kernels. |
 
 ## The runs at 83a962b
-[docs/audit.md](../docs/audit.md#results) has the totals. None had a breach, and seeds 19, 20 and 33 are those that had failed, with the same flags. Each was
+None had a breach, and seeds 19, 20 and 33 are those that had failed, with the same flags. Each was
 `local -rows 10000 -rate 60 -calm 1s -hold 4s -k 1 -k 100` and then one of these. `OLD` is d7f54cc.
 
     -seed 11 -rate 20 -filters 4 -payloads 2 -for 100s -faults stutter,pausing,freeze,isolate,split,mute,deafen,slow,cut-link,kill-leaders,freeze-majority,rolling-restart,storm,kill-all,empty-disk,rollback-among-few

@@ -109,3 +109,16 @@ that code, and came after the search's time had run out. That time is the deadli
 | A 504 comes after 60% of the deadline, or for the long deadline too, or for `deadline_ms: 0`, or for a get | fails |
 | A late search gets a 500, or a 504 with another code or a malformed body | fails |
 | The second reply is a malformed 200 | fails |
+
+## How the Rust client fails over
+
+- While many of its searches are at a server, it holds new ones for up to 2 ms and sends them together, which saves CPU at both
+  ends. A lone search, or one with under 30 ms left, is sent at once. So share one client, by cloning it. A program with a runtime
+  on each core can use `connect_another`, which gives each its own connections and one copy of the routers.
+
+- If the connection is lost, or the server has not answered after 40% of the deadline, the client asks another server, and
+  the first full reply wins. Unless the server has gone silent, this is limited to one search in twenty.
+- It avoids a server that has failed, until that server answers a probe. Meanwhile it looks for the server at the address that the cluster
+  gives for it, and at every URL that you gave. With `behind_proxy` it uses the first of your URLs that answers, and none but yours.
+- If a server sees no majority, the client asks those that it calls down, and so leaves a zone that is cut off.
+- It stops waiting for a call once the server has gone silent both to the client and to the other servers.

@@ -104,3 +104,23 @@ Linking kept 95% of the cores busy, and had written six of its estimated twelve 
 - A shorter reach, or a first pass over fewer dimensions. Only these can halve linking, and they must be judged at 10M or more.
 - Routing, which doubles from 4M to 100M, takes rows one at a time. The planner's sample and annealing are serial.
 - Temporary files take about 480 bytes a row as f16, by arithmetic, so 100M needs some 57 GB at its peak.
+
+## The rules for columns and folders
+
+A named index of pandas is a column like any other, even if pandas saved only its range. An unnamed range is left out, unless the rows would be numbered
+otherwise than it has them: then give `--id-column __index_level_0__` or `--row-ids`. `partition_cols` loses a range, so such files need a column of ids, or `--row-ids`.
+
+**Folders such as `shop=7`** give their column to every file under them, however far up they are and however the path is spelt: `night/`, `night/*` and a link agree.
+An export takes none unless another tool rewrote it, nor does a file that has a column of that name. A folder that you name, or one above that, needs no flag if all the files are in it, or are matrices.
+The column's type is the first of these:
+
+1. the one that is declared, as by `--field shop=keyword`;
+2. the one that it has in the collection already, which `import` may have to read every payload to learn. Among numbers, `01` is 1, and only what spells no number stays text;
+3. the one that pandas noted in the files;
+4. numbers and booleans if every value is the plain spelling of one, and otherwise text. One of several senders cannot see every value, and asks for `--field`.
+
+**A new collection** is built in bulk, and appears all at once at the end, when a majority of each partition's replicas have it. An import that fails, as when it
+fills the disks, or is interrupted, leaves nothing behind. Two servers of three are enough, and the third fetches its replicas when it returns.
+It outlives servers that are lost, or whose disks hang for 10 s, before it writes its partitions, if each partition keeps a majority. The rows are then
+sent again, and only the lost work is linked again. It fails if it loses a sender, the server that it called, or any server in its last two stages. So do not run a sender on every server.
+While other collections are searched, it leaves them their caches, and takes only the CPU time that they leave below 70% of each server's threads, or at least 8%. So beside a heavy load it is much slower.

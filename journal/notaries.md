@@ -129,3 +129,43 @@ Availability is worse than before in three cases: two of four servers dying, thr
 | A server starts without its data, on another volume or a bare mount point | It vouches for nobody until it has been rebuilt. If others wait for it, mount its volume, or end the wait. |
 | A server starts from a directory in format 3 | It waits for every server of the cluster. |
 | A server starts from a directory in formats 4 to 6 | It waits for every server with which it shared a partition or the metadata, unless it knew that one to be dead. |
+
+## The rules in detail
+
+A witness is another server that remembers how far this server's log had got, and so can tell that a disk is out of date. Each
+server chooses up to five witnesses as its **notaries**, or six in a cluster of eight or more. It prefers those that share a partition with it, and takes at most two from a zone. With ten servers or more,
+at most two are voters of the metadata. All other running servers are its **deputies**. A *quorum* is half of the notaries, or four of six, or half of the notaries and deputies together.
+
+- A write or an election that some replica misses waits until, for each of the others, a quorum has saved its position.
+- A restarted server takes no part until one server of every quorum has vouched for its disk. If that one has restarted too, its own disk may be old, so a second must vouch: the **spare**.
+- Notaries are replaced only with a quorum of the present ones. A drain waits for that.
+
+For a server that returns, the cluster's size is what it was when that server left. A server that has been down for 10 s no longer counts.
+A notary that was emptied or removed while a server was down cannot vouch for it. If that leaves too few, it waits for every server, even
+one that has long been down, unless that has been drained. So does a disk that has a group's only vote. If most of its notaries were removed, it also saves no write that a replica misses until an operator does without them.
+If no server dates from a disk's time, and they have known its server by another disk, it counts as old.
+
+**A disk counts as lost only if its server answers without it from the same volume and path.** That is what "returns empty" means in the table. From anywhere else, such as
+a bare mount point or a new volume, it is as if the server had not returned, until a partition or the metadata has rebuilt it. From then on that is its volume, and the former one is "anywhere else". A volume is known by its file system and its device's serial number.
+
+A disk from before the cluster's second server joined names no notary. After a restart it answers nothing unless
+its settings say that the cluster never grew: by `--alone`, or by a `join` list whose servers all turn out to be new. A snapshot from before the first start founds nothing, unless it is restored in the same boot,
+on a device that stays attached, and to a file system other than ext4 or XFS.
+
+**Most copies are recognised.** A server can tell that its data directory has been restored by `cp`, `tar` or the like. It
+then takes no part until every server that shares a partition with it, even one that has long been dead, has said whether the
+copy is old. It does the same if its files were moved to another file system. A change of owner or mode counts too, but only on a file
+system that keeps no times of creation.
+
+In each row below, both runs leave the same bytes on every disk that answers.
+
+| Bug | The harmless run | The harmful run |
+|---|---|---|
+| 104 | C falls silent, the power fails, and B's directory is deleted. | C falls silent, and A and B save writes. A goes back to before them, and B's directory is moved aside on its volume, or is on a clone that has no serial number. |
+| 118 | B is down, the power fails, and C returns empty. | B is down, and D and E join and save writes with A. A goes back to before they joined, C is emptied with no finished drain, and D and E stay down. |
+| 109 | The power fails, and some servers do not return. | Three or more volumes go back at once, and every other server that knows of the later writes stays down. |
+| 115 | B is gone for good, and an operator ends A's wait for it. | A has gone back, and B alone knows that. Or B is only cut off, and later vouches for an old disk. |
+| 115 | A cluster's only server restarts with `--alone`. | The cluster had grown, and its first server goes back to before that, together with its settings. |
+| 115 | A stopped cluster's volumes are moved to new addresses. | They are cloned, and the originals are started too, where they cannot hear the clones. |
+| 120 | A and C are paused together with their clocks, and B dies. | C is paused with its clock, and A and B save writes. B dies, and A goes back with its memory as C resumes. They go on until they hear another server. |
+| 120 | A server that has a group's only vote is paused. | The group gains voters and saves writes, and that server goes back with its memory. It answers until it hears a peer. |

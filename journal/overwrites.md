@@ -168,3 +168,15 @@ with the later one about to be saved. The simulator met that in a calm cluster, 
 - Five of the audit's eight were in a collection of one partition, where one turn sees both places at once. They cannot have
   been this race, and were probably the missing edges described above.
 - A vector that is overwritten without pause is never linked, so only searches that look in its cell find it.
+
+## How long a forwarding pointer lasts
+
+- An overwrite, or a reassignment to a new cell, that happens while a search is running does not make the search lose the id.
+  The search may pass the new address too early and the old address too late, so the old partition keeps a forwarding pointer
+  to the new address. It keeps the pointer for a second, or until it has pointers for 4 MiB of later vectors, and does not keep
+  it across a restart. For searches with deadlines of a second or more, each replica keeps its last 512 KiB of expired pointers, which is 1,100 at 96 dimensions.
+  If the pointer has gone, a search that had read either partition before the move starts over, at most once, or is marked partial.
+  An exact search with such a deadline keeps up with the pointers on its server, so it can outlast any number of those.
+  Log indexes decide that, and no clock. Any other search meets the vector as one that was already in place.
+  A search that begins after the overwrite follows the pointer too, and so finds the id even if no edge leads to the new
+  vector.

@@ -110,3 +110,7 @@ server notices that the log's end is missing.
 If the log gives read errors, the server keeps trying, and is not ready. It sets the log aside only when the errors have lasted
 for five seconds, and each of its partitions has a leader without it. If a file of the log keeps refusing writes, the
 server goes on in a new one. If that fails too, it is not ready, and its peers replace it as they do a dead server.
+
+## When a server is ready
+
+200 once the server has joined a cluster and all of its replicas can answer searches, except those whose majority has been down for 10 s, and collections whose router it cannot get and that nobody has served for as long. After that, 503 only if for 3 s a replica has stopped answering while others answer, or the server has reached neither most servers nor half of the partitions. A server with a full disk leaves searches to the other replicas, and is ready while it keeps up with them.

@@ -47,3 +47,8 @@ RustSec database of 21 August 2026, it found one, which `deny.toml` explains.
 - The fuzzers run without TLS, and so does the fault audit unless it is given `-tls`.
 - The commands of `docs/operations.md` were run in network namespaces, with stand-ins for `ssh` and `systemctl`. The unit's
   command ran as its user, but never under systemd's sandbox.
+
+## Which messages have checksums
+
+Every message between servers has one, and so do the rows that `trellis import` sends. The text of an import's errors, and the figures of usage that
+`status` gathers, rely on TCP's.

@@ -11,7 +11,7 @@ A name is the field's usual term wherever there is one, and otherwise says what 
 A longer glossary would have cost nothing to write, but every reader would have paid for it, and none of its words could be looked up
 anywhere else.
 
-This is the only page, besides the changelog, that uses the old words. It is the key to commits from before the change.
+This is the only page that uses the old words. It is the key to commits from before the change.
 
 | Before | Now |
 |---|---|

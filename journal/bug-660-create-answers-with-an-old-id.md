@@ -14,8 +14,11 @@ The server then does what it does on waking: it gives up the changes that it hol
 
 **Cost.** A change to the metadata that reaches a restarted server before its first round trip to a peer ends unknown or refused. Writes [wait](bug-629-writes-before-the-first-heartbeats.md) for the run to begin, for up to 0.8 s.
 
-**What is left.** A write that is waiting like that when the snapshot is taken is made again after the revert, unless the server wakes or finds its disk old. It does neither only if it restarted again before the revert,
-and no witness saw it write its log in between. Refusing such writes would mend it, and undo 629. This is by reading, and has not been seen.
+**A write that was waiting like that could still be made twice.** The snapshot holds it, and the second run passed it on as soon as it trusted a clock. Only a witness can tell that run that it is old, and none could if the first had
+made the write without ever syncing its own log. We first knew that only by reading. With the server's log hung in the first run, a test then brought a deleted point back.
+
+So such writes now wait until the notaries have saved a position from this boot. Every boot already logs its notaries and has that record notarised, so no message was added. Whichever run makes the write has thereby left proof
+that any other run from the snapshot is old, and an old one gives its writes up. The wait grows by a sync and a round trip. If the server's witnesses never answer, a write from its first 0.8 s ends unknown at its deadline.
 
 ## What failed
 
@@ -25,6 +28,8 @@ and no witness saw it write its log in between. Refusing such writes would mend 
 | A whole new boot at the first trust | Not built. Peers would see two boots for each start, and the witnesses would be asked twice. |
 | Let the run's id replace the boot id everywhere outside Raft | Eleven simulator tests failed, with every search partial. The boot id also names the clock by which leases end. |
 | Give up early writes too, and describe the server again only at its next review | Two tests of real processes failed: the first write through a restarted server ended unknown, and a drain overtook the record of a new certificate. |
+| Refuse every write that came before the run began | Not built. It undoes 629. |
+| Open the port only once the run has begun | Not built. A server that wakes has its connections open already. |
 | Answer only to the run's id | Two servers that began their runs at once took each other for rivals, and greeted each other without end. Six fuzz tests found them spinning. |
 
-**Test.** `two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ`. The seed passes too.
+**Tests.** `two_runs_from_a_snapshot_of_a_server_that_had_heard_nobody_differ`, and `a_write_in_a_snapshot_of_a_starting_server_is_not_made_twice`, which failed first. The seed passes too.

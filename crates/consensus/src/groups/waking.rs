@@ -24,6 +24,12 @@ impl Groups {
         self.is_admitted() || self.continuity.trusts_any()
     }
 
+    /// Whether the notaries know of a batch from this boot. Any other run from a snapshot of its start then finds its disk old.
+    pub fn is_boot_notarised(&self) -> bool {
+        self.is_admitted()
+            && (self.notaries.committees().is_none() || self.notaries.notarised() > self.started_at)
+    }
+
     /// What the host must send with a message that would do harm if this server had gone back to a snapshot.
     /// If [`run_id`](Self::run_id) changes, the host must send nothing of that kind that it had prepared.
     pub fn pass_for(&self, to: ServerId) -> Option<Pass> {

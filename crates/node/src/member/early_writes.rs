@@ -3,8 +3,10 @@
 //! A server that starts counts every peer as down until their heartbeats have crossed, and would
 //! refuse writes for want of a majority that is there. Clients come as soon as any one peer calls it
 //! up. So writes wait until every partition has a majority in sight, or until the missing servers
-//! have been silent for long enough to be taken for dead. They also wait for the server's run to begin,
-//! since it then gives up the writes under way. See `passes`.
+//! have been silent for long enough to be taken for dead.
+//!
+//! A snapshot of the machine may hold these writes, and be run again with no clock to notice it by. See `passes`.
+//! So none is made until the notaries know of this boot, which tells any later run that it is old.
 
 use std::time::Duration;
 
@@ -41,17 +43,24 @@ impl EarlyWrites {
 
     /// Ends the wait when it is time. Call it once the topology is up to date.
     pub fn poll(&mut self, cx: &mut MemberContext, is_tick: bool) {
-        if self.is_over {
+        if self.is_over && self.held.is_empty() {
             return;
         }
         self.ticks += u32::from(is_tick);
-        self.is_over = self.ticks >= SILENCE_TICKS
-            || cx.groups.has_begun_run()
+        self.is_over |= self.ticks >= SILENCE_TICKS
+            || cx.groups.is_boot_notarised()
                 && cx.metadata.partitions.keys().all(|&id| has_majority_up(cx, id));
-        let due = self.held.extract_if(.., |(.., deadline)| self.is_over || *deadline <= cx.now);
+        // Before the run begins, the write path can only refuse a write or give it up.
+        let may_pass = cx.groups.is_boot_notarised() || !cx.groups.has_begun_run();
+        let is_due = |deadline| self.is_over && may_pass || deadline <= cx.now;
+        let due = Vec::from_iter(self.held.extract_if(.., |(.., deadline)| is_due(*deadline)));
         for (id, collection, operation, deadline) in due {
-            let timeout = deadline.max(cx.now) - cx.now;
-            cx.partitions.handle_request(id, collection, operation, timeout, cx.now);
+            if may_pass {
+                let timeout = deadline.max(cx.now) - cx.now;
+                cx.partitions.handle_request(id, collection, operation, timeout, cx.now);
+            } else {
+                give_up(cx, id);
+            }
         }
     }
 
@@ -61,14 +70,16 @@ impl EarlyWrites {
 
     /// Waits as after a restart. The server may have gone back to a snapshot, and made these writes already.
     pub fn begin_boot(&mut self, cx: &mut MemberContext) {
-        for (id, ..) in std::mem::take(self).held {
-            cx.fail(id, Error::TimedOut("the write may have taken effect".into()));
-        }
+        std::mem::take(self).held.into_iter().for_each(|(id, ..)| give_up(cx, id));
     }
 
     pub fn fail_all(&mut self, cx: &mut MemberContext) {
         self.held.drain(..).for_each(|(id, ..)| cx.fail(id, Error::not_a_member()));
     }
+}
+
+fn give_up(cx: &mut MemberContext, id: RequestId) {
+    cx.fail(id, Error::TimedOut("the write may have taken effect".into()));
 }
 
 fn has_majority_up(cx: &MemberContext, partition: PartitionId) -> bool {

@@ -3,7 +3,7 @@
 
 use trellis_cluster::{Generation, MetadataCommand};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId, format};
+use trellis_types::{CollectionId, FieldType, LayoutVersion, PartitionId, ServerId, format};
 
 use crate::{Cluster, origin, server, settings};
 
@@ -68,4 +68,41 @@ fn golden_commands_give_the_same_metadata_as_ever() {
         "metadata-after-commands",
         [("registry", format::encode(&cluster.registry))],
     );
+}
+
+#[test]
+fn golden_commands_of_formats_7_to_9_give_the_same_metadata_as_ever() {
+    let mut cluster = Cluster::in_zones("aabbcc");
+    let create = |name| MetadataCommand::CreateNew {
+        settings: settings(name),
+        placement: servers(&[1, 2, 4]),
+        origin: origin(),
+    };
+    let [old, new, spare] =
+        ["old", "new", "spare"].map(|name| cluster.apply(create(name)).unwrap().unwrap());
+    let partitions = Vec::from_iter(cluster.metadata().partitions.keys().copied());
+    let live = |target| [("live".to_owned(), Some(target))].into();
+    let field = |name: &str, kind| [(name.to_owned(), kind)].into();
+    let switch =
+        |assumed| MetadataCommand::SwitchAliasesIf { assumed: live(assumed), changes: live(new) };
+    let commands = [
+        create("old"),
+        MetadataCommand::Alter(old, Some(0.9), field("price", Some(FieldType::Float))),
+        MetadataCommand::Declare(old, None, field("price", None)),
+        MetadataCommand::Declare(new, None, field("place", Some(FieldType::Geo))),
+        MetadataCommand::SwitchAliases(live(old)),
+        MetadataCommand::DropUnaliased(old),
+        switch(spare),
+        switch(old),
+        MetadataCommand::Fenced(u64::MAX, partitions.clone()),
+        MetadataCommand::DropUnaliased(spare),
+        MetadataCommand::Introduced(ServerId(6)),
+        MetadataCommand::Stand(new, [(ServerId(3), vec![partitions[1]])].into()),
+        MetadataCommand::AllowBare(new),
+    ];
+    let after = commands.into_iter().enumerate().map(|(nth, command)| {
+        _ = cluster.apply(command);
+        (format!("after-{nth:02}"), format::encode(&cluster.registry))
+    });
+    trellis_golden::pin("metadata-after-commands-of-format-9", after);
 }

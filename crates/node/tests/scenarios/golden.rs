@@ -38,6 +38,11 @@ fn golden_data_directory_of_format_7_still_serves_what_was_saved_in_it() {
     assert_serves(&recorded("data-directory-in-format-7", record), alone("a"));
 }
 
+#[test]
+fn golden_data_directory_of_format_9_still_serves_what_was_saved_in_it() {
+    assert_serves(&recorded("data-directory-in-format-9", record), alone("a"));
+}
+
 fn assert_serves(files: &Samples, config: Config) {
     let mut cluster = Cluster { counter: 100, ..Cluster::default() };
     cluster.start("a", config, Arc::new(MemoryDisk::with_files(files)));

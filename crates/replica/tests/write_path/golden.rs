@@ -4,11 +4,16 @@
 //! does is part of the format, and every build must reach the same state from the same log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_golden::{Samples, pin, recorded};
 use trellis_graph::SlotState;
-use trellis_replica::{Partitions, Stored, Write, WriteLayout};
+use trellis_replica::{
+    Edit, Guard, Partitions, Precondition, Stored, Versioned, Write, WriteLayout,
+};
 use trellis_store::{Blobs, Manifest, MemoryDisk};
+use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 use trellis_types::{Moment, PartitionId, ServerId, format};
 
@@ -21,6 +26,52 @@ const SERVER: ServerId = ServerId(0);
 
 /// Every kind of write, with all the linking and reclaiming that follow.
 fn record() -> Samples {
+    samples_of(written_to())
+}
+
+/// The same, followed by the writes that formats 8 and 9 added.
+fn record_with_versions() -> Samples {
+    let mut cluster = written_to();
+    for server in cluster.servers.values_mut() {
+        server.partitions.set_format(FormatVersion::EVIDENCE);
+    }
+    let payload = Bytes::from(Payload { id_text: "", json: r#"{"stock":3}"# }.encode());
+    let edits = [
+        Edit::Replace(r#"{"seller":{"id":1}}"#.into()),
+        Edit::Patch(r#"[{"seller.banned":true}]"#.into()),
+    ];
+    for edit in edits {
+        let only_if = Precondition::Exists;
+        let write =
+            |id: u64| Write::Edit { id: id.into(), edit: edit.clone(), only_if: only_if.clone() };
+        save(&mut cluster, (20..35).map(write).collect());
+    }
+    for guard in [Guard::Holds(Precondition::Absent), Guard::Version(5), Guard::MergeVersion(6)] {
+        let write = |id: u64| Write::Guarded {
+            id: id.into(),
+            vector: cluster.vector(),
+            payload: payload.clone(),
+            guard: guard.clone().into(),
+        };
+        let writes = (100..130).map(write).collect();
+        save(&mut cluster, writes);
+    }
+    let versioned = [
+        (100..130, Versioned::Change(r#"[7,{"stock":2}]"#.into())),
+        (115..145, Versioned::Delete(8)),
+        (145..160, Versioned::Deleted(9)),
+    ];
+    for (ids, write) in versioned {
+        let write = |id: u64| Write::Versioned { id: id.into(), write: write.clone() };
+        save(&mut cluster, ids.map(write).collect());
+    }
+    // Graves age once a minute.
+    cluster.run_for(Duration::from_secs(61));
+    cluster.check();
+    samples_of(cluster)
+}
+
+fn written_to() -> Cluster {
     let mut cluster = Cluster::new(1);
     insert(&mut cluster, 0..40);
     cluster.check();
@@ -45,7 +96,10 @@ fn record() -> Samples {
     let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
     begin_upserts(&mut cluster, id, &vectors).into_iter().for_each(|one| drop(cluster.wait(one)));
     cluster.check();
+    cluster
+}
 
+fn samples_of(mut cluster: Cluster) -> Samples {
     let server = cluster.servers.get_mut(&SERVER).unwrap();
     server.checkpoint(PARTITION);
     let (_, checkpoint) = server.groups.checkpoints().find(|&(id, _)| id == PARTITION).unwrap();
@@ -100,6 +154,12 @@ fn golden_log_and_checkpoint_both_give_the_same_state_as_ever() {
 fn golden_log_and_checkpoint_of_format_7_both_give_the_same_state_as_ever() {
     let kept = recorded("partition-history-in-format-7", record);
     pin("partition-state-after-history-in-format-7", state_after(kept));
+}
+
+#[test]
+fn golden_log_and_checkpoint_of_format_9_both_give_the_same_state_as_ever() {
+    let kept = recorded("partition-history-in-format-9", record_with_versions);
+    pin("partition-state-after-history-in-format-9", state_after(kept));
 }
 
 /// The state that a history's log gives. Its checkpoint must give the same.

@@ -150,6 +150,9 @@ fn a_scan_keeps_an_id_that_has_moved_beyond_its_horizon_however_many_others_move
 
 #[test]
 fn a_scan_keeps_the_usual_effort_until_trials_of_scans_lower_or_raise_it() {
+    // Which of a scan's signs is its contrast, and the bin in which that ceases to be faint.
+    const CONTRAST: usize = 6;
+    const FAINT_BIN: u8 = 30;
     let standin = Standin::new(7);
     let (plan, indexes) = indexes_of(&standin.rows(RowStream::BASE, 0..ROWS));
     let (mut rig, queries) =
@@ -157,34 +160,39 @@ fn a_scan_keeps_the_usual_effort_until_trials_of_scans_lower_or_raise_it() {
     let requests = Vec::from_iter(queries.chunks(DIM).map(|query| below("id", 600.0, query)));
     let (tried, asked) = requests.split_at(1500);
     let trials = Vec::from_iter(tried.iter().map(|request| trial(&mut rig, request.clone())));
-    // The lowest rung of searches that go by these trials, and their mean rung, recall and codes.
+    // Each search's rung by these trials and its contrast, lowest first, and their mean rung, recall and codes.
     let mut means_by = |trials: &[Trial]| {
         let mut evidence = Evidence::default();
         evidence.add(trials);
         rely_on(&mut rig, &evidence);
-        let (mut lowest, mut sums) = (Rung::EXACT, [0.0; 3]);
+        let (mut rungs, mut sums) = (Vec::new(), [0.0; 3]);
         for request in asked {
             let (answer, truth) = (rig.search(request.clone()).unwrap(), truth(&mut rig, request));
             assert!(!answer.partial && answer.trace.steps == 0);
             let rung = answer.trace.rung.expect("it has climbed");
-            lowest = lowest.min(rung);
+            rungs.push((rung, answer.trace.signs.expect("it has read them").bins[CONTRAST]));
             let own =
                 [rung.index() as f32, recall(&answer.hits, &truth), answer.trace.scanned as f32];
             sums.iter_mut().zip(own).for_each(|(sum, own)| *sum += own);
         }
-        (lowest, sums.map(|sum| sum / asked.len() as f32))
+        rungs.sort();
+        (rungs, sums.map(|sum| sum / asked.len() as f32))
     };
-    let ((lowest, untried), (_, earned)) = (means_by(&[]), means_by(&trials));
-    assert_eq!(lowest, Rung::USUAL);
+    let ((rungs, untried), (_, earned)) = (means_by(&[]), means_by(&trials));
+    // Only the few with faint contrast go higher, and those fall back.
+    let (usual, higher) = rungs.split_at(rungs.partition_point(|it| it.0 <= Rung::USUAL));
+    assert!(usual.iter().all(|it| it.0 == Rung::USUAL && it.1 >= FAINT_BIN), "{usual:?}");
+    assert!(higher.iter().all(|it| it.0 == Rung::FALLBACK && it.1 <= FAINT_BIN), "{higher:?}");
+    assert!(higher.len() <= asked.len() / 10, "{}", higher.len());
     assert!(
         earned[0] < 2.0 && earned[1] >= 0.97 && earned[2] < untried[2],
         "{earned:?} {untried:?}"
     );
 
     let misses = std::array::from_fn(|rung| if rung < 7 { 0.2 } else { 0.0 });
-    let (lowest, raised) =
+    let (rungs, raised) =
         means_by(&Vec::from_iter(trials.iter().map(|&trial| Trial { misses, ..trial })));
-    assert!(lowest == Rung::FALLBACK && raised[2] > untried[2], "{raised:?} {untried:?}");
+    assert!(rungs[0].0 == Rung::FALLBACK && raised[2] > untried[2], "{raised:?} {untried:?}");
 }
 
 /// Each row is one of a few strong centres and one of many weak parts. A query is a part alone, so the centroids

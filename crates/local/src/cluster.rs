@@ -43,12 +43,12 @@ pub struct ClusterOptions {
     /// Each server's memory, such as 512MiB [default: an equal share of half the host's]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// Each server's search threads [default: an equal share of the host's cores, rounded up, to which
-    /// they then keep]
+    /// Each server's search threads [default: an equal share of the host's cores, to which the server
+    /// is then pinned]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault
-    /// tests
+    /// Let replicas share their files by hard links. That takes a third of the disk, but leaves one
+    /// copy, so never use it for fault tests
     #[arg(long)]
     pub share_files: bool,
     /// Deal the servers into this many failure zones, in turn

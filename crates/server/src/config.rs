@@ -93,8 +93,8 @@ pub struct Config {
     /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
     #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
     pub rebuild_after_s: Option<u64>,
-    /// The share of each collection, from 0 to 1, up to which standing read replicas fill a server's spare
-    /// memory; 0 turns them off [default: 0.3]
+    /// How much of each collection, from 0 to 1, a server may hold by adding read replicas in its spare
+    /// memory; 0 turns those off [default: 0.3]
     #[arg(long, env = "TRELLIS_REACH", value_name = "SHARE")]
     pub reach: Option<f32>,
     /// How long every server must be able to read a newer format before the cluster uses it, after
@@ -109,8 +109,8 @@ pub struct Config {
     /// itself while the cluster is busy [default: 512MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     pub rebuild_rate: Option<ByteSize>,
-    /// How many vectors an idle server may reassign each second, for each search thread, when a
-    /// collection's cells change; with 0 on every server they never change
+    /// How many vectors an idle server may move each second, for each search thread, while a collection
+    /// is rebalanced; 0 on every server turns that off
     /// [default: 8000]
     #[arg(long, env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
     pub reassign_rate: Option<u32>,

@@ -31,9 +31,9 @@ pub enum ClusterCommand {
     },
     /// Stop every server, keeping the data
     Down(DirArgs),
-    /// Make or start a cluster, print its URL, id and any API key and ca.pem, and stop it at a line or the end of standard input
+    /// Run a cluster for another program: print how to reach it, and stop it when standard input has a line or ends
     Run {
-        /// Keeps the data for the next run, which ignores all flags but --tls [default: a temporary one]
+        /// Keep the data here. Later runs then ignore all flags but --tls [default: a temporary directory]
         #[arg(long)]
         dir: Option<PathBuf>,
         #[command(flatten)]

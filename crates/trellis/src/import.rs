@@ -48,7 +48,7 @@ pub struct Args {
     /// Be the Kth of N machines that import together, each with files of its own
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     sender: Part,
-    /// The `export --run` that all parts must be of. It also vouches for older parts that have no name
+    /// Accept only the parts that `export --run` gave this name, and older parts that have no name
     #[arg(long, value_name = "NAME", conflicts_with = "allow_partial", value_parser = NonEmptyStringValueParser::new())]
     run: Option<String>,
     /// Use a file from `trellis plan`, so that the cluster need not plan; one sender is enough

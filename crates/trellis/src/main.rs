@@ -73,7 +73,7 @@ enum Command {
     SlowLog(slow_log::Args),
     /// Show or change the settings of the whole cluster
     Settings(settings::Args),
-    /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
+    /// Verify a collection's graph and replicas, even while clients write; exit 1 on damage
     Check(check::Args),
     /// Move everything off a server, and remove it from its cluster
     Drain(drain::Args),

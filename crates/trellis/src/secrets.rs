@@ -22,7 +22,7 @@ pub struct Certs {
 
 #[derive(clap::Args)]
 pub struct Key {
-    /// read-only, write or admin
+    /// read-only, write, or admin, which may also delete collections and change the cluster
     right: Right,
     /// What logs and metrics call it
     #[arg(long)]

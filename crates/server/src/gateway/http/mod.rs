@@ -274,7 +274,7 @@ async fn search_batch(
 
 /// Audit a collection's graph
 ///
-/// It first waits for backlogs to drain, which they may never do while writes go on.
+/// It first waits for backlogs to drain. If clients keep writing, it audits beside them.
 #[utoipa::path(post, path = "/v1/collections/{collection}/check", tag = "cluster", params(Name),
     responses((status = OK, description = "What was found", body = CheckReport), Failures))]
 async fn check(State(service): ServiceState, name: Name) -> HttpResult<CheckReport> {

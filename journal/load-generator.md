@@ -59,4 +59,4 @@ costs the generator 76 to 100 µs, and at 8,000 to 12,500 a thread it ran late, 
   and with a fixed seed every such trial would have been light in the same way. Arrivals are now as random, but their
   number is exact.
 - One failed probe was taken as proof of overload. In an early search 1,965/s had a p99 of 4 ms in one trial and 23 ms
-  in the next, with much the same median. A probe that fails with a calm median now gets a second try. A hold does not.
+  in the next, with much the same median. A probe that fails now [gets a second try](bug-810-one-probe-capped-a-rating.md). A hold does not.

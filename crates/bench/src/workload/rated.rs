@@ -55,19 +55,12 @@ pub fn run(options: &Rated) -> Result<Rating> {
             RatingStage::Probe => Trial { samples: 0, ..of_job(options.probe_seconds) },
             RatingStage::Hold => of_job(options.seconds),
         };
-        let mut attempt = || -> Result<TrialReport> {
-            let (observed, queries) = observe(&mut target, &trial, traffic)?;
-            let report = match &options.machines.save_replies {
-                Some(dir) => score::defer(dir, &observed, &target, &queries)?,
-                None => observed.score_unless_failed(&target, &queries),
-            };
-            eprintln!("{}", report.summary());
-            Ok(report)
+        let (observed, queries) = observe(&mut target, &trial, traffic)?;
+        let report = match &options.machines.save_replies {
+            Some(dir) => score::defer(dir, &observed, &target, &queries)?,
+            None => observed.score_unless_failed(&target, &queries),
         };
-        let mut report = attempt()?;
-        if stage == RatingStage::Probe && may_be_a_hiccup(&report) {
-            trials.push(std::mem::replace(&mut report, attempt()?));
-        }
+        eprintln!("{}", report.summary());
         // A wrong answer ends the search, because it is a bug at any rate.
         let verdict = report.failure().is_none().then_some(report.unmet.is_empty());
         trials.push(report);
@@ -76,8 +69,8 @@ pub fn run(options: &Rated) -> Result<Rating> {
     Ok(Rating { rated_per_s, traffic, trials })
 }
 
-/// Warms the servers up. A probe of cold servers would fail, and cap every later rate. Nothing here
-/// is measured, and none of these queries is asked again.
+/// Warms the servers up. A probe of cold servers would fail at any rate. Nothing here is measured,
+/// and none of these queries is asked again.
 fn prime(target: &mut Target, options: &Rated) -> Result<()> {
     let servers = target.control.cluster()?.servers.len() as u64;
     let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT_PER_SERVER * servers };
@@ -89,12 +82,50 @@ fn prime(target: &mut Target, options: &Rated) -> Result<()> {
     report.failure().map_or(Ok(()), |wrong| Err(anyhow!(wrong)))
 }
 
-/// Whether a failed probe should be repeated. One stall can spoil the p99 of a short probe, and
-/// would then cap every later rate. Real overload is told apart by its slowing the median too.
-fn may_be_a_hiccup(report: &TrialReport) -> bool {
-    const CALM_SHARE_OF_BOUND: f64 = 0.2;
-    let calm = report.figures.searches.latency_ms.p50 < CALM_SHARE_OF_BOUND * report.p99_under_ms;
-    calm && !report.unmet.is_empty() && report.failure().is_none()
+/// What the probes have shown so far.
+///
+/// A stall of the machine can fail a probe at any rate. So probing ends only under a rate that has
+/// failed twice, and a rate that passes at its second try no longer bounds the later ones.
+#[derive(Default)]
+struct Bracket {
+    /// The highest rate that passed.
+    passed: Option<f64>,
+    /// The rates above it that failed, with the lowest last. One that failed twice is there twice.
+    failed: Vec<f64>,
+    /// The last probe passed at a rate that had failed, which puts the next such rate in doubt too.
+    overturned: bool,
+}
+
+impl Bracket {
+    /// The rate to probe next, if probing has not ended.
+    fn next(&self, from: f64) -> Option<f64> {
+        let per_s = match (self.passed, self.failed.last().copied()) {
+            (None, None) => from,
+            (Some(passed), None) => passed * CLIMB,
+            (None, Some(failed)) if failed <= MIN_PER_S => return None,
+            (None, Some(failed)) => failed / 2.0,
+            (Some(passed), Some(failed)) => {
+                let narrow = failed <= f64::max(passed * RESOLUTION, passed + 1.0);
+                if (narrow || self.overturned) && !self.failed.ends_with(&[failed, failed]) {
+                    failed
+                } else if narrow {
+                    return None;
+                } else {
+                    f64::sqrt(passed * failed)
+                }
+            }
+        };
+        Some(per_s.round())
+    }
+
+    fn record(&mut self, per_s: f64, passed: bool) {
+        self.overturned = passed && self.failed.pop_if(|failed| *failed <= per_s).is_some();
+        if passed {
+            self.passed = Some(per_s);
+        } else {
+            self.failed.push(per_s);
+        }
+    }
 }
 
 /// Finds the highest rate whose hold passes. `passes` may end the search by returning `None`.
@@ -102,22 +133,12 @@ fn find(
     from: f64,
     mut passes: impl FnMut(RatingStage, f64) -> Result<Option<bool>>,
 ) -> Result<Option<f64>> {
-    let (mut passed, mut failed) = (None, None);
-    let best = loop {
-        let per_s: f64 = match (passed, failed) {
-            (None, None) => from,
-            (Some(passed), None) => passed * CLIMB,
-            (None, Some(failed)) if failed <= MIN_PER_S => return Ok(None),
-            (None, Some(failed)) => failed / 2.0,
-            (Some(passed), Some(failed)) if failed <= passed * RESOLUTION => break passed,
-            (Some(passed), Some(failed)) => f64::sqrt(passed * failed),
-        };
-        match passes(RatingStage::Probe, per_s.round())? {
-            Some(true) => passed = Some(per_s),
-            Some(false) => failed = Some(per_s),
-            None => return Ok(None),
-        }
-    };
+    let mut bracket = Bracket::default();
+    while let Some(per_s) = bracket.next(from) {
+        let Some(passed) = passes(RatingStage::Probe, per_s)? else { return Ok(None) };
+        bracket.record(per_s, passed);
+    }
+    let Some(best) = bracket.passed else { return Ok(None) };
     for per_s in HOLD_SHARES.map(|share| (share * best).round()) {
         match passes(RatingStage::Hold, per_s)? {
             Some(false) => {}
@@ -161,6 +182,28 @@ mod tests {
         for from in [100.0, 23_000.0, 900_000.0] {
             let found = rate(from, 23_456.0, 23_456.0).unwrap();
             assert!((23_456.0 / RESOLUTION..=23_456.0).contains(&found), "{found} from {from}");
+        }
+    }
+
+    #[test]
+    fn a_stall_that_fails_some_probes_in_a_row_does_not_cap_the_rate() {
+        let limit = 33_000.0;
+        let stalls = (1..=4).map(|probes| 0..probes).chain((1..8).map(|probe| probe..probe + 1));
+        for (stall, from) in stalls.flat_map(|s| [(s.clone(), 10_000.0), (s, 36_000.0)]) {
+            let mut trials = 0..;
+            let found = find(from, |stage, per_s| {
+                let stalled = stall.contains(&trials.next().unwrap());
+                Ok(Some(per_s <= limit && !(stalled && stage == RatingStage::Probe)))
+            });
+            let found = found.unwrap().unwrap();
+            assert!(found * RESOLUTION >= limit, "{found} from {from}, with {stall:?} stalled");
+        }
+    }
+
+    #[test]
+    fn probing_ends_at_the_lowest_rates_too() {
+        for limit in [1.0, 2.0, 7.0, 16.0] {
+            assert_eq!(rate(1.0, limit, limit), Some(limit));
         }
     }
 

@@ -11,6 +11,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [where-the-time-goes-on-one-host.md](where-the-time-goes-on-one-host.md): the holds and imports at 10M and 100M, by part of a search and by thread, beside their limits.
 - [runs-of-b01cb7d9.md](runs-of-b01cb7d9.md): the rated load against 5b5237a6, three runs each.
 - [runs-of-e7a5fe8.md](runs-of-e7a5fe8.md): the rated load, and the tail under faults, before the last tuning.
+- [runs-after-d7f54cc.md](runs-after-d7f54cc.md): writes, backups, faults, filters, scaling and separate machines, each on an earlier build.
 
 ## Searching
 - [fields-facets-and-orders.md](fields-facets-and-orders.md): dates, places and words in columns, facets and orders as scans, and pages at an offset.
@@ -524,6 +525,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-713-drain-revokes-a-shared-key.md](bug-713-drain-revokes-a-shared-key.md): a drain stopped a cluster whose certificates shared a private key.
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
+- [bug-810-one-probe-capped-a-rating.md](bug-810-one-probe-capped-a-rating.md): a stall during a probe capped the rated load.
 - [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Open.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-761-a-read-cut-short-was-taken-for-proof.md](bug-761-a-read-cut-short-was-taken-for-proof.md): a search at its deadline could return an overwrite too soon.

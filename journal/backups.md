@@ -76,7 +76,7 @@ So a backup now keeps to its floor, a fifth of the ceiling, on a server whose se
 At the floor, five servers copied 10M f16 vectors in 42 s under 9,500 searches a second, with 0.4 more cores in all. That was on 16 cores of a busy host, **which cannot show the gain**:
 p99 alone ranged from 8 to 16 ms, and waiting for cores held the old rule near its floor too.
 
-On the idle machine, at 1ee3939b, the rises were then [26%, 9% and 18%](../docs/benchmarks.md#backups-and-appends), and a backup took 35 s instead of 10. A write's p99 stayed under 65 ms.
+On the idle machine, at 1ee3939b, the rises were then [26%, 9% and 18%](runs-after-d7f54cc.md#backups-and-appends), and a backup took 35 s instead of 10. A write's p99 stayed under 65 ms.
 
 The f16 backup was restored onto one server, and its 10,058,062 ids were compared with listings from before and after the job. Each came once. None was missing that both listings had, and none was there that neither had.
 Of the job's inserts it had the first 5,361 without a gap, and 32 of the next 112, which span an eighth of a second. Every exported vector equalled the generator's, rounded to f16.

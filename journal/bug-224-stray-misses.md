@@ -94,6 +94,6 @@ of 6 GiB that shared no files. Each cluster was loaded once, so later runs follo
 | ... servers' CPU a search, µs | 948, 802, 964 | 266, 295, 284 |
 | ... steps | 91, 92, 92 | 118, 131, 134 |
 
-![Latency against load, for both builds](../docs/plots/latency.svg)
+![Latency against load, for both builds](plots/later/latency.svg)
 
-![Throughput against recall, for both builds](../docs/plots/recall.svg)
+![Throughput against recall, for both builds](plots/later/recall.svg)

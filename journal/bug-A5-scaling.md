@@ -77,7 +77,7 @@ Twenty servers with 1M vectors ran alternately with no penalty and with 0.011, o
 But the median latency was a tenth or more higher in all six paced pairs, and the busiest server a little busier. That does not show a higher rated load, so only the small penalty is used. Its own effect was not timed.
 
 ## At 435f49a
-[docs/benchmarks.md](../docs/benchmarks.md#scaling) has the rates. The machine's cores waited for its host for 1,365 and 191 s in the first round's two runs, 275 and 122 in the second's, and under a second in the third's.
+[runs-after-d7f54cc.md](runs-after-d7f54cc.md#scaling) has the rates. The machine's cores waited for its host for 1,365 and 191 s in the first round's two runs, 275 and 122 in the second's, and under a second in the third's.
 The second round gives 1.26 and the third **1.50**, with recalls 0.006 apart. One clean round cannot show a change from 1.46.
 
 | µs for a search with its writes, in the third round | 10 servers | 20 servers |

@@ -24,7 +24,7 @@ A scan waited twice for a heartbeat, to know that its replicas were current. It 
 `tests/qdrant/check_engine.py` found three faults of the engine, which are not copied. Its header lists them. A box and a circle exclude their borders, and a point with several values comes once for each in an order. Trellis's own API lists it once.
 
 ## What is left
-[The figures](../docs/benchmarks.md#dates-places-words-and-facets) are for 1M points, and 10M is untried. **An area costs up to four times a range of prices.** Nobody has profiled it. The suspects are the cover's overshoot, a search
+[The figures](runs-after-d7f54cc.md#dates-places-words-and-facets) are for 1M points, and 10M is untried. **An area costs up to four times a range of prices.** Nobody has profiled it. The suspects are the cover's overshoot, a search
 of the column for each square, and the trigonometry for each candidate. Polygons are refused.
 
 ## Pages at an offset

@@ -71,7 +71,7 @@ about 680 and 1,220, which is **0.56, and misses the aim of a half.** The contro
 point's old keys while its payload is parsed, which was not timed. A change still carries its vector through two logs. Leaving that out is untried.
 
 ## At 10M, the small runs had misled us
-[The figures](../docs/benchmarks.md#filters) are of f73d1028, on an idle 32-core EPYC. Walks scaled as expected. Scans did not: the 1% filter took 2,378 µs against 1,018 at 1M, and the 0.01% filter 5,258 against 1,423,
+[The figures](runs-after-d7f54cc.md#filters) are of f73d1028, on an idle 32-core EPYC. Walks scaled as expected. Scans did not: the 1% filter took 2,378 µs against 1,018 at 1M, and the 0.01% filter 5,258 against 1,423,
 while an unfiltered search cost no more. They scored only 4,007 and 235 codes, so scoring is not the cost. We guess that it is testing the filter in cells that then yield nothing, but did not profile it.
 
 The mix met its conditions only at 86 a second. From 78 to 625 its median stayed at 4 to 6 ms, and its p99 at 21 to 32. So single searches are too long, and more cores would not help.

@@ -10,7 +10,7 @@ On one host all servers share a disk and a memory bus, and a message costs no ne
 4. **Do 200 servers idle at under 3% of a core each, and serve the main job?** On 16 cores of a busy host they used all that there was, and kept losing leases.
    One idle machine of 32 cores answers it.
 
-[docs/benchmarks.md](../docs/benchmarks.md#separate-machines) has the answers to 2 and 3, and [scaling.md](scaling.md) that to 4. **All three are no,** but throughput did rise from 20 to 40.
+[runs-after-d7f54cc.md](runs-after-d7f54cc.md#separate-machines) has the answers to 2 and 3, and [scaling.md](scaling.md) that to 4. **All three are no,** but throughput did rise from 20 to 40.
 It took 206 core-hours, of which about 25 went on two loaded clusters that stood idle.
 
 ## One message

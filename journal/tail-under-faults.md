@@ -83,7 +83,7 @@ The run with 87% had 20,000 replies that it read too late, and the other 400. Ea
 | A generator that sends a late search with what is left of its deadline | 7,600 and 17,300, against 7,900 and 14,000. Not kept. |
 
 ## The last measurement
-[docs/benchmarks.md](../docs/benchmarks.md#faults-and-overload) has the faults at e7a5fe83. The same runs alternated with d7f54cc, on an idle 32-core EPYC, with 10M of seed 270372 and no shared files.
+[runs-after-d7f54cc.md](runs-after-d7f54cc.md#faults-and-overload) has the faults at e7a5fe83. The same runs alternated with d7f54cc, on an idle 32-core EPYC, with 10M of seed 270372 and no shared files.
 Each cluster was loaded once, so later runs had the earlier ones' writes, and e7a5fe83's also their faults.
 
 | | d7f54cc | e7a5fe83 |

@@ -63,6 +63,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [near-saturation.md](near-saturation.md): what sets the p99 near saturation, and why the gate is still there.
 - [threads-at-the-limit.md](threads-at-the-limit.md): layouts of threads and cores gain a tenth at most, since a host's idle third is mostly not there to be had.
 - [waits-in-series.md](waits-in-series.md): what a search waits for, cores for each server, polling drivers, and a gate for each replica, which lost.
+- [seats.md](seats.md): thirty switches changed at random in one run, and the core that each driver now has to itself.
 - [patience.md](patience.md): what a search costs around its walk, and how long it waits to share that.
 - [client-batches.md](client-batches.md): when a busy client lets searches linger, what the generator costs, and the batch call.
 - [client-protocol.md](client-protocol.md): streaming searches over gRPC, and failing over without making an overload worse.

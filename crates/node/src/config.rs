@@ -122,3 +122,9 @@ impl Config {
         self.cluster.is_none()
     }
 }
+
+/// How many of a server's search threads are *drivers*, which serve its sockets. The part of a search that
+/// only a driver can do is about a quarter of it.
+pub fn drivers_among(threads: usize) -> usize {
+    threads.div_ceil(4)
+}

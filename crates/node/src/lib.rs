@@ -22,7 +22,7 @@ mod status;
 mod unread_log;
 mod wire;
 
-pub use config::{Config, Growth};
+pub use config::{Config, Growth, drivers_among};
 pub use enrolment::OpenError;
 pub use founding::{InitError, init};
 pub use io::{ApiView, Channel, Input, Output, Vitals};

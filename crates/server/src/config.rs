@@ -83,8 +83,9 @@ pub struct Config {
     /// Search threads [default: one for each core]
     #[arg(long, env = "TRELLIS_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Keep searches and writes to these cores, such as `4,5,6,7`, on a host that has other servers too
-    /// [default: all]
+    /// Keep searches and writes to these cores, such as `4,5,6,7`, on a host that has other servers too.
+    /// The first, one for every four threads, go to the threads that serve sockets, so give those to no
+    /// other server [default: all]
     #[arg(long, env = "TRELLIS_CORES", value_name = "LIST", value_delimiter = ',')]
     pub cores: Vec<usize>,
     /// Hard-link files from servers on this host instead of copying them

@@ -42,7 +42,7 @@ use futures::StreamExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
-use trellis_node::{Input, Node};
+use trellis_node::{Input, Node, drivers_among};
 use trellis_store::{Disk, RealDisk};
 
 pub use trellis_store::keep_marker;
@@ -122,7 +122,6 @@ fn start(
     build: &str,
     listener: &TcpListener,
 ) -> anyhow::Result<(Arc<Handle>, Budget, Stopped)> {
-    cores::set_own(&config.cores)?;
     let data_dir = config.data_dir()?;
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
@@ -140,6 +139,7 @@ fn start(
         ..config.resolve(listener.local_addr()?, build)?
     };
     let (server, reach) = (node_config.server.clone(), node_config.reach);
+    cores::set_own(&config.cores, drivers_among(server.threads as usize))?;
     memory::tune_for(server.memory_bytes, server.threads);
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
     // are applied, and mimalloc returns freed memory to the thread that allocated it. If that

@@ -181,7 +181,7 @@ impl Service {
             id: id.0,
             url: self.handle.transport.url(&server.endpoint),
             load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
-            threads: crate::search_threads::drivers_among(server.threads as usize) as u32,
+            threads: trellis_node::drivers_among(server.threads as usize) as u32,
             zone: server.zone.clone().unwrap_or_default(),
         });
         let (answered_by, servers) = (api_view.server.0, servers.collect());

@@ -36,6 +36,7 @@ use super::workers::Lent;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, drivers_among, random_seed};
 use crate::gateway::connections::Turnstiles;
 use crate::host::clock::now;
+use crate::host::cores::Seat;
 use crate::recall::RecallMonitor;
 
 /// How long the driver works before it lets the thread's sockets be served.
@@ -106,7 +107,9 @@ impl Driver {
         let reads = register_reader(&self.reader).expect("a reader can be polled");
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let (mut events, mut due) = (Vec::new(), Moment::NEVER);
+        let mut seat = Seat::of(self.thread.into());
         loop {
+            seat.follow(self.shared.polling.is_on());
             let is_idle = !self.has_worked
                 && !self.may_have_jobs
                 && self.shared.polling.poll(&inbox, due).await;

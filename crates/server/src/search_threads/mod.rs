@@ -24,6 +24,7 @@ use tokio::runtime::{self, Builder};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
+use trellis_node::drivers_among;
 use trellis_search::{
     Answer, EngineRequest, KeyTag, KeyTags, PartTimes, Probes, SearchError, SearchMessage,
     ThreadId, WorkCounts,
@@ -46,19 +47,11 @@ use crate::host::cores;
 use crate::host::priority::Priority;
 use crate::net::transport::Stream;
 
-/// The part of a search that only its driver can do is about a quarter of it.
-const THREADS_PER_DRIVER: usize = 4;
-
 /// Waiting saves CPU, which is worth more the less of it is left. See journal/patience.md.
 const PATIENCE_AT_FULL_LOAD: Duration = Duration::from_millis(12);
 const LONGEST_GAP: Duration = Duration::from_millis(3);
 /// The longest that an idle driver polls. It begins to once the patience is as long, at a load of 0.2.
 const POLL: Duration = Duration::from_micros(500);
-
-/// How many of a server's search threads are drivers.
-pub fn drivers_among(threads: usize) -> usize {
-    threads.div_ceil(THREADS_PER_DRIVER)
-}
 
 pub type Callback<T> = Box<dyn FnOnce(T) + Send>;
 
@@ -208,7 +201,6 @@ impl Searchers {
             named(number).spawn(move || {
                 // Workers and other servers all wait for a driver that has no core.
                 if threads > 1 { Priority::Prompt } else { Priority::Search }.assume();
-                cores::keep_to_own();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
                 tasks.spawn_local(crate::host::pauses::keep_watch());

@@ -28,6 +28,11 @@ impl Polling {
         self.window_nanos.store(window.as_nanos() as u64, Relaxed);
     }
 
+    /// Whether the server is busy enough to poll.
+    pub fn is_on(&self) -> bool {
+        self.window_nanos.load(Relaxed) > 0
+    }
+
     pub fn total(&self) -> Duration {
         Duration::from_nanos(self.total_nanos.load(Relaxed))
     }

@@ -4,4 +4,4 @@
 
 **Cause, by inference.** The 0.3% of searches that resemble the blends were sent to the fallback, which often cannot finish there. [what-the-margin-buys.md](what-the-margin-buys.md#the-fallback-at-100m) has the evidence and the change.
 
-**Test.** `blends_that_miss_a_result_now_and_then_call_for_no_fallback_and_a_few_that_miss_all_do`. The change has not been run at 100M, and searches for one result keep the old rule.
+**Test.** `blends_that_miss_a_result_now_and_then_call_for_no_fallback_and_a_few_that_miss_all_do`. [At 100M](second-hold-at-100m.md), under 0.01% are now partial. Searches for one result keep the old rule.

@@ -104,12 +104,28 @@ def test_an_append_skips_stale_rows(
     }
 
 
-def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path) -> None:
+def test_an_appended_export_counts_each_part_by_its_own_version(
+    client: trellis.Client, target: Any, load: Any, cluster: Cluster, tmp_path: Path
+) -> None:
+    shop, export = client.create(target.name, 2), tmp_path / "shop.parquet"
+    shop.upsert([1], [[1, 0]], [{"a": 1, "b": 1, "c": 1}], versions=[1])
+    shop.set_payload([1], [{"a": 7}], versions=[7])
+    run("export", f"--url={cluster.urls[0]}", f"--collection={target.name}", export)
+    shop.delete([1])
+    shop.upsert([1], [[3, 0]], [{"a": 3, "b": 3, "c": 3}], versions=[3])
+    load(export, "--append", "--drop-payloads")
+    assert shop.set_payload([1], [{"c": 5}], versions=[5]).tolist() == []
+    assert state(shop, [1]) == {1: (3, {"a": 7, "b": 3, "c": 5}, 7)}
+
+
+@pytest.mark.parametrize("named", [{}, {"title": {"dim": 3}}], ids=["bulk", "by upserts"])
+def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path, named: Any) -> None:
     ids, backups = ["plain", "whole", LONG_ID, "deleted"], tmp_path / "backups"
     backups.mkdir()
     env = os.environ | {"TRELLIS_BACKUPS": str(backups)}
     with Cluster(tmp_path / "c", 1, env=env) as cluster, cluster.client() as client:
-        shop, url = client.create("shop", 2, id_type="string"), f"--url={cluster.urls[0]}"
+        shop = client.create("shop", 2, id_type="string", vectors=named)
+        url = f"--url={cluster.urls[0]}"
         shop.upsert(ids[:1], [[0, 0]])
         shop.upsert(ids[1:], [[1, 0]] * 3, [{"a": 1, "b": 1}] * 3, versions=[1] * 3)
         shop.set_payload([LONG_ID], [{"a": 5}], versions=[5])
@@ -119,15 +135,15 @@ def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path) -> No
         run("import", url, "--collection=imported", tmp_path / "shop.parquet")
         run("backup", "create", url, "--collection=shop")
         run("backup", "restore", url, f"--backups={backups}", "--collection=shop", "--as=restored")
-        for copy in map(client.collection, ["imported", "restored"]):
-            assert state(copy, ids) == expected
-            assert copy.set_payload([LONG_ID], [{"a": 3, "b": 3}], versions=[3]).tolist() == []
-            assert state(copy, [LONG_ID]) == {LONG_ID: (1, {"a": 5, "b": 3}, 5)}
         late = ["deleted", LONG_ID + " either"]
         assert (
             client.collection("restored").upsert(late, [[4, 0]] * 2, versions=[4, 4]).tolist()
             == late
         )
+        for copy in map(client.collection, ["imported", "restored"]):
+            assert state(copy, ids) == expected
+            assert copy.set_payload([LONG_ID], [{"a": 3, "b": 3}], versions=[3]).tolist() == []
+            assert state(copy, [LONG_ID]) == {LONG_ID: (1, {"a": 5, "b": 3}, 5)}
         cluster.command("down")
     [data] = cluster.directory.glob("server-*/")
     run("salvage", data, "--collection=shop", "--out", tmp_path / "saved")

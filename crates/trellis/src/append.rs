@@ -210,11 +210,7 @@ async fn save(
         stale.update(|count| count + results.iter().filter(|one| one.is_stale()).count() as u64);
         anyhow::Ok(results)
     };
-    // A row of an export counts as written whole by its newest version.
-    let (versioned, plain): (Vec<_>, _) = batch
-        .into_iter()
-        .map(|row| Point { stamps: None, ..row })
-        .partition(|row| row.version.is_some());
+    let (versioned, plain): (Vec<_>, _) = batch.into_iter().partition(|row| row.version.is_some());
     let mut unsaved = Vec::new();
     if !plain.is_empty() {
         unsaved =

@@ -72,8 +72,8 @@ pub enum Age {
 }
 
 impl Age {
-    fn of(version: u64, stamp: Option<u64>) -> Self {
-        [Self::Older, Self::Same, Self::Newer][(Some(version).cmp(&stamp) as i8 + 1) as usize]
+    fn of(version: Option<u64>, stamp: Option<u64>) -> Self {
+        [Self::Older, Self::Same, Self::Newer][(version.cmp(&stamp) as i8 + 1) as usize]
     }
 }
 
@@ -107,14 +107,33 @@ impl<'a> Draft<'a> {
     }
 
     pub fn upsert(&mut self, version: u64, given: Payload<'a>) -> Result<()> {
-        self.write_vector(version, given.id_text);
-        self.write(version, Path::new(), Some(whole(given.json)), true)
+        self.write_vector(Some(version), given.id_text);
+        self.write(Some(version), Path::new(), Some(whole(given.json)), true)
     }
 
     /// Writes the vector, and each value of `given` that is not an object.
     pub fn merge(&mut self, version: u64, given: Payload<'a>) -> Result<()> {
-        self.write_vector(version, given.id_text);
-        self.overlay(version, &Path::new(), given.members().ok_or(PatchError::TooLarge)?)
+        self.write_vector(Some(version), given.id_text);
+        self.overlay(Some(version), &Path::new(), given.members().ok_or(PatchError::TooLarge)?)
+    }
+
+    /// Writes a copy of a point, as from a backup or an export: each part with the version that wrote it there.
+    /// A part that no version wrote is older than any that one did. If it `merges`, nothing is removed but by name.
+    pub fn restore(&mut self, stamps: &Stamps, given: Payload<'a>, merges: bool) -> Result<()> {
+        self.write_vector(stamps.vector, given.id_text);
+        let mut copy = whole(given.json);
+        match merges {
+            true => {
+                let members = given.members().ok_or(PatchError::TooLarge)?;
+                self.overlay(stamps.whole(), &Path::new(), members)?
+            }
+            false => self.write(stamps.whole(), Path::new(), Some(copy.clone()), true)?,
+        }
+        for (path, &version) in stamps.paths.iter().filter(|(path, _)| !path.is_empty()) {
+            let value = find(&mut copy, path).cloned();
+            self.write(Some(version), path.clone(), value, true)?;
+        }
+        Ok(())
     }
 
     /// `changes` is a JSON list in which each version is followed by one object of a [patch].
@@ -124,12 +143,17 @@ impl<'a> Draft<'a> {
             let version = version.parse().map_err(|_| PatchError::TooLarge)?;
             let members = json_text::members(change).ok_or(PatchError::TooLarge)?;
             if members.is_empty() {
-                self.age = self.age.max(Age::of(version, self.stamps.whole()).min(Age::Same));
+                self.age = self.age.max(Age::of(Some(version), self.stamps.whole()).min(Age::Same));
             }
             for (name, value) in members {
                 let steps = patch::steps(&name).ok_or(PatchError::TooLarge)?;
                 let value = (value != "null").then_some(Part::Text(value));
-                self.write(version, steps.into_iter().map(String::from).collect(), value, false)?;
+                self.write(
+                    Some(version),
+                    steps.into_iter().map(String::from).collect(),
+                    value,
+                    false,
+                )?;
             }
         }
         Ok(())
@@ -140,7 +164,7 @@ impl<'a> Draft<'a> {
     /// may have yet to come.
     pub fn delete_late(&mut self, version: u64) -> Result<()> {
         if self.stamps.whole() < Some(version) {
-            self.write(version, Path::new(), Some(whole("")), true)?;
+            self.write(Some(version), Path::new(), Some(whole("")), true)?;
         }
         Ok(())
     }
@@ -154,15 +178,20 @@ impl<'a> Draft<'a> {
         stored.filter(|_| json.len() <= MAX_JSON_BYTES).ok_or(PatchError::TooLarge)
     }
 
-    fn write_vector(&mut self, version: u64, id_text: &'a str) {
+    fn write_vector(&mut self, version: Option<u64>, id_text: &'a str) {
         let age = Age::of(version, self.stamps.vector);
         if age > Age::Older {
-            (self.stamps.vector, self.takes_vector, self.id_text) = (Some(version), true, id_text);
+            (self.stamps.vector, self.takes_vector, self.id_text) = (version, true, id_text);
         }
         self.age = self.age.max(age);
     }
 
-    fn overlay(&mut self, version: u64, at: &Path, given: json_text::Members<'a>) -> Result<()> {
+    fn overlay(
+        &mut self,
+        version: Option<u64>,
+        at: &Path,
+        given: json_text::Members<'a>,
+    ) -> Result<()> {
         for (name, value) in given {
             let path = [&at[..], &[name]].concat();
             match json_text::members(value) {
@@ -177,13 +206,13 @@ impl<'a> Draft<'a> {
     /// Sets or removes one path. With `by_force`, whatever lies on its way and is no object is replaced.
     fn write(
         &mut self,
-        version: u64,
+        version: Option<u64>,
         path: Path,
         value: Option<Part<'a>>,
         by_force: bool,
     ) -> Result<()> {
         let stamps = &mut self.stamps.paths;
-        if (0..=path.len()).any(|depth| stamps.get(&path[..depth]) > Some(&version)) {
+        if (0..=path.len()).any(|depth| stamps.get(&path[..depth]).copied() > version) {
             return Ok(());
         }
         let beneath =
@@ -192,7 +221,7 @@ impl<'a> Draft<'a> {
         let mut kept = Vec::new();
         for (other, stamp) in Vec::from_iter(beneath.map(|(other, &stamp)| (other.clone(), stamp)))
         {
-            match stamp < version {
+            match Some(stamp) < version {
                 true => _ = stamps.remove(&other),
                 false => kept.push((find(&mut self.json, &other).cloned(), other)),
             }
@@ -203,7 +232,8 @@ impl<'a> Draft<'a> {
             let by_force = value.is_some();
             _ = put(&mut self.json, &path, value, by_force);
         }
-        self.age = self.age.max(Age::of(version, stamps.insert(path, version)));
+        let former = version.and_then(|version| stamps.insert(path, version));
+        self.age = self.age.max(Age::of(version, former));
         Ok(())
     }
 }
@@ -308,6 +338,34 @@ mod tests {
         });
         all_stamps.dedup();
         assert_eq!(all_stamps.len(), 1, "{all_stamps:?}");
+    }
+
+    #[test]
+    fn a_copy_of_a_point_counts_as_the_writes_that_made_it() {
+        let feed = [
+            Write::Upsert(2, r#"{"p":1,"t":"a","s":{"n":1,"b":false}}"#),
+            Write::Upsert(4, r#"{"p":4,"t":"c","s":{"n":4}}"#),
+            Write::Change(r#"[3,{"p":3,"q.r":1}]"#),
+            Write::Change(r#"[5,{"s":{"n":2,"m":1}}]"#),
+            Write::Change(r#"[6,{"s.m":null,"t":null}]"#),
+            Write::Merge(7, r#"{"s":{"z":null},"p":7}"#),
+        ];
+        let made_by = |chosen: u32| {
+            let own = (0..).zip(feed).filter(|(at, _)| chosen >> at & 1 == 1);
+            own.fold(Vec::new(), |stored, (_, write)| after(&stored, write).unwrap().0)
+        };
+        let meaning = |stored: &[u8]| {
+            let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
+            (serde_json::from_str::<Value>(payload.json).unwrap(), stamps.to_owned())
+        };
+        for (own, copied) in (0..64).flat_map(|own| (1..64).map(move |copied| (own, copied))) {
+            let (stored, copy) = (made_by(own), made_by(copied));
+            let (given, stamps) = Payload::decode_with_stamps(&copy).unwrap();
+            let mut draft = Draft::of(&stored).unwrap();
+            draft.restore(&Stamps::parse(stamps).unwrap(), given, false).unwrap();
+            let (restored, expected) = (draft.finish().unwrap(), made_by(own | copied));
+            assert_eq!(meaning(&restored), meaning(&expected), "{own:06b} and {copied:06b}");
+        }
     }
 
     #[test]

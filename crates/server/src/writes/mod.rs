@@ -21,6 +21,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Guard, Refusal, Versioned, Write, WriteOutcome, Written};
+use trellis_types::stamps::Stamps;
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 
 use self::vectors::Spaces;
@@ -264,10 +265,12 @@ fn validate_points(
 ) -> Result<Vec<(PointKey, Bytes)>> {
     let spaces = Spaces::new(schema, of);
     let validate = |point: &Point| {
-        if point.stamps.is_some() {
-            return Err(Error::invalid("only an import takes `stamps`; give `version`"));
-        }
         let (key, stored) = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
+        let stamps = point.stamps.as_deref().unwrap_or_default();
+        if !stamps.is_empty() && Stamps::parse(stamps).and_then(|it| it.newest()) != point.version {
+            return Err(Error::invalid("give `stamps` as a get gave them, with their `version`"));
+        }
+        let stored = payload::with_stamps(stored, stamps)?;
         Ok((key, spaces.with_vectors((&point.vector, &point.vectors), stored)?))
     };
     let placed = |(index, point): (usize, &Point)| {

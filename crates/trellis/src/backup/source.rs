@@ -114,10 +114,11 @@ impl BackupRows {
         let mut points = Vec::new();
         let add = |row: &Row| {
             let RowTexts { string_id, payload, version } = self.texts(row)?;
-            let version = StoredPoint::default().with_stamps(&version.unwrap_or_default()).version;
+            let StoredPoint { version, stamps, .. } =
+                StoredPoint::default().with_stamps(&version.unwrap_or_default());
             let (vector, vectors) = vectors::unpack(self.space.load(&row.vector), &row.payload);
             let id = trellis_client::Id::of(row.id.bits() as u64, string_id);
-            points.push(Point { vectors, payload, version, ..Point::new(id, vector) });
+            points.push(Point { vectors, payload, version, stamps, ..Point::new(id, vector) });
             Ok(())
         };
         self.runtime.block_on(self.for_each(range, add)).map(|()| points)

@@ -7,7 +7,7 @@ use trellis_store::WholeRecord;
 use trellis_types::PointKey;
 use trellis_types::misfit::contain_request;
 use trellis_types::payload::{Payload, with_vectors_of};
-use trellis_types::stamps::{Age, Draft};
+use trellis_types::stamps::{Age, Draft, Stamps};
 use trellis_types::vectors::section;
 
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
@@ -126,8 +126,19 @@ fn judge_upsert(
         None if grave >= Some(version) => return Err(Refusal::Stale),
         None => Draft::absent(grave),
     };
-    let given = Payload::decode(&upsert.payload).ok_or(Refusal::PayloadTooLarge)?;
-    if merges { draft.merge(version, given) } else { draft.upsert(version, given) }?;
+    let (given, stamps) =
+        Payload::decode_with_stamps(&upsert.payload).ok_or(Refusal::PayloadTooLarge)?;
+    match stamps {
+        "" if merges => draft.merge(version, given)?,
+        "" => draft.upsert(version, given)?,
+        // A copy that meets nothing keeps its very bytes.
+        _ if record.is_none() && grave.is_none() => {
+            return Ok(Verdict::Intend(Resolved::Upsert(upsert)));
+        }
+        _ => {
+            draft.restore(&Stamps::parse(stamps).ok_or(Refusal::PayloadTooLarge)?, given, merges)?
+        }
+    }
     match (draft.age, draft.takes_vector, record) {
         (Age::Newer, true, _) => {
             let payload = with_vectors_of(&upsert.payload, draft.finish()?);

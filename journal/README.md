@@ -538,3 +538,6 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-790-narrow-filters-missed-parts.md](bug-790-narrow-filters-missed-parts.md): narrow filters missed the few rows that share a part with the query.
 - [bug-793-import-waits-for-a-slow-server.md](bug-793-import-waits-for-a-slow-server.md): an import waited for replicas that would never get leases. Open, with a patch.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
+- [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
+- [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.
+- [bug-852-answers-that-differ-from-qdrants.md](bug-852-answers-that-differ-from-qdrants.md): ties in facets and `mmr`, and why the other differences from Qdrant stay.

@@ -8,6 +8,7 @@ All three are keys in the columns that existed, so nothing new is stored.
 - **A date** is its microseconds. A range of dates is `Test::InAs`, which also serves UUIDs and Qdrant's [indexes](bug-354-uuids-by-spelling.md), and means the same whether or not the field is declared.
 - **A place** interleaves its two coordinates. An area is covered by at most 16 squares, or twice that across the 180th meridian, and each key in them is then put to the shape. A finer cover with *maybe* along the border was the
   other design. It would have read a payload for every point in a border square, where now only those within 2 cm of the border are read.
+- **A polygon** is covered by its bounding box, and each key there is put to every edge. So a filter may have 500 corners, and no index of edges was built.
 - **A text** has a key for each word. One condition for each word would have passed the limit on a filter's nodes, so the test keeps its words, and the column checks each in turn.
 
 **A trap.** `list_all` trusts the first condition's keys, and a search takes what it lists as the matches. For an area, or for several words, the keys are only a first sieve, so those are judged again there. The property test of columns checks that.
@@ -25,7 +26,7 @@ A scan waited twice for a heartbeat, to know that its replicas were current. It 
 
 ## What is left
 [The figures](runs-after-d7f54cc.md#dates-places-words-and-facets) are for 1M points, and 10M is untried. **An area costs up to four times a range of prices.** Nobody has profiled it. The suspects are the cover's overshoot, a search
-of the column for each square, and the trigonometry for each candidate. Polygons are refused.
+of the column for each square, and the trigonometry for each candidate.
 
 ## Pages at an offset
 Five pages of ten through Qdrant's API, with no writes, repeated no hit in 454 queries, of which 132 ran under load. That is no guarantee: a later page runs the earlier searches again, and their effort varies with load.

@@ -138,6 +138,36 @@ def test_filters_facets_and_orders(cluster: Any, tmp_path: Path, seed: int, kind
             both.compare_order(order, filter, limit)
 
 
+def test_a_facet_has_the_least_of_many_values_that_tie(cluster: Any, tmp_path: Path) -> None:
+    both = Both(cluster.urls[0], "ties", tmp_path)
+    both.index("f", "keyword")
+    both.upsert({id: {"f": [f"v{id}", f"w{id % 900}"]} for id in range(2000)})
+    for limit in (10, 205, 1000):
+        both.compare_facet("f", {}, limit)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_polygons(cluster: Any, tmp_path: Path, seed: int) -> None:
+    """Places and corners are on one grid, so many places lie on a border."""
+    chance, both = Chance(seed, "geo"), Both(cluster.urls[seed % 3], f"polygons-{seed}", tmp_path)
+
+    def ring(radii: range) -> Json:
+        steps = [(0, 1), (1, 1), (1, 0), (1, -1), (0, -1), (-1, -1), (-1, 0), (-1, 1)]
+        reach = [chance.choice(radii) / 2 for _ in steps]
+        points = [{"lat": 50 + n * r, "lon": e * r} for (n, e), r in zip(steps, reach, strict=True)]
+        return {"points": [*points, points[0]][:: chance.choice([1, -1])]}
+
+    def condition() -> Json:
+        holes = [ring(range(1, 4))] * chance.randrange(2)
+        return {"key": "f", "geo_polygon": {"exterior": ring(range(6, 12)), "interiors": holes}}
+
+    grid = [{"lat": 50 + n / 2, "lon": e / 2} for n in range(-12, 13) for e in range(-12, 13)]
+    both.upsert({id: {"f": chance.sample(grid, chance.choice([1, 1, 2]))} for id in range(500)})
+    for _ in range(2):
+        both.compare_all([{chance.clause(): [condition()]} for _ in range(20)])
+        both.index("f", "geo")
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_conditional_upserts(cluster: Any, tmp_path: Path, seed: int) -> None:
     chance, both = Chance(seed, "keyword"), Both(cluster.urls[seed % 3], f"if-{seed}", tmp_path)

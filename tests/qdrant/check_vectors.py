@@ -95,6 +95,53 @@ def test_they_are_searched_fused_and_changed(remote: QdrantClient, protocol: str
     same("query_points_groups", "sizes[].eu", QUERY, "photo", with_lookup="c", limit=3)
 
 
+def test_a_terms_rarity_is_right_among_many_other_terms(remote: QdrantClient) -> None:
+    """The matches have more distinct terms than a facet may count. Every tenth has too many to be indexed."""
+    count, common, rare = 1500, 2**31, 2**31 + 1
+
+    def point(id: int) -> models.PointStruct:
+        own = range(300 * id, 300 * id + (200 if id % 10 else 300))
+        indices = [*own, common, *[rare][: id % 3 == 0]]
+        terms = models.SparseVector(indices=indices, values=[1] * len(indices))
+        return models.PointStruct(id=id, vector={"rare": terms})
+
+    remote.create_collection("c", {}, SPARSE)
+    remote.upload_points("c", map(point, range(count)), batch_size=500, wait=True)
+    query = models.SparseVector(indices=[common, rare], values=[1, 1])
+    rarity = [math.log(1 + (count - having + 0.5) / (having + 0.5)) for having in (count, 500)]
+    exact, found = models.SearchParams(exact=True), []
+    for offset in (0, 20, 40):
+        page = {"limit": 20, "offset": offset, "search_params": exact}
+        found += remote.query_points("c", query, using="rare", **page).points
+    assert [hit.score for hit in found] == pytest.approx([sum(rarity)] * 60, rel=1e-5)
+    # They all tie, and no page repeats one.
+    assert len({hit.id for hit in found if hit.id % 3 == 0}) == 60
+
+
+def test_mmr_breaks_ties_as_qdrant_does(remote: QdrantClient) -> None:
+    """With a diversity of 1 only the distances between the points count, and many are equal."""
+    rows = [models.PointStruct(id=id, vector=[id // 4, id % 4]) for id in range(16)]
+    query = models.NearestQuery(nearest=[-0.3, -0.11], mmr=models.Mmr(diversity=1))
+    found = []
+    for client in (QdrantClient(":memory:"), remote):
+        client.create_collection("c", models.VectorParams(size=2, distance="Euclid"))
+        client.upsert("c", rows)
+        found.append([hit.id for hit in client.query_points("c", query, limit=16).points])
+    assert found[0] == found[1]
+
+
+def test_a_query_of_a_batch_can_fail_by_itself(remote: QdrantClient) -> None:
+    remote.create_collection("c", DENSE["photo"])
+    remote.upsert("c", [models.PointStruct(id=1, vector=QUERY)])
+    requests = [models.QueryRequest(query=query) for query in (7, QUERY, [1.0])]
+    absent, sound, short = remote.query_batch_points("c", requests, on_error="fail_query")
+    assert (absent.points, absent.error.code, absent.error.point_id) == ([], "point_not_found", 7)
+    assert ([hit.id for hit in sound.points], sound.error) == ([1], None)
+    assert short.error.code == "bad_request"
+    with pytest.raises(Exception, match="No point with id 7 found"):
+        remote.query_batch_points("c", requests, on_error="fail_batch")
+
+
 def test_bm25_ranks_real_text_as_its_formula_does(remote: QdrantClient) -> None:
     pages = sorted((Path(__file__).parents[2] / "docs").glob("*.md"))
     texts = [line for page in pages for line in page.read_text().splitlines() if len(line) > 80]

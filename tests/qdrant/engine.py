@@ -44,6 +44,9 @@ def condition(json: Json) -> Any:
         case {"key": key, "geo_bounding_box": corners}:
             box = edge.GeoBoundingBox(**{name: edge.GeoPoint(**at) for name, at in corners.items()})
             return edge.FieldCondition(key, geo_bounding_box=box)
+        case {"key": key, "geo_polygon": {"exterior": outline, "interiors": holes}}:
+            rings = [[edge.GeoPoint(**at) for at in ring["points"]] for ring in [outline, *holes]]
+            return edge.FieldCondition(key, geo_polygon=edge.GeoPolygon(rings[0], rings[1:]))
         case {"key": key, "values_count": bounds}:
             return edge.FieldCondition(key, values_count=edge.ValuesCount(**bounds))
     return clauses(json)

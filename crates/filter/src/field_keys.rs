@@ -1,13 +1,14 @@
 //! The declared field that a facet counts, or that points are put in order by.
 
 use serde_json::Value;
+use trellis_types::vectors::is_terms_field;
 use trellis_types::{FieldType, Fields};
 
-use crate::keys::{Span, read_as, value_of};
+use crate::keys::{Span, covers, read_as, value_of};
 use crate::parse::Dialect;
 use crate::path::{any_at, loose_path};
 use crate::payload::{Document, items};
-use crate::tree::{Filter, Node, Test};
+use crate::tree::{ALL_KEYS, Filter, Node, Test};
 use crate::{dates, uuids};
 
 /// A field, and the spans of its keys that count.
@@ -23,11 +24,7 @@ impl FieldKeys {
     pub fn new(dialect: Dialect, fields: &Fields, key: &str) -> Option<Self> {
         let is_named = |name: &str| name == key || loose_path(name) == loose_path(key);
         let &kind = fields.get(key).or_else(|| Some(fields.iter().find(|it| is_named(it.0))?.1))?;
-        Some(Self {
-            path: dialect.path(key).ok()?,
-            kind,
-            spans: vec![Span { first: 0, last: u64::MAX }],
-        })
+        Some(Self { path: dialect.path(key).ok()?, kind, spans: ALL_KEYS.into() })
     }
 
     /// Matches the points that have a key in the span.
@@ -49,11 +46,17 @@ impl FieldKeys {
         }
     }
 
-    /// A stored payload's distinct keys in order, each with its value, whether or not they are in the span.
+    /// The keys of a match that count. Of a sparse vector those are only the query's terms. An order needs all, since a
+    /// point whose first value lies before its start has been on an earlier page.
+    pub fn counted_spans(&self) -> &[Span] {
+        if is_terms_field(&self.path) { &self.spans } else { ALL_KEYS }
+    }
+
+    /// A stored payload's distinct keys that [count](Self::counted_spans), in order, each with its value.
     pub fn values(&self, stored: &[u8]) -> Vec<(u64, Value)> {
         let (payload, mut values) = (Document::parse(stored).0, Vec::new());
         let keyed = |item: &Value| {
-            let key = read_as(self.kind, item)?;
+            let key = read_as(self.kind, item).filter(|&key| covers(self.counted_spans(), key))?;
             let usual = || uuids::usual(item).filter(|_| self.kind == FieldType::Uuid);
             Some((key, self.value_of(key).or_else(usual).unwrap_or_else(|| item.clone())))
         };

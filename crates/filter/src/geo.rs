@@ -1,8 +1,9 @@
-//! Places, and the boxes and circles that filters ask for.
+//! Places, and the boxes, circles and polygons that filters ask for.
 //!
 //! A place's key interleaves the bits of its two coordinates, each of 32 bits. So a square of the map is one span
 //! of keys, a few squares cover an area, and a key gives its place to within a centimetre.
 
+mod polygon;
 mod raster;
 
 use std::sync::OnceLock;
@@ -10,6 +11,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub(crate) use self::polygon::Polygon;
 use self::raster::Raster;
 use crate::keys::Span;
 
@@ -22,6 +24,8 @@ const LARGEST_SURE_RADIUS_M: f64 = 19_000_000.0;
 /// A cover has at most so many squares along each side of a box.
 const SQUARES_ACROSS: u32 = 4;
 const STEPS: f64 = (1u64 << 32) as f64;
+/// Neither coordinate of a place is as far as this from where its key says.
+const KEY_ERROR_DEGREES: f64 = 360.0 / STEPS;
 
 /// In degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,7 +64,7 @@ impl Place {
 }
 
 /// No border belongs to its shape.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Shape {
     /// It crosses the 180th meridian if its left is east of its right.
     Box {
@@ -71,6 +75,7 @@ pub(crate) enum Shape {
         center: Place,
         radius_m: f64,
     },
+    Polygon(Polygon),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,7 +119,13 @@ impl Area {
                 2.0 * center.haversine(Place { lat, lon }).sqrt().min(1.0).asin() * EARTH_M
                     < radius_m
             }
+            Shape::Polygon(ref polygon) => polygon.side(Place { lat, lon }, 0.0) == Some(true),
         }
+    }
+
+    /// How many corners a polygon has, or zero.
+    pub(crate) fn corners(&self) -> usize {
+        if let Shape::Polygon(polygon) = &self.shape { polygon.corners() } else { 0 }
     }
 
     /// They have the key of every place in the area, and of some beside it.
@@ -154,18 +165,23 @@ impl Area {
                 let haversine = center.haversine(Place::at(steps));
                 (haversine < *inner || haversine > *outer).then_some(haversine < *inner)
             }
+            Shape::Polygon(ref polygon) => polygon.side(Place::at(steps), KEY_ERROR_DEGREES),
         }
     }
 
     #[inline]
     fn cover(&self) -> &Cover {
-        self.cover.get_or_init(|| Box::new(Cover::of(self.shape)))
+        self.cover.get_or_init(|| Box::new(Cover::of(&self.shape)))
     }
 }
 
 impl Cover {
-    fn of(shape: Shape) -> Self {
-        let (south_west, north_east, haversines) = match shape {
+    fn of(shape: &Shape) -> Self {
+        let (south_west, north_east, haversines) = match *shape {
+            Shape::Polygon(ref polygon) => {
+                let (south_west, north_east) = polygon.bounds();
+                (south_west, north_east, [0.0; 2])
+            }
             Shape::Box { top_left: from, bottom_right: to } => {
                 (Place { lat: to.lat, ..from }, Place { lat: from.lat, ..to }, [0.0; 2])
             }
@@ -195,7 +211,8 @@ impl Cover {
         if lacks_a_sliver {
             (first[1], last[1]) = (0, u32::MAX);
         }
-        let raster = match shape {
+        let raster = match *shape {
+            Shape::Polygon(_) => Raster::of_box([first, last], true),
             Shape::Box { .. } => Raster::of_box([first, last], lacks_a_sliver),
             Shape::Circle { center, .. } => Raster::of_circle([first, last], center, haversines),
         };
@@ -282,6 +299,13 @@ mod tests {
             shapes.extend(
                 places.iter().map(|&other| Shape::Box { top_left: one, bottom_right: other }),
             );
+        }
+        for (at, corners) in places.array_windows::<3>().enumerate() {
+            let far = places[(at * 37) % places.len()];
+            let hole = vec![corners[0], corners[2], places[at / 2], corners[0]];
+            let outline = [&corners[..], &[far, places[at / 3], corners[0]]].concat();
+            shapes.push(Shape::Polygon(Polygon(vec![outline.clone()])));
+            shapes.push(Shape::Polygon(Polygon(vec![outline, hole])));
         }
         let mut keys = Vec::from_iter(places.iter().map(|&place| (place.key(), place)));
         keys.sort_by_key(|&(key, _)| key);

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use serde_json::{Number, Value};
 use trellis_types::{FieldType, Fields, PointKey};
 
-use crate::geo::{Area, Place, Shape};
+use crate::geo::{Area, Place, Polygon, Shape};
 use crate::json::{Json, rounded_integer};
 use crate::keys::KeySet;
 use crate::path::{loose_path, strict_path};
@@ -23,14 +23,17 @@ pub const MAX_DEPTH: usize = 8;
 /// The most values and ids in all of a filter's lists together.
 pub const MAX_VALUES: usize = 10_000;
 
+/// The most corners of all of a filter's polygons together. Each is looked at for every place in a box around its polygon.
+const MAX_CORNERS: usize = 500;
+
 const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
 const MATCHES: [&str; 8] =
     ["value", "any", "except", "text", "text_any", "phrase", "prefix", "substring"];
 const NAMED: [&str; 6] = ["has_id", "has_vector", "is_empty", "is_null", "nested", "slice"];
-const FIELD: [&str; 6] =
-    ["key", "match", "range", "values_count", "geo_radius", "geo_bounding_box"];
+const FIELD: [&str; 7] =
+    ["key", "match", "range", "values_count", "geo_radius", "geo_bounding_box", "geo_polygon"];
 /// Qdrant's other tests of a field. Some of its clients send each as null.
-const UNUSED_IN_FIELD: [&str; 3] = ["geo_polygon", "is_empty", "is_null"];
+const UNUSED_IN_FIELD: [&str; 2] = ["is_empty", "is_null"];
 const BOUNDS: [&str; 4] = ["gt", "gte", "lt", "lte"];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -351,11 +354,34 @@ impl Parser<'_> {
                 self.leaf(Test::Count(path, set));
                 Ok(())
             }),
+            "geo_polygon" => self
+                .polygon(body)
+                .map(|polygon| self.leaf(Test::Within(path, Area::new(Shape::Polygon(polygon))))),
             _ => {
                 self.shape(name, body).map(|shape| self.leaf(Test::Within(path, Area::new(shape))))
             }
         };
         added.map_err(inside(name))
+    }
+
+    fn polygon(&self, body: &Value) -> Result<Polygon> {
+        let [exterior, interiors] = members(body, ["exterior", "interiors"])?;
+        let ring = |given: &Value| {
+            let points = members(given, ["points"])?[0].map_or(&[][..], items);
+            let ring: Option<Vec<_>> = points.iter().map(Place::of).collect();
+            let advice = "give each ring at least 4 `points` with a `lat` and a `lon`, and end it with its first";
+            ring.filter(|it| it.len() >= 4 && it.first() == it.last()).ok_or_else(|| bad(advice))
+        };
+        let exterior = exterior.ok_or_else(|| bad("give an `exterior`"))?;
+        let rings = [exterior].into_iter().chain(interiors.map_or(&[][..], items));
+        let polygon = Polygon(rings.map(ring).collect::<Result<_>>()?);
+        let earlier = self.nodes.iter().filter_map(|node| node.test.area()).map(Area::corners);
+        match earlier.sum::<usize>() + polygon.corners() <= MAX_CORNERS {
+            true => Ok(polygon),
+            false => {
+                Err(bad(format!("give a filter's polygons at most {MAX_CORNERS} points in all")))
+            }
+        }
     }
 
     fn shape(&self, name: &str, body: &Value) -> Result<Shape> {
@@ -466,7 +492,7 @@ fn likely_breadth(condition: &Value) -> u8 {
     match &wanted["value"] {
         Value::String(_) | Value::Number(_) => 0,
         _ if wanted["any"].is_array() => 1,
-        _ if ["range", "geo_radius", "geo_bounding_box"]
+        _ if ["range", "geo_radius", "geo_bounding_box", "geo_polygon"]
             .iter()
             .any(|name| condition[name].is_object()) =>
         {

@@ -7,7 +7,7 @@ use serde_json::Value;
 use trellis_types::payload::Payload;
 use trellis_types::{FieldType, PointKey};
 
-use crate::geo::Place;
+use crate::geo::{Area, Place};
 use crate::groups::is_name;
 use crate::json::Json;
 use crate::keys::{covers, key_as, read_as};
@@ -23,6 +23,8 @@ const MAX_KEYS: usize = 256;
 pub const COST_PER_TURN: usize = 1 << 20;
 /// Parsing a payload costs about as much as putting this many conditions to all of it.
 const PARSING_COST: usize = 4;
+/// A place takes about so many bytes of a payload, and is put to each corner of a polygon.
+const CORNERS_PER_CONDITION: usize = 16;
 
 /// The words of each item of the members that a text condition has looked at, by the member's address.
 type WordsByMember = BTreeMap<*const Value, Vec<OnceCell<Words>>>;
@@ -30,7 +32,8 @@ type WordsByMember = BTreeMap<*const Value, Vec<OnceCell<Words>>>;
 impl Filter {
     /// The most work that [`Self::matches`] does for a payload, in bytes looked at.
     pub fn cost(&self, stored: &[u8]) -> usize {
-        (stored.len() + 1) * (PARSING_COST + self.nodes.len())
+        let corners: usize = self.tests().filter_map(Test::area).map(Area::corners).sum();
+        (stored.len() + 1) * (PARSING_COST + self.nodes.len() + corners / CORNERS_PER_CONDITION)
     }
 
     /// `stored` is the payload in its stored form, which is empty if the point has none.

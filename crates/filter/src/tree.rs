@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{FieldType, PointKey};
 
-use crate::geo::Area;
+use crate::geo::{Area, Place};
 use crate::keys::{KeySet, Span};
 use crate::parse::MAX_CONDITIONS;
 use crate::path::{Shapes, is_within};
@@ -15,7 +15,7 @@ use crate::text::{TextMatch, TextRule};
 
 /// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
 const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
-const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
+pub(crate) const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Filter {
@@ -255,10 +255,8 @@ impl Filter {
             | Test::NoneOf
             | Test::KeyWithin(..)
             | Test::Slice { .. } => 0,
-            Test::Nested(path)
-            | Test::HasValue(path)
-            | Test::IsNull(path)
-            | Test::Within(path, _) => path.len(),
+            Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) => path.len(),
+            Test::Within(path, area) => path.len() + area.corners() * size_of::<Place>(),
             Test::In(path, set)
             | Test::InOrCompound(path, set)
             | Test::InGroups(path, set)

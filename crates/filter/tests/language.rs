@@ -102,7 +102,11 @@ fn an_error_names_its_place() {
         (json!({"key": "a", "match": {"value": [1]}}), ".match`"),
         (json!({"key": "a", "match": {"value": null}}), ".match`"),
         (json!({"key": "a", "geo_radius": {}}), ".geo_radius`: give a `radius`"),
-        (json!({"key": "a", "geo_polygon": {}}), "`: `geo_polygon`"),
+        (json!({"key": "a", "geo_polygon": {}}), ".geo_polygon`: give an `exterior`"),
+        (
+            json!({"key": "a", "geo_polygon": {"exterior": {"points": []}}}),
+            ".geo_polygon`: give each",
+        ),
         (json!({"key": "a", "range": {"gt": 1, "lt": "2020-01-01"}}), ".range`"),
         (json!({"key": "a[0]", "match": {"value": 1}}), "`: give a `key`"),
         (json!({"match": {"value": 1}}), "`: give a `key`"),

@@ -14,6 +14,7 @@ mod by_field;
 mod collections;
 mod comparisons;
 mod examples;
+mod failures;
 mod filter;
 mod groups;
 pub mod grpc;
@@ -55,6 +56,11 @@ pub enum Answer {
     Points(Vec<Shown>),
     Found {
         points: Vec<Shown>,
+    },
+    /// A query of a batch, which has no points.
+    Failed {
+        points: [(); 0],
+        error: Value,
     },
     Page {
         points: Vec<Shown>,

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use trellis_api::{Error, Metric, Result, StoredPoint, limits};
-use trellis_query::{Found, Fusion, Grouping, Near, Query, Selection};
+use trellis_query::{Found, Fusion, Grouping, Near, Query, Selection, no_such_example};
 
 use crate::by_field::Order;
 use crate::comparisons::{Context, Discover, Rule};
 use crate::examples::{Example, Examples, Lookup, Recommend, Source};
+use crate::failures::{OnError, no_such_point};
 use crate::filter::{Filter, FilterJson};
 use crate::groups::WithLookup;
 use crate::prefetch::{FusionParams, Method};
@@ -86,6 +87,7 @@ impl<'de> Deserialize<'de> for Idf {
 #[serde(deny_unknown_fields)]
 pub struct Batch {
     searches: List<QueryRequest, { limits::MAX_BATCH_SEARCHES }>,
+    on_error: Option<OnError>,
 }
 
 #[derive(Default, Deserialize)]
@@ -249,10 +251,29 @@ pub fn hits_of(metric: Metric, Found { reply, vectors, .. }: Found) -> Vec<Hit> 
 }
 
 impl<B: Backend> Points<'_, B> {
-    pub async fn query_batch(&self, Batch { searches }: Batch, form: Form) -> Result<Answer> {
+    pub async fn query_batch(
+        &self,
+        Batch { searches, on_error }: Batch,
+        form: Form,
+    ) -> Result<Answer> {
         self.backend.hold_batch(size_of_val(&searches.0[..]), searches.0.len().min(AT_ONCE))?;
-        let answers = stream::iter(searches.0).map(|request| self.query(request, form));
-        answers.buffered(AT_ONCE).try_collect().await.map(Answer::Each)
+        if on_error.is_some() && form != Form::Query {
+            return Err(unsupported("`on_error` in this call"));
+        }
+        let failed = move |error| {
+            on_error
+                .unwrap_or_default()
+                .describe(error)
+                .map(|error| Answer::Failed { points: [], error })
+        };
+        let answers = stream::iter(searches.0)
+            .map(|request| self.query(request, form).map(move |answer| answer.or_else(failed)));
+        let answers: Vec<_> = answers.buffered(AT_ONCE).try_collect().await?;
+        // The collection may have been replaced by one in which those queries are sound.
+        if answers.iter().any(|answer| matches!(answer, Answer::Failed { .. })) {
+            Box::pin(self.backend.other_target(&self.target.name)).await?;
+        }
+        Ok(Answer::Each(answers))
     }
 
     pub async fn query(&self, mut request: QueryRequest, form: Form) -> Result<Answer> {
@@ -317,6 +338,7 @@ impl<B: Backend> Points<'_, B> {
         selection: &Selection,
     ) -> Result<Found> {
         let max_distance = threshold.map(|at| scores::max_distance(metric, at));
+        let example = if let Some(Near::Point(id)) = &near { Some(id.clone()) } else { None };
         let query = Query {
             using,
             filter: Some(Box::new(filter)),
@@ -328,7 +350,10 @@ impl<B: Backend> Points<'_, B> {
             may_be_partial: false,
             ..Query::new(near.expect("its callers have checked"), k, self.time_left_ms()?)
         };
-        self.backend.search(self.target, query).await
+        self.backend.search(self.target, query).await.map_err(|error| match example {
+            Some(id) if error == no_such_example() => no_such_point(&id),
+            _ => error,
+        })
     }
 
     /// Chooses `count` hits from so many `candidates`, unless `mmr` says how many.

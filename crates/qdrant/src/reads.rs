@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use trellis_api::{Error, ErrorCode, Id, Result, StoredPoint, limits};
+use trellis_api::{Error, Id, Result, StoredPoint, limits};
 use trellis_query::Selection;
 use trellis_types::json_text::JsonText;
 
 use crate::by_field::Order;
+use crate::failures::no_such_point;
 use crate::filter::{Filter, FilterJson};
 use crate::ids::PointId;
 use crate::query::Hit;
@@ -109,9 +110,7 @@ impl<B: Backend> Points<'_, B> {
             found.get(at).is_some_and(|one| one.id().to_string() == id.to_string())
         };
         match ids.iter().enumerate().find(|&(at, id)| !is_at(at, id)) {
-            Some((_, id)) => {
-                Err(Error::new(ErrorCode::NotFound, format!("there is no point {id:.60}")))
-            }
+            Some((_, id)) => Err(no_such_point(id)),
             None => Ok(found),
         }
     }

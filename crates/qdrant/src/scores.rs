@@ -63,15 +63,18 @@ pub fn diversify(
     let mut open = Vec::from_iter((0..candidates.len()).map(|at| (at, f32::INFINITY)));
     let (mut chosen, mut best) = (Vec::new(), 0);
     while chosen.len() < count && !open.is_empty() {
-        let (next, _) = open.remove(best);
+        let (next, _) = open.swap_remove(best);
         chosen.push(next);
         for (at, apart) in &mut open {
             *apart = apart.min(distance(candidates[*at].1, candidates[next].1));
         }
         let cost =
             |&(at, apart): &(usize, f32)| (1.0 - diversity) * candidates[at].0 - diversity * apart;
-        best =
-            (0..open.len()).min_by(|&a, &b| cost(&open[a]).total_cmp(&cost(&open[b]))).unwrap_or(0);
+        // Of those that tie, Qdrant takes the last in this list.
+        best = (0..open.len())
+            .rev()
+            .min_by(|&a, &b| cost(&open[a]).total_cmp(&cost(&open[b])))
+            .unwrap_or(0);
     }
     chosen
 }

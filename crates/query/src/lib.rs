@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use trellis_api::{
-    Error, GivenFilter, Id, Result, SearchReply, SearchRequest, Vector, Vectors, limits,
+    Error, ErrorCode, GivenFilter, Id, Result, SearchReply, SearchRequest, Vector, Vectors, limits,
 };
 use trellis_filter::{Dialect, GroupBy};
 
@@ -43,6 +43,11 @@ pub struct Query {
     pub may_be_partial: bool,
     /// The time that it may take, from the arrival of its call.
     pub time: Duration,
+}
+
+/// The error of a search near a point that is absent.
+pub fn no_such_example() -> Error {
+    Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`")
 }
 
 /// What the hits are to be nearest to.

@@ -24,6 +24,10 @@ pub fn terms_field(name: &str) -> String {
     format!("{NAMES_FIELD}{:016x}", xxh3_64(name.as_bytes()))
 }
 
+pub fn is_terms_field(path: &str) -> bool {
+    path.strip_prefix(NAMES_FIELD).is_some_and(|hash| !hash.is_empty())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// It is the record's own vector. The data is its hash, so that equal payloads mean equal points.

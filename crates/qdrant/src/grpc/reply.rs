@@ -28,6 +28,7 @@ fn result(out: &mut Out, message: &Message, answer: &Answer) -> Option<()> {
     match answer {
         Answer::Plain(json) => field(out, to, &json.to_string()),
         Answer::Points(points) | Answer::Found { points } => each_point(out, to, points),
+        Answer::Failed { error, .. } => field(out, message.field("error")?, &error.to_string()),
         Answer::Page { points, next_page_offset } => {
             if let Some(next) = next_page_offset {
                 id(out, message.field("next_page_offset")?, next)?;

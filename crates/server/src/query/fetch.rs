@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout_at;
-use trellis_api::{Error, ErrorCode, Id, Result};
+use trellis_api::{Error, Id, Result};
 use trellis_filter::Filter;
 use trellis_replica::{StoredVector, Wanted};
 use trellis_search::{Answer, EngineHit};
@@ -159,7 +159,7 @@ impl Finder<'_> {
                 "the collection has lost a partition, which may have had that `id`; give a `vector`",
             ));
         }
-        Err(Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`"))
+        Err(trellis_query::no_such_example())
     }
 
     /// Reads the hits of earlier pages, so as to leave out their groups. One that has been deleted has none.

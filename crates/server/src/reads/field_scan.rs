@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use trellis_api::proto::ScanReply;
+use trellis_api::proto::scan_step::Name;
 use trellis_api::{Error, Result};
 use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_store::{BlockCache, SlabKeys, SlotKey};
@@ -14,7 +15,7 @@ use trellis_types::Address;
 
 use super::by_terms::{ScanThreads, Terms};
 use super::replica_scan::{begin_slice, failure, pack_keys};
-use super::summary::{Facet, MOST_VALUE_BYTES, MOST_VALUES, Order};
+use super::summary::{BestValues, Facet, MOST_VALUES, Order};
 use crate::gateway::call::Call;
 
 pub struct FieldScan {
@@ -83,28 +84,29 @@ impl FieldScan {
         Ok(ScanReply { field_keys, counts, ..ScanReply::default() })
     }
 
-    /// Reads one payload for each of these keys.
-    pub async fn name(&mut self, call: &Call, keys: Vec<u64>) -> Result<ScanReply> {
-        let state = (FxHashSet::from_iter(keys), Facet::default());
-        let (_, facet) = self
-            .each_slab(call, state, |(unnamed, facet), slab, ((_, field), cache, is_over)| {
+    /// Reads one payload for each of the keys.
+    pub async fn name(&mut self, call: &Call, wanted: Name) -> Result<ScanReply> {
+        let unnamed = FxHashMap::from_iter(wanted.field_keys.into_iter().zip(wanted.counts));
+        let state = (unnamed, BestValues::new(wanted.limit as usize));
+        let (_, named) = self
+            .each_slab(call, state, |(unnamed, named), slab, ((_, field), cache, is_over)| {
                 for &found in if unnamed.is_empty() { &[] } else { &slab.keys[..] } {
-                    if facet.value_bytes < MOST_VALUE_BYTES && unnamed.remove(&found.key) {
-                        slab.read(vec![found], (cache, true), |key, _, payload| {
-                            let own = field.values(payload).into_iter().filter(|it| it.0 == key);
-                            own.for_each(|(key, value)| facet.name(key, value));
-                        })?;
-                        if is_over() {
-                            return Ok(false);
-                        }
+                    let Some(count) = unnamed.remove(&found.key) else { continue };
+                    slab.read(vec![found], (cache, true), |key, _, payload| {
+                        let values = field.values(payload);
+                        let own =
+                            values.iter().filter(|it| it.0 == key).filter_map(|it| it.1.as_str());
+                        own.for_each(|value| named.offer(key, count, value));
+                    })?;
+                    if is_over() {
+                        return Ok(false);
                     }
                 }
                 Ok(true)
             })
             .await?;
-        let spelt =
-            facet.values.into_iter().filter_map(|(key, it)| Some((key, it.as_str()?.to_owned())));
-        let (field_keys, values) = spelt.unzip();
+        let (field_keys, values) =
+            named.best.into_iter().map(|(_, value, key)| (key, value)).unzip();
         Ok(ScanReply { field_keys, values, ..ScanReply::default() })
     }
 

@@ -252,11 +252,12 @@ impl Service {
         }
         if has_hashes && !facet.is_overfull() {
             // Any other key can be among the commonest only through a moved point, which has its value.
-            let mut wanted = vec![Name::default(); parts.len()];
-            facet
-                .leaders(limit)
-                .iter()
-                .for_each(|(key, _)| wanted[holders[key]].field_keys.push(*key));
+            let mut wanted = vec![Name { limit: limit as u32, ..Name::default() }; parts.len()];
+            for (key, count) in facet.leaders(limit) {
+                let Name { field_keys, counts, .. } = &mut wanted[holders[&key]];
+                field_keys.push(key);
+                counts.push(count);
+            }
             for (part, name) in parts.iter().zip(wanted) {
                 part.steps
                     .unbounded_send(ScanStep { step: Some(Step::Name(name)) })

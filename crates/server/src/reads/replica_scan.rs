@@ -26,6 +26,8 @@ use crate::host::memory::Claim;
 
 /// A scan keeps a thread, which other calls need too, for about this long at a time.
 const SLICE: Duration = Duration::from_millis(20);
+/// A replica takes no write while so many of its slabs are looked at. They share the cost of preparing the filter.
+const SLABS_AT_ONCE: usize = 8;
 const POLL: Duration = Duration::from_millis(2);
 
 struct ReplicaScan {
@@ -64,7 +66,7 @@ pub fn serve(
             (Some(Step::Moves(_)), Some(scan)) => scan.moves(&handle).await?,
             (Some(Step::Finish(finish)), Some(scan)) => scan.finish(&handle, &call, finish).await?,
             (Some(Step::Name(name)), Some(ReplicaScan { by_field: Some(scan), .. })) => {
-                scan.name(&call, name.field_keys).await?
+                scan.name(&call, name).await?
             }
             _ => return Err(Error::invalid("a scan's steps are out of order")),
         };
@@ -129,24 +131,25 @@ impl ReplicaScan {
         self.catch_up(handle).await?;
         let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
         call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
-        let (test, mut key_bytes) = (self.by_field.as_ref().map(|scan| scan.field.test()), 0);
+        let (field, mut key_bytes) = (self.by_field.as_ref().map(|scan| scan.field.clone()), 0);
         let slabs_of = |(at, replica): (usize, &Arc<SharedIndex>)| {
-            Vec::from_iter(replica.read().graph.all_slabs().map(|slab| (at, slab.id())))
+            let ids = Vec::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
+            Vec::from_iter(ids.chunks(SLABS_AT_ONCE).map(|some| (at, some.to_vec())))
         };
         let mut ids = VecDeque::from_iter(self.replicas.iter().enumerate().flat_map(slabs_of));
         let Self { is_count, is_facet, .. } = *self;
         while !ids.is_empty() {
-            let (replicas, filter, test) =
-                (self.replicas.clone(), self.filter.clone(), test.clone());
+            let (replicas, filter, field) =
+                (self.replicas.clone(), self.filter.clone(), field.clone());
             let slice = move || {
                 let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
-                while let Some((at, id)) = ids.pop_front_if(|_| !is_over()) {
+                while let Some((at, some)) = ids.pop_front_if(|_| !is_over()) {
                     let replica = &replicas[at];
-                    match &test {
-                        Some(test) => {
-                            keyed.extend(SlabKeys::of(replica, id, (&filter, test), is_facet))
+                    match &field {
+                        Some(field) => {
+                            keyed.extend(SlabKeys::of(replica, &some, (&filter, field), is_facet))
                         }
-                        None => slabs.extend(SlabMatches::of(replica, id, &filter, is_count)),
+                        None => slabs.extend(SlabMatches::of(replica, &some, &filter, is_count)),
                     }
                 }
                 (ids, slabs, keyed)

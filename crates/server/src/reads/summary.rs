@@ -1,5 +1,6 @@
 //! What a facet or an order has found so far, on one server or on all.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
@@ -11,8 +12,6 @@ use trellis_types::PointKey;
 pub const MOST_VALUES: usize = 100_000;
 /// The values in a reply take at most this much, which keeps it under gRPC's usual limit.
 pub const MOST_VALUE_BYTES: usize = 3 << 20;
-/// Of the values that are as common as a facet's last, so many more are looked at, to choose the least.
-const MOST_TIES: usize = 256;
 
 /// A key's *rank* rises along the order. Points with one rank come in the order of their own keys.
 pub type Position = (u64, PointKey);
@@ -79,9 +78,9 @@ impl Facet {
     /// The keys that may be among the `limit` commonest, with their counts.
     pub fn leaders(&self, limit: usize) -> Vec<(u64, u64)> {
         let mut all = Vec::from_iter(self.counts.iter().map(|(&key, &count)| (key, count)));
-        all.sort_unstable_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
+        all.sort_unstable_by_key(|&(key, count)| (Reverse(count), key));
         let least = all.get(limit - 1).map_or(0, |&(_, count)| count);
-        all.truncate(all.partition_point(|&(_, count)| count >= least).min(limit + MOST_TIES));
+        all.truncate(all.partition_point(|&(_, count)| count >= least));
         all
     }
 
@@ -97,5 +96,30 @@ impl Facet {
         named.truncate(limit);
         let counts = named.iter().map(|&(_, count)| count);
         counts.eq(leaders.iter().take(limit).map(|&(_, count)| count)).then_some(named)
+    }
+}
+
+/// The commonest strings of a facet so far, and of those that tie the least, each with its key.
+pub struct BestValues {
+    pub best: BTreeSet<(Reverse<u64>, String, u64)>,
+    limit: usize,
+    bytes: usize,
+}
+
+impl BestValues {
+    pub fn new(limit: usize) -> Self {
+        Self { best: BTreeSet::new(), limit, bytes: 0 }
+    }
+
+    /// If the best are too long for a reply, it keeps just enough to show that.
+    pub fn offer(&mut self, key: u64, count: u64, value: &str) {
+        self.bytes += value.len();
+        self.best.insert((Reverse(count), value.to_owned(), key));
+        while let Some((_, last, _)) = self.best.last()
+            && (self.best.len() > self.limit || self.bytes - last.len() > MOST_VALUE_BYTES)
+        {
+            self.bytes -= last.len();
+            self.best.pop_last();
+        }
     }
 }

@@ -96,13 +96,18 @@ impl Columns {
         filter.tests().all(|test| is_logic(test) || is_decided(test))
     }
 
-    /// Visits each key that a slab has in the field of a test, with slots that have it.
-    pub(crate) fn for_each_key(&self, test: &Test, slab: SlabId, visit: impl FnMut(u64, &[u16])) {
+    /// Visits each key in `spans` that a slab has in the field of a test, with slots that have it.
+    pub(crate) fn for_each_key(
+        &self,
+        (test, spans): (&Test, &[Span]),
+        slab: SlabId,
+        visit: impl FnMut(u64, &[u16]),
+    ) {
         let field = self.question(test).map(|question| question.field);
         let Some(column) = field.and_then(|field| field.columns.get(self.number_of(slab))) else {
             return;
         };
-        column.for_each_key(&[Span { first: 0, last: u64::MAX }], visit);
+        column.for_each_key(spans, visit);
     }
 }
 

@@ -1,8 +1,9 @@
 //! The keys that a slab's matches have in one field at one moment, from which facets and orders are made.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use trellis_filter::{FieldKeys, Filter, Test};
+use trellis_filter::{FieldKeys, Filter};
 use trellis_graph::SlabId;
 use trellis_types::{Address, PointKey};
 
@@ -13,7 +14,7 @@ use crate::{BlockCache, Result, SharedIndex};
 /// Its records stay readable, whatever the replica does.
 pub struct SlabKeys {
     slab: SlabId,
-    records: Records,
+    records: Arc<Records>,
     /// One for each distinct key of each match.
     pub keys: Vec<SlotKey>,
     /// The vertices that may match, and whose payloads have yet to be read. Their keys mean nothing.
@@ -29,34 +30,40 @@ pub struct SlotKey {
 }
 
 impl SlabKeys {
-    /// `filter` must include `test`, which is the [field's](FieldKeys::test). `None` if nothing can match.
+    /// Of those of some slabs in which anything can match. `filter` must end with the [field's](FieldKeys::filter).
     /// For a facet, a key's place is that of any record that has it.
     pub fn of(
         replica: &SharedIndex,
-        id: SlabId,
-        (filter, test): (&Filter, &Test),
+        ids: &[SlabId],
+        (filter, field): (&Filter, &FieldKeys),
         is_facet: bool,
-    ) -> Option<Self> {
-        let index = replica.read();
-        let (slab, columns) = (index.graph.slab(id)?, &index.columns);
-        let (sure, doubts) = columns.matcher(filter).select_live(slab);
-        if sure.is_empty() && doubts.is_empty() {
-            return None;
-        }
-        let of_slot = |key, slot| SlotKey { key, place: slab.place(slot), slot: slot as u16 };
-        let (mut keys, mut unread) = (Vec::with_capacity(sure.len()), Vec::new());
-        columns.for_each_key(test, id, |key, slots| {
-            let mut slots = slots.iter().copied().filter(|&slot| sure.contains(slot.into()));
-            let Some(first) = slots.next().map(|slot| of_slot(key, slot.into())) else { return };
-            keys.push(first);
-            match is_facet {
-                true => keys.extend(slots.map(|slot| SlotKey { slot, ..first })),
-                false => keys.extend(slots.map(|slot| of_slot(key, slot.into()))),
+    ) -> Vec<Self> {
+        let (index, test) = (replica.read(), field.test());
+        let (matcher, records) = (index.columns.matcher(filter), Arc::new(index.records.clone()));
+        let of_slab = |&id: &SlabId| {
+            let slab = index.graph.slab(id)?;
+            let (sure, doubts) = matcher.select_live(slab);
+            if sure.is_empty() && doubts.is_empty() {
+                return None;
             }
-        });
-        doubts.for_each(|slot| unread.push(of_slot(0, slot)));
-        unread.sort_unstable_by_key(|it| std::cmp::Reverse(it.place));
-        Some(Self { slab: id, records: index.records.clone(), keys, unread })
+            let of_slot = |key, slot| SlotKey { key, place: slab.place(slot), slot: slot as u16 };
+            let (mut keys, mut unread) = (Vec::with_capacity(sure.len()), Vec::new());
+            index.columns.for_each_key((&test, field.counted_spans()), id, |key, slots| {
+                let mut slots = slots.iter().copied().filter(|&slot| sure.contains(slot.into()));
+                let Some(first) = slots.next().map(|slot| of_slot(key, slot.into())) else {
+                    return;
+                };
+                keys.push(first);
+                match is_facet {
+                    true => keys.extend(slots.map(|slot| SlotKey { slot, ..first })),
+                    false => keys.extend(slots.map(|slot| of_slot(key, slot.into()))),
+                }
+            });
+            doubts.for_each(|slot| unread.push(of_slot(0, slot)));
+            unread.sort_unstable_by_key(|it| std::cmp::Reverse(it.place));
+            Some(Self { slab: id, records: records.clone(), keys, unread })
+        };
+        ids.iter().filter_map(of_slab).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem::replace;
+use std::sync::Arc;
 
 use trellis_filter::Filter;
 use trellis_graph::SlabId;
@@ -17,7 +18,7 @@ const MANY_READS: usize = 64;
 /// Its records stay readable, whatever the replica does.
 pub struct SlabMatches {
     slab: SlabId,
-    records: Records,
+    records: Arc<Records>,
     is_count: bool,
     /// For a count, the slots that surely match.
     counted: SlotMask,
@@ -39,23 +40,27 @@ pub struct Tally {
 }
 
 impl SlabMatches {
-    /// `None` if nothing in the slab can match. A count reads no record unless it is in doubt.
-    pub fn of(replica: &SharedIndex, id: SlabId, filter: &Filter, is_count: bool) -> Option<Self> {
+    /// Of those of some slabs in which anything can match. A count reads no record unless it is in doubt.
+    pub fn of(replica: &SharedIndex, ids: &[SlabId], filter: &Filter, is_count: bool) -> Vec<Self> {
         let index = replica.read();
-        let slab = index.graph.slab(id)?;
-        let (sure, doubts) = index.columns.matcher(filter).select_live(slab);
-        if sure.is_empty() && doubts.is_empty() {
-            return None;
-        }
-        let (counted, listed) =
-            if is_count { (sure, SlotMask::EMPTY) } else { (SlotMask::EMPTY, sure) };
-        let mut unread = Vec::new();
-        for (slots, is_sure) in [(listed, true), (doubts, false)] {
-            let of_slot = |slot| Unread { place: slab.place(slot), slot: slot as u16, is_sure };
-            slots.for_each(|slot| unread.push(of_slot(slot)));
-        }
-        unread.sort_unstable_by_key(|unread| Reverse(unread.place));
-        Some(Self { slab: id, records: index.records.clone(), is_count, counted, unread })
+        let (matcher, records) = (index.columns.matcher(filter), Arc::new(index.records.clone()));
+        let of_slab = |&id: &SlabId| {
+            let slab = index.graph.slab(id)?;
+            let (sure, doubts) = matcher.select_live(slab);
+            if sure.is_empty() && doubts.is_empty() {
+                return None;
+            }
+            let (counted, listed) =
+                if is_count { (sure, SlotMask::EMPTY) } else { (SlotMask::EMPTY, sure) };
+            let mut unread = Vec::new();
+            for (slots, is_sure) in [(listed, true), (doubts, false)] {
+                let of_slot = |slot| Unread { place: slab.place(slot), slot: slot as u16, is_sure };
+                slots.for_each(|slot| unread.push(of_slot(slot)));
+            }
+            unread.sort_unstable_by_key(|unread| Reverse(unread.place));
+            Some(Self { slab: id, records: records.clone(), is_count, counted, unread })
+        };
+        ids.iter().filter_map(of_slab).collect()
     }
 
     pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {

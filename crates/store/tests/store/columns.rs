@@ -95,7 +95,7 @@ fn counts_between_pauses(index: &VectorIndex, filter: &Filter) -> Vec<u64> {
     let (shared, cache) = (SharedIndex::new(index.clone()), BlockCache::new(1 << 20));
     let mut counts = Vec::new();
     let slabs =
-        index.graph.all_slabs().filter_map(|at| SlabMatches::of(&shared, at.id(), filter, true));
+        index.graph.all_slabs().flat_map(|at| SlabMatches::of(&shared, &[at.id()], filter, true));
     for mut slab in slabs {
         while !slab.is_tallied() {
             counts.push(slab.tally(filter, &cache, || true).unwrap().count);

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from harness import TRELLIS, Cluster, eventually
+from harness import TRELLIS, Cluster, eventually, random_vectors
 
 POINT = {"points": [{"id": 1, "vector": [1, 0]}]}
 QUERY = {"vector": [1, 0], "deadline_ms": 20_000}
@@ -144,6 +144,21 @@ def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) ->
     shop.file.write_text(lines.splitlines()[0])
     eventually(lambda: shop.call(key, "POST", "/v1/collections/own/search", QUERY)[0] == 401)
     assert shop.call(shop.admin, "DELETE", "/v1/collections/own")[0] == 200
+
+
+def test_the_slow_log_names_the_key(shop: Shop) -> None:
+    key = shop.add_key("read-only", "--name=web")
+    with shop.cluster.client() as client:
+        client.collection("own").upsert(range(5000), random_vectors(5000, 2), [{"a": 1}] * 5000)
+    # It reads every payload, and has no time to.
+    hasty = QUERY | {"deadline_ms": 2, "filter": {"must": {"is_null": {"key": "a"}}}}
+
+    def logged() -> list[Any]:
+        shop.call(key, "POST", "/v1/collections/own/search", hasty)
+        return list(json.loads(shop.call(key, "GET", "/v1/slow-log")[1])["searches"])
+
+    assert {(span["collection"], span["key"]) for span in eventually(logged)} == {("own", "web")}
+    assert " web " in shop.run(key, "slow-log").stdout
 
 
 def test_a_key_searches_named_vectors_but_looks_up_nothing_beyond(shop: Shop) -> None:

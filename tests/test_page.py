@@ -48,6 +48,9 @@ def test_it_shows_a_live_cluster_a_real_baton_and_a_death(page, tmp_path):
         expect(page.locator("#health")).to_have_text("Healthy")
         expect(page.locator("#servers tbody tr")).to_have_count(4)
         expect(page.locator("#collections h3")).to_contain_text("5,000 vectors")
+        with cluster.client() as client:
+            client.set_alias("live", "photos")
+        expect(page.locator("#collections h3")).to_contain_text("alias live")
         # The page's own searches are traffic too.
         expect(figure(page, "Latency")).to_have_text(re.compile(r"\d"))
 
@@ -104,5 +107,6 @@ def test_it_fits_200_servers_and_adds_up_their_latencies(page, cluster):
     expect(page.locator("#servers tbody tr").first).to_contain_text("150 down")
     expect(figure(page, "Latency")).to_have_text("1.0")
     expect(figure(page, "Recall")).to_have_text("0.960")
+    expect(page.locator("#collections h3")).to_contain_text("recall 0.960")
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
     page.unroute_all(behavior="ignoreErrors")

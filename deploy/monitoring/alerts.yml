@@ -59,6 +59,22 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Vectors arrive in {{ $labels.collection }} faster than they get their edges."}
+      - alert: TrellisDiskFilling
+        # By the last six hours' trend, it will be full within a day.
+        expr: predict_linear(trellis_disk_free_bytes[6h], 86400) < trellis_disk_reserved_bytes and trellis_disk_free_bytes offset 1h
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a day. Grow it, or add servers."}
+      - alert: TrellisDiskNearlyFull
+        expr: trellis_disk_free_bytes < 2 * trellis_disk_reserved_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left. Grow it, or add servers."}
+      - alert: TrellisBackupOld
+        # For daily backups. A collection that has never had one raises nothing.
+        expr: time() - max by (collection) (trellis_last_backup_timestamp_seconds) > 36 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The last backup of {{ $labels.collection }} began {{ $value | humanizeDuration }} ago."}
       - alert: TrellisCertificateExpires
         expr: trellis_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -13,7 +13,9 @@ for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path, 3) as cluster:
+    (tmp_path / "backups").mkdir()
+    env = os.environ | {"TRELLIS_BACKUPS": str(tmp_path / "backups")}
+    with Cluster(tmp_path, 3, env=env) as cluster:
         yield cluster
 
 

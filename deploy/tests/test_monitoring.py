@@ -3,6 +3,9 @@
 import json
 import re
 import signal
+import subprocess
+import time
+from pathlib import Path
 from urllib.parse import urlencode
 from urllib.request import Request
 
@@ -40,6 +43,9 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
         for collection, rows in [(busy, 30), (idle, 2), (gone, 1)]:
             collection.upsert(range(rows), random_vectors(rows))
         gone.drop()
+        began = int(time.time())
+        backup = [TRELLIS, "backup", "create", "--collection=busy", "--url", cluster.urls[0]]
+        subprocess.run(backup, check=True)
         queries = [target["expr"] for panel in panels for target in panel["targets"]]
         for text in queries:
             eventually(lambda text=text: (busy.search([0] * 8, deadline=10), query(text))[1])
@@ -52,6 +58,12 @@ def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
     absent = {"trellis_certificate_expiry_timestamp_seconds"}
     eventually(lambda: query("trellis_measured_recall_error"))
     assert {name for name in used if not query(name)} <= absent
+
+    # Every server knows of the backup, whichever made it.
+    eventually(lambda: len(query("trellis_last_backup_timestamp_seconds")) == 3)
+    for one in query("trellis_last_backup_timestamp_seconds"):
+        assert one["metric"]["collection"] == "busy"
+        assert began <= int(one["value"][1]) <= time.time()
 
     def alerts():
         return {one["metric"]["alertname"] for one in query("ALERTS")}
@@ -103,3 +115,30 @@ def test_alerts_compare_quantiles_only_with_the_bounds_of_buckets(cluster):
     bounds = re.findall(r'search_seconds_bucket.*le="(.*?)"', fetch(f"{cluster.urls[0]}/metrics"))
     limits = re.findall(r"histogram_quantile.* > (.*)", (FOLDER / "alerts.yml").read_text())
     assert limits and set(limits) <= set(bounds)
+
+
+def test_a_filling_disk_and_an_old_backup_raise_alerts(tmp_path: Path) -> None:
+    """A disk of 6,000 bytes loses one a minute, and there is no backup after the first."""
+
+    def firing(hour: int, *names: str) -> dict[str, object]:
+        samples = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in names]
+        expr = 'count by (alertname) (ALERTS{alertname=~".*(Disk|Backup).*",alertstate="firing"})'
+        return {"expr": expr, "eval_time": f"{hour}h", "exp_samples": samples}
+
+    series = {
+        "trellis_disk_free_bytes": "6000-1x6000",
+        "trellis_disk_reserved_bytes": "300x6000",
+        "trellis_last_backup_timestamp_seconds": "0x6000",
+    }
+    test = {
+        "input_series": [{"series": name, "values": values} for name, values in series.items()],
+        "promql_expr_test": [
+            firing(30),
+            firing(40, "TrellisBackupOld"),
+            firing(80, "TrellisBackupOld", "TrellisDiskFilling"),
+            firing(92, "TrellisBackupOld", "TrellisDiskFilling", "TrellisDiskNearlyFull"),
+        ],
+    }
+    rules = {"rule_files": [str(FOLDER / "alerts.yml")], "tests": [test | {"interval": "1m"}]}
+    (tmp_path / "test.json").write_text(json.dumps(rules))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.json"], check=True)

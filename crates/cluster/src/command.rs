@@ -112,6 +112,8 @@ pub enum MetadataCommand {
     Stand(CollectionId, Choice),
     /// Lets a collection have points that lack the vector of its own graph. Since format 9.
     AllowBare(CollectionId),
+    /// Records that a backup has finished, which began so many seconds after 1970. Since format 9.
+    BackedUp(CollectionId, u64),
 }
 
 impl MetadataCommand {
@@ -200,6 +202,7 @@ impl Metadata {
             }
             Drop(id) | DropUnaliased(id) => self.begin_drop(id)?,
             AllowBare(id) => self.visible_collection_mut(id)?.point_schema.has_bare = true,
+            BackedUp(id, began_s) => self.visible_collection_mut(id)?.last_backup_s = Some(began_s),
             Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
             Forget(id) => self.remove(id, |collection| collection.is_dropping)?,
             Reserve(settings) => collection = Some(self.add(settings, Some(ticket))?),

@@ -141,6 +141,9 @@ pub struct CollectionMetadata {
     /// Set if it is a sibling, which holds one vector of this other collection.
     #[serde(with = "Since::<9>")]
     pub head: Option<CollectionId>,
+    /// When its last finished backup began, in seconds since 1970.
+    #[serde(with = "Since::<9>")]
+    pub last_backup_s: Option<u64>,
 }
 
 impl CollectionMetadata {
@@ -156,6 +159,7 @@ impl CollectionMetadata {
             layout: None,
             has_later_fields: false,
             head: None,
+            last_backup_s: None,
         }
     }
 

@@ -44,6 +44,8 @@ pub struct Handle {
     /// See [`trellis_node::Config::reach`].
     pub reach: f32,
     pub disk: Arc<dyn Disk>,
+    /// See [`trellis_node::Config::reserved_disk_bytes`].
+    pub reserved_disk_bytes: u64,
     pub transport: Transport,
     pub memory: Arc<Memory>,
     pub inbox: ControlInbox,
@@ -75,7 +77,7 @@ impl Handle {
     pub fn new(
         server: ServerMetadata,
         reach: f32,
-        disk: Arc<dyn Disk>,
+        (disk, reserved_disk_bytes): (Arc<dyn Disk>, u64),
         transport: Transport,
         inbox: ControlInbox,
     ) -> Self {
@@ -93,6 +95,7 @@ impl Handle {
             server,
             reach,
             disk,
+            reserved_disk_bytes,
             transport,
             inbox,
         }

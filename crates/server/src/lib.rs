@@ -140,6 +140,7 @@ fn start(
     };
     let (server, reach) = (node_config.server.clone(), node_config.reach);
     cores::set_own(&config.cores, drivers_among(server.threads as usize))?;
+    let disk_and_reserve = (disk.clone(), node_config.reserved_disk_bytes);
     memory::tune_for(server.memory_bytes, server.threads);
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
     // are applied, and mimalloc returns freed memory to the thread that allocated it. If that
@@ -151,8 +152,13 @@ fn start(
     volume.save_note(&disk);
 
     let poll = mio::Poll::new()?;
-    let handle =
-        Arc::new(Handle::new(server, reach, disk, transport, ControlInbox::new(poll.registry())?));
+    let handle = Arc::new(Handle::new(
+        server,
+        reach,
+        disk_and_reserve,
+        transport,
+        ControlInbox::new(poll.registry())?,
+    ));
     let machine = rustix::system::uname();
     let own_names =
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];

@@ -10,7 +10,7 @@ use trellis_client::{Access, Client, SearchParts, SlowLog, SlowSearch, Stall};
 use crate::output::{print, table};
 
 const SEARCH_HEADER: &str =
-    "ENDED SERVER COLLECTION FILTER OUTCOME MOSTLY K RUNG MS QUEUE GATE WALK DISK HANDOFF";
+    "ENDED SERVER COLLECTION KEY FILTER OUTCOME MOSTLY K RUNG MS QUEUE GATE WALK DISK HANDOFF";
 const STALL_HEADER: &str = "ENDED SERVER THREAD CAUSE MS";
 
 #[derive(clap::Args)]
@@ -80,7 +80,7 @@ fn search_row(search: &SlowSearch) -> Vec<String> {
         _ => "handoff".to_owned(),
     };
     let mut row = vec![time_of_day(span.end_us), span.server.to_string()];
-    row.extend([&span.collection, &span.filter, &span.outcome].map(String::clone));
+    row.extend([&span.collection, &span.key, &span.filter, &span.outcome].map(String::clone));
     row.extend([
         mostly,
         span.k.to_string(),

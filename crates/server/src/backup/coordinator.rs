@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::channel::oneshot;
@@ -22,6 +22,8 @@ use trellis_api::proto::{
 };
 use trellis_api::{CLUSTER_HEADER, Error, validate_name};
 use trellis_backup::{Claim, Manifest, ObjectId, Place, Repository, is_outage};
+use trellis_cluster::MetadataCommand;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
@@ -54,7 +56,7 @@ pub async fn run(
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
     // It is filed under `name`, among the backups of whatever else has had that name.
     [name, &stored.name].into_iter().try_for_each(|name| check_key(key.as_deref(), name))?;
-    let repository = place.open(name)?;
+    let (repository, began_s) = (place.open(name)?, UNIX_EPOCH.elapsed()?.as_secs());
     reach(&repository).await?;
     // Until it hears this, the caller may turn to another server.
     events.send(Ok(BackupEvent { event: Some(backup_event::Event::Rows(0)) })).await?;
@@ -101,6 +103,12 @@ pub async fn run(
     let done =
         BackedUp { name: backup.to_string(), place: repository.to_string(), rows, new_bytes };
     tracing::info!(done.place, done.name, rows, new_bytes, "finished a backup");
+    // Only the metrics need this. Without it the backup is as good, and an alert comes too early.
+    if metadata.format() >= FormatVersion::EVIDENCE
+        && let Err(error) = handle.commit(MetadataCommand::BackedUp(id, began_s)).await
+    {
+        tracing::warn!("the time of a finished backup was not recorded: {error}");
+    }
     // The backup exists, even if its caller has left.
     let _ = events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await;
     Ok(())

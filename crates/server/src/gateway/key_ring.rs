@@ -56,6 +56,13 @@ impl KeyRing {
         self.keys.load().find(shown).map(|(key, tag)| (key.clone(), self.tags.known(KeyTag(*tag))))
     }
 
+    /// The name of the key whose calls have this tag. If two keys happen to share it, both are named.
+    pub fn name_of(&self, tag: KeyTag) -> String {
+        let keys = self.keys.load();
+        let own = keys.iter().filter(|(_, own)| self.tags.known(KeyTag(*own)) == tag);
+        Vec::from_iter(own.map(|(key, _)| key.name())).join("|")
+    }
+
     pub fn all(&self) -> Arc<Keys> {
         self.keys.load_full()
     }

@@ -1,18 +1,22 @@
 //! `/metrics`. Calls are [counted](super::counts) as they end; everything else is read when Prometheus asks.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use tokio::time::timeout;
 use trellis_api::proto::{Times, Usage};
 use trellis_api::{ClusterStatus, PartitionStatus, ServerStatus};
 
 use crate::gateway::call::Call;
 use crate::net::refusals;
 use crate::service::Service;
+
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Service {
     pub async fn render_metrics(&self, call: &Call) -> String {
@@ -30,6 +34,8 @@ impl Service {
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
         self.register_keys(registry);
+        self.register_backups(registry);
+        self.register_disk(registry, call).await;
         self.register_times(registry, self.times(call).await.unwrap_or_default());
         // A server that knows no cluster says nothing of it, since a zero would resolve an alert.
         if let Some(mut cluster) = cluster {
@@ -68,6 +74,34 @@ impl Service {
         registry.register("stall_seconds", "Time for which search threads were stalled", stalls);
         registry.register("thread_cpu_seconds", "CPU time by kind of thread", cpu);
         registry.register("thread_runnable_seconds", "Time spent waiting for a core", runnable);
+    }
+
+    /// A disk that does not answer is left out, so that the other metrics still come.
+    async fn register_disk(&self, registry: &mut Registry, call: &Call) {
+        let disk = self.handle.disk.clone();
+        let measured = timeout(DISK_PATIENCE, call.offload(move || disk.free_bytes())).await;
+        if let Ok(Ok(Ok(free_bytes))) = measured {
+            let help = "Free space on the disk of the data directory";
+            registry.register("disk_free_bytes", help, ConstGauge::new(free_bytes));
+        }
+        let reserve = ConstGauge::new(self.handle.reserved_disk_bytes);
+        registry.register(
+            "disk_reserved_bytes",
+            "With less free, the disk counts as full",
+            reserve,
+        );
+    }
+
+    fn register_backups(&self, registry: &mut Registry) {
+        let times = Family::<[(&str, String); 1], Gauge<u64, AtomicU64>>::default();
+        let metadata = self.handle.metadata().ok();
+        for (_, collection) in metadata.iter().flat_map(|metadata| metadata.visible_collections()) {
+            if let Some(began_s) = collection.last_backup_s {
+                times.get_or_create(&[("collection", collection.name.clone())]).set(began_s);
+            }
+        }
+        let help = "When the newest finished backup began, for collections that have had one";
+        registry.register("last_backup_timestamp_seconds", help, times);
     }
 
     fn register_keys(&self, registry: &mut Registry) {

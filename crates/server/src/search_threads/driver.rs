@@ -318,7 +318,8 @@ impl Driver {
                     let name_of = |id| {
                         Some(self.shared.handle.metadata().ok()?.collections.get(&id)?.name.clone())
                     };
-                    spans.answer(ticket, &mut result, mark(), name_of);
+                    let name_of_key = |tag| self.shared.api.keys.name_of(tag);
+                    spans.answer(ticket, &mut result, mark(), name_of, name_of_key);
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
             }

@@ -10,7 +10,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_api::{SearchParts, Span};
 use trellis_filter::Filter;
-use trellis_search::{Answer, EngineRequest, Part, PartTimes, SearchError, SearchTicket, ThreadId};
+use trellis_search::{
+    Answer, EngineRequest, KeyTag, Part, PartTimes, SearchError, SearchTicket, ThreadId,
+};
 use trellis_types::{CollectionId, Moment};
 
 use crate::reports::slow_log::SlowLogger;
@@ -69,6 +71,7 @@ pub struct Mark {
 /// What the log shows of a search's request.
 pub struct Asked {
     collection: CollectionId,
+    key: KeyTag,
     k: usize,
     deadline: Duration,
     filter: Option<Arc<Filter>>,
@@ -76,8 +79,8 @@ pub struct Asked {
 
 impl From<&EngineRequest> for Asked {
     fn from(request: &EngineRequest) -> Self {
-        let &EngineRequest { collection, k, deadline, .. } = request;
-        Self { collection, k, deadline, filter: request.filter.clone() }
+        let &EngineRequest { collection, key, k, deadline, .. } = request;
+        Self { collection, key, k, deadline, filter: request.filter.clone() }
     }
 }
 
@@ -170,6 +173,7 @@ impl Spans {
         result: &mut Result<Answer, SearchError>,
         now: Mark,
         name_of: impl FnOnce(CollectionId) -> Option<String>,
+        name_of_key: impl FnOnce(KeyTag) -> String,
     ) {
         let Some((took, OpenSpan { times, asked: Some(asked), .. })) = self.end(ticket, now) else {
             return;
@@ -192,6 +196,7 @@ impl Spans {
             let entry = |end_us| Span {
                 collection: name_of(asked.collection)
                     .unwrap_or_else(|| format!("@{}", asked.collection.0)),
+                key: name_of_key(asked.key),
                 k: asked.k as u32,
                 rung: result.as_ref().ok().and_then(|it| Some(it.trace.rung?.index() as u32)),
                 filter: asked.filter.map(|filter| filter.shape()).unwrap_or_default(),
@@ -237,7 +242,13 @@ mod tests {
     }
 
     fn asked() -> Asked {
-        Asked { collection: CollectionId(1), k: 10, deadline: 2 * LEAST_DEADLINE, filter: None }
+        Asked {
+            collection: CollectionId(1),
+            key: KeyTag(0),
+            k: 10,
+            deadline: 2 * LEAST_DEADLINE,
+            filter: None,
+        }
     }
 
     fn full() -> Result<Answer, SearchError> {
@@ -267,7 +278,7 @@ mod tests {
             spans.depart(ticket, mark(118, 56));
             spans.begin_visit(ticket, ME, mark(138, 66));
             spans.switch(ticket, Part::Walk, || mark(140, 66));
-            spans.answer(ticket, &mut full(), mark(141, 66), |_| None);
+            spans.answer(ticket, &mut full(), mark(141, 66), |_| None, |_| String::new());
         });
         assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
         assert!(log.visits.is_empty());
@@ -281,7 +292,7 @@ mod tests {
                 let deadline = Duration::from_millis(deadline_ms);
                 spans.begin_search(ticket, Asked { deadline, ..asked() }, mark(0, 0));
                 spans.switch(ticket, part, || mark(0, 0));
-                spans.answer(ticket, &mut result, mark(15, 0), |_| None);
+                spans.answer(ticket, &mut result, mark(15, 0), |_| None, |_| String::new());
                 [spans.delays.held_up, spans.delays.refused]
             };
         let refused = || Err(SearchError::Overloaded);
@@ -301,7 +312,7 @@ mod tests {
             spans.begin_search(ticket, asked(), mark(0, 0));
             spans.switch(ticket, Part::Lease, || mark(1, 0));
             spans.depart(ticket, mark(3, 0));
-            spans.answer(ticket, &mut result, mark(8, 0), |_| None);
+            spans.answer(ticket, &mut result, mark(8, 0), |_| None, |_| String::new());
         });
         let parts = in_ms(*result.unwrap().times.unwrap());
         assert_eq!([parts.queue_ms, parts.handoff_ms, parts.lease_ms], [1.0, 7.0, 2.0]);
@@ -313,7 +324,7 @@ mod tests {
             for mut result in [full(), Err(SearchError::Overloaded)] {
                 spans.begin_search(ticket, asked(), mark(0, 0));
                 spans.switch(ticket, Part::Walk, || mark(1, 0));
-                spans.answer(ticket, &mut result, mark(9, 0), |_| None);
+                spans.answer(ticket, &mut result, mark(9, 0), |_| None, |_| String::new());
             }
         });
         assert_eq!(Vec::from_iter(log.searches.iter().map(|span| &span.outcome)), ["overloaded"]);

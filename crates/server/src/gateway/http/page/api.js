@@ -22,6 +22,8 @@ async function call(path, body) {
 
 export const cluster = async () => (await call("cluster")).json();
 
+export const aliases = async () => (await (await call("aliases")).json()).aliases;
+
 /** The first few thousand ids. */
 async function firstIds(collection) {
   for (let from = 0; from !== null; ) {

@@ -14,7 +14,7 @@ export function showHealth(state, text) {
   find("#health").textContent = text;
 }
 
-export function showCluster({ servers, partitions, warnings }, rates) {
+export function showCluster({ servers, partitions, warnings }, rates, aliases) {
   const states = partitions.map(partitionState);
   const lost = states.filter((state) => state === "bad").length;
   const down = servers.filter((server) => !server.up).length;
@@ -30,7 +30,7 @@ export function showCluster({ servers, partitions, warnings }, rates) {
   const rows = servers.toSorted((a, b) => isWell(a) - isWell(b)).map((server) => row(server, rates.get(server.id)));
   find("#servers tbody").replaceChildren(...rows);
   const collections = [...Map.groupBy(partitions, (partition) => partition.collection)];
-  find("#collections").replaceChildren(...collections.flatMap(collection));
+  find("#collections").replaceChildren(...collections.flatMap((one) => collection(one, servers, aliases)));
 }
 
 function row(server, rate) {
@@ -47,12 +47,22 @@ function row(server, rate) {
   return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
 }
 
-function collection([name, partitions]) {
+/** The mean of what the servers have measured, or NaN. */
+export function measuredRecall(servers, collection) {
+  const recalls = servers.map((server) => server.measured_recall[collection]).filter(Number.isFinite);
+  return sum(recalls) / recalls.length;
+}
+
+function collection([name, partitions], servers, aliases) {
   const vectors = counted(sum(partitions.map((partition) => partition.count)), "vector");
   const about = partitions.every((partition) => partition.count_is_current) ? "" : "perhaps ";
   const size = `${about}${vectors} in ${counted(partitions.length, "partition")}`;
+  const recall = measuredRecall(servers, name);
+  const notes = [size, `recall ${Number.isFinite(recall) ? fixed(recall, 3) : "not yet measured"}`];
+  const own = aliases.filter((one) => one.collection === name).map((one) => one.alias);
+  if (own.length) notes.push(`${own.length > 1 ? "aliases" : "alias"} ${own.join(", ")}`);
   return [
-    html("h3", {}, name, html("span", { class: "quiet" }, size)),
+    html("h3", {}, name, html("span", { class: "quiet" }, notes.join(" · "))),
     html("div", { class: "partitions" }, ...partitions.map(chip)),
   ];
 }

@@ -1,4 +1,4 @@
-// Two loops: one polls the cluster, and one traces searches. Both pause while the tab is hidden.
+// Three loops: one polls the cluster, one its aliases, and one traces searches. All pause while the tab is hidden.
 
 import * as api from "./api.js";
 import { showNoSearch, showRing, showSearch } from "./baton.js";
@@ -9,11 +9,13 @@ import { measure, showTraffic } from "./traffic.js";
 const POLL_MS = 1000;
 /** A poll makes this server ask every other, so a large cluster is polled less often. */
 const POLL_MS_PER_SERVER = 20;
+const ALIASES_MS = 3000;
 const TRACE_MS = 1500;
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const choice = find("#collection");
 let isPaused = false;
+let aliases = [];
 
 function askForKey() {
   find("main").hidden = true;
@@ -44,7 +46,7 @@ async function poll() {
     const cluster = await api.cluster();
     const rates = measure(cluster.servers);
     offerCollections(cluster.partitions);
-    showCluster(cluster, rates);
+    showCluster(cluster, rates, aliases);
     showTraffic(rates, cluster.servers, choice.value);
     showRing(cluster.servers);
     find("#login").hidden = true;
@@ -56,6 +58,11 @@ async function poll() {
     find("main").classList.add("stale");
     showHealth("bad", `No answer from this server: ${error.message}`);
   }
+}
+
+/** This needs the metadata's majority, so it has a loop of its own, and the rest is shown without it. */
+async function pollAliases() {
+  if (!find("main").hidden) aliases = await api.aliases().catch(() => []);
 }
 
 async function trace() {
@@ -81,4 +88,5 @@ find("#pause").onclick = ({ target }) => {
   target.textContent = isPaused ? "Resume" : "Pause";
 };
 repeat(poll, POLL_MS);
+repeat(pollAliases, ALIASES_MS);
 repeat(trace, TRACE_MS);

@@ -1,5 +1,6 @@
 // The figures at the top. Servers report only counters, so each is a difference between two polls.
 
+import { measuredRecall } from "./cluster.js";
 import { find, fixed, html, sum, svg } from "./dom.js";
 
 const COUNTERS = [
@@ -42,7 +43,7 @@ export function showTraffic(rates, servers, collection) {
   const all = [...rates.values()];
   const total = (name) => (all.length ? sum(all.map((rate) => rate[name])) : NaN);
   const latencies = (all[0]?.latencies ?? []).map((_, bucket) => sum(all.map((rate) => rate.latencies[bucket])));
-  const recalls = servers.map((server) => server.measured_recall[collection]).filter(Number.isFinite);
+  const recall = measuredRecall(servers, collection);
   const each = (name) => total(name) / total("searches");
   const cached = total("cache_hits") / (total("cache_hits") + total("reads"));
 
@@ -50,7 +51,7 @@ export function showTraffic(rates, servers, collection) {
     ["Searches a second", total("searches"), 0, `${fixed(100 * each("incomplete_searches"), 2)}% partial or failed`],
     ["Writes a second", total("saved_writes"), 0, "saved on a majority"],
     ["Latency, p99 in ms", percentile(latencies, 0.99), 1, `median ${fixed(percentile(latencies, 0.5), 2)}, in servers`],
-    ["Recall@10", sum(recalls) / recalls.length, 3, recalls.length ? "of live searches, sampled" : "needs more searches"],
+    ["Recall@10", recall, 3, Number.isFinite(recall) ? "of live searches, sampled" : "needs more searches"],
     ["Hand-offs a search", each("handoffs"), 2, "times the baton changed servers"],
     ["Disk reads a search", each("reads"), 1, `${fixed(100 * cached)}% from the cache`],
   ];

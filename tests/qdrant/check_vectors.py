@@ -96,7 +96,7 @@ def test_they_are_searched_fused_and_changed(remote: QdrantClient, protocol: str
 
 
 def test_a_terms_rarity_is_right_among_many_other_terms(remote: QdrantClient) -> None:
-    """The matches have more distinct terms than a facet may count. Every tenth has too many to be indexed."""
+    """The matches have more terms than a facet may count. Every tenth is too long to index."""
     count, common, rare = 1500, 2**31, 2**31 + 1
 
     def point(id: int) -> models.PointStruct:

@@ -192,7 +192,8 @@ fn a_scan_keeps_the_usual_effort_until_trials_of_scans_lower_or_raise_it() {
     let misses = std::array::from_fn(|rung| if rung < 7 { 0.2 } else { 0.0 });
     let (rungs, raised) =
         means_by(&Vec::from_iter(trials.iter().map(|&trial| Trial { misses, ..trial })));
-    assert!(rungs[0].0 == Rung::FALLBACK && raised[2] > untried[2], "{raised:?} {untried:?}");
+    assert!(rungs.iter().all(|it| it.0 == Rung::FALLBACK), "{rungs:?}");
+    assert!(raised[2] > untried[2], "{raised:?} {untried:?}");
 }
 
 /// Each row is one of a few strong centres and one of many weak parts. A query is a part alone, so the centroids

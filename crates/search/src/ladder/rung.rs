@@ -42,13 +42,14 @@ const fn rung(slack: f32, votes: f32, centroid_weight: f32, margin: f32, scan: S
 /// No rung has a wider slack.
 pub(crate) const WIDEST_SLACK: f32 = 1.4;
 
-/// Steps are far cheaper than hand-offs, so the slack widens first. journal/spread-of-misses.md has the prices.
+/// Steps and scans of the nearest cells are far cheaper than hand-offs, so those widen first. The more servers
+/// there are, the more that matters. journal/rungs-at-scale.md has the prices.
 const LADDER: [Settings; Rung::COUNT] = [
     rung(0.6, 0.8, 1.0, 1.0, Scan::Near(0)),
     rung(1.0, 0.8, 1.0, 1.0, Scan::Near(0)),
-    rung(1.0, 1.5, 1.0, 1.0, Scan::Near(0)),
+    rung(1.0, 1.2, 1.0, 1.0, Scan::Near(1)),
     rung(1.0, 3.0, 0.7, 1.0, Scan::Near(1)),
-    rung(1.2, 8.0, 0.4, 1.1, Scan::Near(4)),
+    rung(1.3, 4.0, 0.7, 1.1, Scan::Near(4)),
     rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Near(16)),
     rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Check),
     rung(WIDEST_SLACK, 30.0, 0.0, 1.3, Scan::Fallback(64)),

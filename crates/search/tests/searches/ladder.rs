@@ -135,21 +135,24 @@ fn ordinary_queries_earn_a_cheap_rung_at_which_even_the_sparsest_tenth_keeps_the
     rely_on(&mut rig, &evidence);
     let mut new = Vec::from_iter(known);
     new.sort_by(|a, b| b.1[9].total_cmp(&a.1[9]));
-    let [earned, usual] = [None, Some(Rung::USUAL)].map(|rung| {
+    let [earned, usual, strict] = [None, Some(Rung::USUAL), Some(Rung::STRICT)].map(|rung| {
         Vec::from_iter(
             new.iter().map(|it| rig.search(EngineRequest { rung, ..it.0.clone() }).unwrap()),
         )
     });
-    let sparsest = earned.iter().zip(&new).take(100);
-    let recall =
-        sparsest.map(|(answer, it)| recall::recall(&answer.hits, &it.1)).sum::<f32>() / 100.0;
+    let [recall, usual_recall] = [&earned, &usual].map(|all| {
+        let sparsest = all.iter().zip(&new).take(100);
+        sparsest.map(|(answer, it)| recall::recall(&answer.hits, &it.1)).sum::<f32>() / 100.0
+    });
     let cheap = earned.iter().filter(|answer| answer.trace.rung <= Rung::at(1)).count();
-    let [handoffs, usual] =
-        [earned, usual].map(|all| all.iter().map(|answer| answer.trace.handoffs()).sum::<usize>());
+    let [handoffs, usual, strict] = [earned, usual, strict]
+        .map(|all| all.iter().map(|answer| answer.trace.handoffs()).sum::<usize>());
     assert!(
-        recall >= 0.95 && cheap >= 700 && handoffs < usual / 2,
-        "{recall}, {cheap}, {handoffs} of {usual}"
+        recall >= 0.95 && cheap >= 700 && handoffs < strict / 3,
+        "{recall}, {cheap}, {handoffs} of {strict}"
     );
+    // The largest collections earn no less than the usual rung, so it must get its recall by few hand-offs.
+    assert!(usual_recall >= 0.99 && usual < strict * 3 / 5, "{usual_recall}, {usual} of {strict}");
 }
 
 /// Each feature of a scene is its strongest response to a background or to either of two objects. A query that

@@ -69,6 +69,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .field_attribute(".trellis.v1.SearchRequest.id", as_id)
         .field_attribute("ClusterStatus.metadata_has_leader", "#[serde(default)]")
         .field_attribute("PartitionStatus.damaged", "#[serde(default)]")
+        .field_attribute("PartitionStatus.check_step", omit_if_none)
         .field_attribute("SearchParts.lease_ms", "#[serde(default)]")
         .field_attribute("Trace.parts", omit_if_none)
         .field_attribute("SearchReply.trace", omit_if_none)

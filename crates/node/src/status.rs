@@ -66,4 +66,6 @@ pub struct PartitionStatus {
     pub lag: u64,
     /// The backlogs of the replica that is furthest ahead.
     pub figures: ReplicaFigures,
+    /// Set while this server checks the partition's collection.
+    pub check_step: Option<trellis_replica::CheckStep>,
 }

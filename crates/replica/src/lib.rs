@@ -69,7 +69,7 @@ pub use message::ReplicaPacket;
 pub use offline::{Doubt, ReplicaFiles, Salvage, SalvageLayout, SalvageReport};
 pub use partitions::Partitions;
 pub use request::{
-    CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
+    CheckStep, CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
     StoredVector, Wanted, Write, WriteOutcome, WritePathReply, Written,
 };
 pub use rescue::Wreck;

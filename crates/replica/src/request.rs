@@ -243,6 +243,28 @@ pub struct StoredVector {
     pub partition: PartitionId,
 }
 
+/// How far a `check` has got with one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckStep {
+    Draining,
+    /// Its replicas are compared, and its records read.
+    Reading,
+    /// Its edges are counted.
+    Counting,
+    Done,
+}
+
+impl CheckStep {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Draining => "draining",
+            Self::Reading => "reading",
+            Self::Counting => "counting",
+            Self::Done => "done",
+        }
+    }
+}
+
 /// What `check` found in one collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CheckSummary {

@@ -45,6 +45,8 @@ pub enum Chore {
     Survey,
     /// Switching replicas to their checkpoints' files.
     Install,
+    /// Whatever `check` is waiting for.
+    Check,
     Scrub,
     Reassign,
     /// Copying a replica of a partition that has all of its own.
@@ -54,14 +56,15 @@ pub enum Chore {
     Backup,
 }
 
-/// Each chore's floor and ceiling, in cores. The first five run on the control thread, and their
+/// Each chore's floor and ceiling, in cores. The first six run on the control thread, and their
 /// ceilings leave most of that to writes.
-const LIMITS: [(Chore, f32, f32); 10] = [
+const LIMITS: [(Chore, f32, f32); 11] = [
     (Chore::Sweep, 0.1, 0.3),
     (Chore::MopUp, 0.002, 0.02),
     (Chore::Orphans, 0.01, 0.05),
     (Chore::Survey, 0.02, 0.1),
     (Chore::Install, 0.05, 0.1),
+    (Chore::Check, 0.2, 0.4),
     (Chore::Scrub, 0.0005, 0.001),
     (Chore::Reassign, 0.08, f32::INFINITY),
     (Chore::Move, 0.064, f32::INFINITY),

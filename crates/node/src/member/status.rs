@@ -206,6 +206,7 @@ fn partition_status(
         count: best_replica.map_or(last_count, |replica| replica.figures.live),
         count_is_current: best_replica.is_some_and(|replica| replica.serves),
         leader_has_answered: false,
+        check_step: cx.partitions.check_step(id),
         is_damaged: cx.liveness.heartbeats().any(|(_, beat)| beat.condition.damaged.contains(&id)),
         lag: best_replica.map_or(0, |replica| replica.lag),
         figures: best_replica.map(|replica| replica.figures.clone()).unwrap_or_default(),

@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
 use trellis_store::{Located, Record, RecordHandle, Records, directory_share};
 use trellis_types::Address;
+use trellis_types::format::{FormatVersion, Since};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::CheckResult;
+use super::targets::Gaps;
 use crate::state::{DirectoryEntry, DirectorySummary};
 
 /// Far more slots than are filled near one partition during a check.
@@ -37,6 +39,9 @@ pub(crate) struct SlabCensus {
     pub occupied: Occupancy,
     /// If there are marks, the slots whose records are in the checksum.
     pub marked: Occupancy,
+    /// If there are gaps, they stand for `occupied`.
+    #[serde(with = "Since::<9>")]
+    pub gaps: Option<Gaps>,
 }
 
 /// A bit for each slot of a slab.
@@ -52,12 +57,23 @@ impl Occupancy {
         bits
     }
 
-    fn set(&mut self, index: usize) {
+    pub fn slots(&self) -> usize {
+        8 * self.0.len()
+    }
+
+    pub fn set(&mut self, index: usize) {
         self.0.resize(self.0.len().max(index / 8 + 1), 0);
         self.0[index / 8] |= 1 << (index % 8);
     }
+}
 
-    pub fn holds(&self, index: usize) -> bool {
+/// A set of one slab's slots.
+pub(super) trait Slots {
+    fn holds(&self, index: usize) -> bool;
+}
+
+impl Slots for Occupancy {
+    fn holds(&self, index: usize) -> bool {
         self.0.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 }
@@ -81,6 +97,7 @@ pub(super) fn inventory(
     rest: &[u8],
     wanted: Option<(Marks, DirectorySummary)>,
     records: Records,
+    format: FormatVersion,
 ) -> trellis_store::Result<CheckResult> {
     let payloads = if records.are_extended() { records.payload_digest(&graph)? } else { 0 };
     let digest = xxh3_64_with_seed(rest, graph.digest() ^ payloads);
@@ -114,6 +131,10 @@ pub(super) fn inventory(
             }
         }
         RecordHandle::read_all(on_disk, &mut add)?;
+        slab.gaps = Gaps::of(&slab.occupied).filter(|_| format >= FormatVersion::EVIDENCE);
+        if slab.gaps.is_some() {
+            slab.occupied = Occupancy::default();
+        }
     }
     Ok(CheckResult::Inventoried { digest, census: Some(census) })
 }
@@ -142,6 +163,7 @@ fn census(graph: &Graph, directory: DirectorySummary) -> Census {
         first: slab.id().address(0),
         occupied: Occupancy::of(slab),
         marked: Occupancy::default(),
+        gaps: None,
     };
     Census {
         live: graph.counts().live() as u64,
@@ -153,11 +175,16 @@ fn census(graph: &Graph, directory: DirectorySummary) -> Census {
     }
 }
 
-/// Counts the graph's edges. `targets` has the occupancy of each slab in [`Census::targets`]. An edge
+/// Counts the graph's edges. `targets` or `gapped` has the occupancy of each slab in [`Census::targets`]. An edge
 /// to any other slab was made after the census, and is not judged.
-pub(super) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTally {
-    let targets: FxHashMap<_, _> =
-        targets.iter().map(|(first, occupancy)| (SlabId::of(*first).0, occupancy)).collect();
+pub(super) fn tally(
+    graph: &Graph,
+    targets: &[(Address, Occupancy)],
+    gapped: &[(Address, Gaps)],
+) -> EdgeTally {
+    let bits = targets.iter().map(|(first, bits)| (first, bits as &dyn Slots));
+    let all = bits.chain(gapped.iter().map(|(first, gaps)| (first, gaps as &dyn Slots)));
+    let targets = FxHashMap::from_iter(all.map(|(&first, slots)| (SlabId::of(first).0, slots)));
     let mut tally = EdgeTally::default();
     for slab in graph.all_slabs() {
         let describe = |target: SlabId| (!graph.holds(target.cell), targets.get(&target));
@@ -194,7 +221,7 @@ mod tests {
         let count = |there: &Graph| {
             let slabs = census(there, DirectorySummary::default()).slabs.into_iter();
             let tally =
-                tally(&here, &Vec::from_iter(slabs.map(|slab| (slab.first, slab.occupied))));
+                tally(&here, &Vec::from_iter(slabs.map(|slab| (slab.first, slab.occupied))), &[]);
             (tally.edges, tally.cross_edges, tally.dangling)
         };
 

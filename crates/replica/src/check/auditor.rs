@@ -6,6 +6,7 @@ use std::time::Duration;
 use trellis_graph::Graph;
 use trellis_store::Result;
 use trellis_types::Moment;
+use trellis_types::format::FormatVersion;
 
 use super::audit::{Marks, inventory, tally};
 use super::watch::Watch;
@@ -26,7 +27,7 @@ pub(crate) struct Auditor {
     auditing: Option<u64>,
     /// A request for an inventory, and the entry that it waits for.
     waiting: Option<(u64, Asker, CheckRequest)>,
-    /// Each check's watch, with the epoch of its leader and the time at which it lapses.
+    /// Each check's watch, with the epoch of the leader that began it and the time at which it lapses.
     watches: BTreeMap<Asker, (Watch, u64, Moment)>,
 }
 
@@ -50,7 +51,6 @@ impl Auditor {
             }
             CheckRequest::Watch(version) => {
                 let mark = leader.filter(|_| is_at(version)).and_then(|leader| {
-                    self.watches.retain(|_, (_, epoch, _)| *epoch == leader.epoch);
                     let begin = || (Watch::new(state), leader.epoch, cx.now);
                     let (watch, _, lapses) = self.watches.entry(asker).or_insert_with(begin);
                     *lapses = cx.now + WATCH_LEASE;
@@ -58,15 +58,23 @@ impl Auditor {
                 });
                 mark.map_or(CheckResult::Busy, CheckResult::Watching)
             }
+            CheckRequest::Align => {
+                self.watches.get_mut(&asker).map_or(CheckResult::Interrupted, |(watch, ..)| {
+                    watch.align();
+                    CheckResult::Aligned
+                })
+            }
             CheckRequest::KeepWatching { wants_changes } => match self.watches.get_mut(&asker) {
-                Some((watch, epoch, lapses)) if leader.is_some_and(|it| it.epoch == *epoch) => {
+                Some((watch, epoch, lapses)) => {
                     *lapses = cx.now + WATCH_LEASE;
-                    if !wants_changes {
-                        return;
+                    match leader.is_some_and(|it| it.epoch == *epoch) {
+                        false if cx.format < FormatVersion::EVIDENCE => CheckResult::Interrupted,
+                        _ if !wants_changes => return,
+                        true => CheckResult::Changed(watch.changes(state)),
+                        false => CheckResult::Followed(watch.changes(state)),
                     }
-                    CheckResult::Changed(watch.changes(state))
                 }
-                _ => CheckResult::Interrupted,
+                None => CheckResult::Interrupted,
             },
             CheckRequest::Inventory { entries: wanted, .. }
                 if entries != wanted || self.auditing.is_some() =>
@@ -78,12 +86,13 @@ impl Auditor {
             CheckRequest::Inventory { census, .. } => {
                 let (rest, records) = (state.beside_index(), state.index.read().records.clone());
                 let marks = census.map(|marks| (Marks(marks), state.directory.summary()));
-                return self
-                    .audit(cx, state, asker, move |graph| inventory(graph, &rest, marks, records));
+                let format = cx.format;
+                let inventory = move |graph| inventory(graph, &rest, marks, records, format);
+                return self.audit(cx, state, asker, inventory);
             }
             CheckRequest::Tally { .. } if self.auditing.is_some() => return,
-            CheckRequest::Tally { targets } => {
-                let tally = move |graph| Ok(CheckResult::Tallied(tally(&graph, &targets)));
+            CheckRequest::Tally { targets, gapped } => {
+                let tally = move |graph| Ok(CheckResult::Tallied(tally(&graph, &targets, &gapped)));
                 return self.audit(cx, state, asker, tally);
             }
         };

@@ -10,14 +10,16 @@
 //! the whole collection at one moment.
 //!
 //! Among hundreds of partitions some always elect a leader meanwhile, which adds entries. The check
-//! goes on, but is *disturbed*: it may have seen work in progress, so it starts again if it finds a fault.
+//! goes on, but is *disturbed*: it may have seen work in progress, so it reports only faults that it finds twice.
 //!
 //! If clients keep writing, nothing drains. Leaders then **watch** in place of step 1, and after step 3
 //! say what has changed meanwhile. A partition's replicas are compared at an entry that is yet to come.
+//! A watch outlives its leader's term, since followers apply the same entries.
 
 mod audit;
 mod auditor;
 mod subject;
+mod targets;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,23 +27,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{Address, LayoutVersion, Moment, PartitionId, ServerId};
 
 use self::audit::{Census, EdgeTally, Occupancy};
 pub(crate) use self::auditor::Auditor;
 use self::subject::{Findings, Subject};
+use self::targets::{Gaps, TallyDraft};
 use self::watch::Changes;
 use crate::context::WriteContext;
 use crate::message::ReplicaMessage;
 use crate::request::AcceptedRequest;
-use crate::{Error, Refusal, RequestId, WriteLayout, WritePathReply};
+use crate::{CheckStep, Error, Refusal, RequestId, WriteLayout, WritePathReply};
 
 /// Requests that have no response yet are repeated this often.
 const REPEAT: Duration = Duration::from_millis(100);
 /// A request for a tally is large, so it is seldom repeated, and a server has only one outstanding.
 const REPEAT_TALLY: Duration = Duration::from_secs(5);
-/// Making one holds up the control thread.
-const TALLIES_PER_POLL: usize = 2;
 /// Draining is given up once clients' writes have been seen in this many different seconds.
 const WRITING_SECONDS: u32 = 5;
 const RENEW_WATCHES: Duration = Duration::from_secs(5);
@@ -64,12 +66,16 @@ pub(crate) enum CheckRequest {
     /// Asks a leader to count its edges, given the occupancy of the slabs that they point into.
     Tally {
         targets: Vec<(Address, Occupancy)>,
+        #[serde(with = "Since::<9>")]
+        gapped: Vec<(Address, Gaps)>,
     },
     /// Asks a leader to begin a watch. The response is `Busy` as for `Drain`, and until it has a mark.
     Watch(LayoutVersion),
     KeepWatching {
         wants_changes: bool,
     },
+    /// Tells a watch that all have their marks, and that no census has been taken yet. Since format 9.
+    Align,
 }
 
 impl CheckRequest {
@@ -100,8 +106,11 @@ pub(crate) enum CheckResult {
     /// With the watch's mark.
     Watching(u64),
     Changed(Changes),
-    /// The watch is lost, since its leader was deposed.
+    /// The replica has no watch for this check.
     Interrupted,
+    /// As `Changed`, from a replica that has been deposed since it began the watch. Since format 9.
+    Followed(Changes),
+    Aligned,
 }
 
 pub(crate) struct Check {
@@ -124,6 +133,9 @@ pub(crate) struct Check {
     subjects: BTreeMap<PartitionId, Subject>,
     is_sealed: bool,
     is_disturbed: bool,
+    /// The counts of faults with which a disturbed attempt has ended.
+    suspected: [u64; 4],
+    draft: Option<TallyDraft>,
 }
 
 impl Check {
@@ -145,7 +157,15 @@ impl Check {
             subjects,
             is_sealed: false,
             is_disturbed: false,
+            suspected: [0; 4],
+            draft: None,
         }
+    }
+
+    pub fn step(&self, partition: PartitionId) -> Option<CheckStep> {
+        let unstarted =
+            || self.layout.partitions.contains(&partition).then_some(CheckStep::Draining);
+        self.subjects.get(&partition).map(Subject::step).or_else(unstarted)
     }
 
     pub fn set_layout(&mut self, cx: &mut WriteContext, layout: Arc<WriteLayout>) {
@@ -175,6 +195,13 @@ impl Check {
         };
         match (answer, self.subjects.get_mut(&partition)) {
             (CheckResult::Sealed, _) => self.is_sealed = true,
+            (
+                CheckResult::Interrupted | CheckResult::Changed(_) | CheckResult::Followed(_),
+                Some(subject),
+            ) if from != subject.leader => {
+                subject.final_entries.get_or_insert(entries);
+                return;
+            }
             (CheckResult::Interrupted, _) => return self.start_again(cx),
             (CheckResult::Busy, Some(subject))
                 if starting
@@ -198,7 +225,7 @@ impl Check {
                 return drop(self.subjects.insert(partition, ready(mark)));
             }
             (CheckResult::Watching(mark), Some(subject))
-                if (from, mark) != (subject.leader, subject.mark) =>
+                if from == subject.leader && mark != subject.mark =>
             {
                 return self.start_again(cx);
             }
@@ -223,7 +250,11 @@ impl Check {
                 subject.tally.get_or_insert(tally);
                 self.next_poll = cx.now;
             }
+            (CheckResult::Aligned, Some(subject)) => subject.is_aligned = true,
             (CheckResult::Changed(changes), Some(subject)) => subject.changes = Some(changes),
+            (CheckResult::Followed(changes), Some(subject)) if subject.is_watched_to(entries) => {
+                (subject.changes, self.is_disturbed) = (Some(changes), true);
+            }
             _ => return,
         }
         self.deadline = cx.now + self.patience;
@@ -242,16 +273,18 @@ impl Check {
 
     /// Sends the requests that are due. Returns the reply once the check has finished or failed.
     pub fn poll(&mut self, cx: &mut WriteContext) -> Option<Result<WritePathReply, Error>> {
+        self.advance_draft(cx);
         if !cx.due(self.next_poll) {
             return None;
         }
         self.next_poll = cx.now + REPEAT;
         cx.wake_at(self.next_poll);
         let beside_writes = self.is_beside_writes();
-        let is_needed = |it: &&Subject| {
-            beside_writes || it.tally.is_none() || !it.digests.contains_key(&it.leader)
+        let is_lost = |(&partition, it): (&PartitionId, &Subject)| {
+            (beside_writes || it.tally.is_none() || !it.digests.contains_key(&it.leader))
+                && !cx.topology.live_replicas(partition).any(|server| server == it.leader)
         };
-        if self.subjects.values().filter(is_needed).any(|it| !cx.topology.is_up(it.leader)) {
+        if self.subjects.iter().any(is_lost) {
             self.start_again(cx);
         }
         if self.is_sealed {
@@ -269,19 +302,33 @@ impl Check {
                 "the check made no progress in {seconds} s; see `trellis status`"
             ));
         }
-        if self.ask_to_start(cx) {
+        if self.ask_to_start(cx) || self.ask_to_align(cx) {
             return None;
+        }
+        if beside_writes {
+            self.follow_leaders(cx);
         }
         let is_audited = !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
         let done = !self.ask_watches(cx, is_audited) && is_audited;
         let report = done.then(|| self.findings().report(self.is_beside_writes()))?;
         let faults =
             [report.dangling, report.unreachable, report.diverged_replicas, report.unlisted];
-        if self.is_disturbed && faults != [0; 4] {
+        if self.is_disturbed && faults != [0; 4] && faults != self.suspected {
+            self.suspected = faults;
             self.start_again(cx);
             return None;
         }
         Some(Ok(WritePathReply::Report(report)))
+    }
+
+    fn follow_leaders(&mut self, cx: &WriteContext) {
+        for (&partition, subject) in &mut self.subjects {
+            let leader = cx.topology.reported_leader(partition);
+            if let Some(leader) = leader.filter(|&leader| leader != subject.surveyor()) {
+                subject.successor = Some(leader).filter(|&leader| leader != subject.leader);
+                (subject.asked, self.is_disturbed) = (None, true);
+            }
+        }
     }
 
     fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {
@@ -306,6 +353,7 @@ impl Check {
     fn start_again(&mut self, cx: &mut WriteContext) {
         self.attempt = cx.number();
         self.subjects.clear();
+        self.draft = None;
         self.is_disturbed = false;
     }
 
@@ -324,6 +372,18 @@ impl Check {
         self.is_starting()
     }
 
+    fn ask_to_align(&self, cx: &mut WriteContext) -> bool {
+        let is_too_late = || self.subjects.values().any(|subject| subject.is_open);
+        if !self.is_beside_writes() || cx.format < FormatVersion::EVIDENCE || is_too_late() {
+            return false;
+        }
+        let mut unaligned = self.subjects.iter().filter(|(_, subject)| !subject.is_aligned);
+        for (&partition, subject) in unaligned.clone() {
+            self.ask(cx, subject.leader, partition, CheckRequest::Align);
+        }
+        unaligned.next().is_some()
+    }
+
     fn ask_for_inventories(&mut self, cx: &mut WriteContext) -> bool {
         let beside_writes = self.is_beside_writes();
         let directories = self.layout.directory_owners().iter().filter(|_| beside_writes);
@@ -332,14 +392,18 @@ impl Check {
         subjects.sort_by_key(|(_, subject)| !subject.is_open);
         let (mut asked, mut requests) = (BTreeSet::new(), Vec::new());
         for (&partition, subject) in subjects {
-            let followers = cx.topology.live_replicas(partition).filter(|&s| s != subject.leader);
-            let replicas = followers.chain([subject.leader]);
+            let surveyor = subject.surveyor();
+            if subject.census.is_none() {
+                subject.digests.remove(&surveyor);
+            }
+            let followers = cx.topology.live_replicas(partition).filter(|&s| s != surveyor);
+            let replicas = followers.chain([surveyor]);
             let silent: Vec<_> = replicas.filter(|s| !subject.digests.contains_key(s)).collect();
             // Beside writes a graph's clone takes memory, so a server has one at a time.
             subject.is_open |= !beside_writes || !silent.iter().any(|s| asked.contains(s));
             for server in silent.into_iter().filter(|_| subject.is_open) {
                 let census =
-                    (server == subject.leader && subject.census.is_none()).then(|| marks.clone());
+                    (server == surveyor && subject.census.is_none()).then(|| marks.clone());
                 let request = CheckRequest::Inventory { entries: subject.entries, census };
                 requests.push((server, partition, request));
                 asked.insert(server);
@@ -351,21 +415,25 @@ impl Check {
 
     fn ask_for_tallies(&mut self, cx: &mut WriteContext) -> bool {
         let mut leaders = BTreeSet::new();
-        let open =
-            self.subjects.iter().filter(|(_, it)| it.tally.is_none() && leaders.insert(it.leader));
-        let due =
-            open.filter(|(_, it)| it.asked.is_none_or(|asked| cx.now >= asked + REPEAT_TALLY));
-        for partition in Vec::from_iter(due.map(|(&partition, _)| partition).take(TALLIES_PER_POLL))
+        let open = self.subjects.iter().filter(|(_, it)| it.tally.is_none());
+        let due = (open.filter(|(_, it)| leaders.insert(it.surveyor())))
+            .filter(|(_, it)| it.asked.is_none_or(|asked| cx.now >= asked + REPEAT_TALLY));
+        if let Some((&partition, _)) = due.min_by_key(|(_, it)| it.asked)
+            && self.draft.is_none()
         {
-            let (subject, findings) = (&self.subjects[&partition], self.findings());
-            let occupied = |first| findings.slab(first).map(|slab| slab.occupied.clone());
-            let targets = subject.census.iter().flat_map(|census| &census.targets);
-            let targets =
-                targets.map(|&first| (first, occupied(first).unwrap_or_default())).collect();
-            self.ask(cx, subject.leader, partition, CheckRequest::Tally { targets });
-            self.subjects.entry(partition).and_modify(|subject| subject.asked = Some(cx.now));
+            self.draft = Some(TallyDraft::new(partition));
+            cx.resume_soon();
         }
         !leaders.is_empty()
+    }
+
+    fn advance_draft(&mut self, cx: &mut WriteContext) {
+        let findings = Findings { layout: &self.layout, subjects: &self.subjects };
+        let Some(draft) = self.draft.take_if(|draft| draft.advance(cx, &findings)) else { return };
+        let partition = draft.partition;
+        self.ask(cx, self.subjects[&partition].surveyor(), partition, draft.into_request());
+        self.subjects.entry(partition).and_modify(|subject| subject.asked = Some(cx.now));
+        self.next_poll = cx.now;
     }
 
     fn ask_watches(&mut self, cx: &mut WriteContext, wants_changes: bool) -> bool {
@@ -376,12 +444,11 @@ impl Check {
         if wants_changes || cx.now >= self.next_renewal {
             self.next_renewal = cx.now + RENEW_WATCHES;
             for (&partition, subject) in open.clone() {
-                self.ask(
-                    cx,
-                    subject.leader,
-                    partition,
-                    CheckRequest::KeepWatching { wants_changes },
-                );
+                // Whatever a successor answers, it says how far the log has got.
+                let successor =
+                    subject.successor.filter(|_| wants_changes && subject.final_entries.is_none());
+                let to = successor.unwrap_or(subject.leader);
+                self.ask(cx, to, partition, CheckRequest::KeepWatching { wants_changes });
             }
         }
         open.next().is_some()

@@ -7,15 +7,16 @@ use rustc_hash::FxHashSet;
 use trellis_graph::SlabId;
 use trellis_types::{Address, Moment, PartitionId, ServerId};
 
-use super::audit::{Census, EdgeTally, SlabCensus};
+use super::audit::{Census, EdgeTally, SlabCensus, Slots};
 use super::watch::Changes;
-use crate::{CheckSummary, WriteLayout};
+use crate::{CheckStep, CheckSummary, WriteLayout};
 
 /// A log that has not grown for this long is audited where it stands.
 const STANDSTILL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Subject {
+    /// The leader that drained it, or that began its watch. It may have been deposed since.
     pub leader: ServerId,
     /// The entry after which its replicas are compared.
     pub entries: u64,
@@ -29,7 +30,12 @@ pub(super) struct Subject {
 
     // The rest is for a check beside writes.
     pub mark: u64,
+    pub is_aligned: bool,
     pub changes: Option<Changes>,
+    /// A later leader, which takes the census and the tally, since a follower's might be out of date.
+    pub successor: Option<ServerId>,
+    /// How many entries that had once all partitions were audited. The watch must have seen them.
+    pub final_entries: Option<u64>,
     /// Whether its turn for an inventory has come.
     pub is_open: bool,
     /// The most entries that a replica has reported, and when.
@@ -39,6 +45,24 @@ pub(super) struct Subject {
 }
 
 impl Subject {
+    /// The server that is asked for the census and the tally.
+    pub fn surveyor(&self) -> ServerId {
+        self.successor.unwrap_or(self.leader)
+    }
+
+    /// Whether a watch that has seen so many entries has seen all that the audits may have.
+    pub fn is_watched_to(&self, entries: u64) -> bool {
+        self.successor.is_none() || self.final_entries.is_some_and(|it| entries >= it)
+    }
+
+    pub fn step(&self) -> CheckStep {
+        match self {
+            Self { tally: Some(_), .. } => CheckStep::Done,
+            Self { census: Some(_), .. } => CheckStep::Counting,
+            _ => CheckStep::Reading,
+        }
+    }
+
     /// Aims at a later entry if a replica has passed the present one without an inventory.
     pub fn follow(&mut self, replica: ServerId, entries: u64, now: Moment) {
         if entries > self.seen.0 {

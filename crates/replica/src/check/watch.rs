@@ -16,6 +16,7 @@ pub(super) struct Watch {
     /// The writes that were under way at the start, and still are.
     unfinished: BTreeSet<PointKey>,
     changes: Changes,
+    is_aligned: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,12 +38,21 @@ impl Watch {
                 checksum: state.directory.summary().checksum(),
                 ..Changes::default()
             },
+            is_aligned: false,
         }
     }
 
     /// The mark, once every version up to it has been stored.
     pub fn mark(&self) -> Option<u64> {
         self.unfinished.is_empty().then_some(self.mark)
+    }
+
+    /// Forgets the entries removed so far, which no census will see. Their slots may have been filled again
+    /// within the mark of a watch that began later, and would then pass for theirs.
+    pub fn align(&mut self) {
+        if !std::mem::replace(&mut self.is_aligned, true) {
+            self.changes.removed.clear();
+        }
     }
 
     pub fn handle(&mut self, event: &StateEvent) {

@@ -22,13 +22,14 @@ const MOP_UP_AFTER_PER_VERTEX: Duration = Duration::from_millis(1);
 /// The length of a slice, during which writes wait.
 const SLICE_STEPS: usize = 512;
 const SLICE_COST: Duration = Duration::from_micros(250);
-/// When `check` is waiting, slices are longer and follow each other at once.
-const HURRIED_SLICE_STEPS: usize = 8192;
+/// When `check` is waiting, a slice is this many times as long, and has a larger budget.
+const HURRIED_SLICES: u32 = 4;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Orphans {
     search: Option<OrphanSearch>,
     booking: Booking,
+    hurried_booking: Booking,
     /// When to see again whether a search is due.
     next_visit: Moment,
     /// When the last search began, and the count of edits then.
@@ -40,8 +41,15 @@ pub(super) struct Orphans {
 impl Orphans {
     pub fn new(state: &PartitionState, now: Moment) -> Self {
         let edits = state.protocol.totals.edits;
-        let booking = Booking::default();
-        Self { search: None, booking, next_visit: now, began: now, edits, found_none: false }
+        Self {
+            search: None,
+            booking: Booking::default(),
+            hurried_booking: Booking::default(),
+            next_visit: now,
+            began: now,
+            edits,
+            found_none: false,
+        }
     }
 
     /// Whether the last search finished without finding an orphan, and the graph has not changed
@@ -55,11 +63,13 @@ impl Orphans {
         let is_ready = || proposals.is_idle() && state.is_at_rest() && !self.are_none(state);
         let is_awaited =
             is_hurried && !proposals.is_backed_up() && (self.search.is_some() || is_ready());
-        let has_its_turn = is_awaited
-            || match self.search {
-                Some(_) => cx.may_do(&mut self.booking, Chore::Orphans, SLICE_COST),
-                None => cx.due(self.next_visit),
-            };
+        let has_its_turn = match self.search {
+            _ if is_awaited => {
+                cx.may_do(&mut self.hurried_booking, Chore::Check, SLICE_COST * HURRIED_SLICES)
+            }
+            Some(_) => cx.may_do(&mut self.booking, Chore::Orphans, SLICE_COST),
+            None => cx.due(self.next_visit),
+        };
         if !has_its_turn {
             return;
         }
@@ -73,7 +83,7 @@ impl Orphans {
             self.found_none = true;
         }
         if let Some(search) = self.search.as_mut().filter(|_| !proposals.is_backed_up()) {
-            let steps = if is_awaited { HURRIED_SLICE_STEPS } else { SLICE_STEPS };
+            let steps = SLICE_STEPS * if is_awaited { HURRIED_SLICES as usize } else { 1 };
             let plan = search.advance(graph, steps);
             if !plan.is_empty() {
                 self.found_none = false;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use trellis_graph::Slab;
 use trellis_types::{Moment, PartitionId};
 
-use super::{LeaderTurn, Proposals};
+use super::LeaderTurn;
 use crate::message::ReplicaMessage;
 use crate::state::{MAX_ROUND_SLOTS, PartitionCommand, PartitionState};
 use crate::upkeep::{Booking, Chore};
@@ -73,6 +73,7 @@ pub(super) struct ReclaimScheduler {
     sweep_booking: Booking,
     mop_up_booking: Booking,
     free_booking: Booking,
+    hurried_booking: Booking,
     pack_at: Moment,
     /// The partitions that the round waits for and that cannot commit, and since when.
     unable: BTreeMap<PartitionId, Moment>,
@@ -89,17 +90,18 @@ impl ReclaimScheduler {
             remind_at: Moment::ZERO,
             sweep_credit: 0.0,
             mop_up_credit: 0.0,
-            slabs: 0,
+            slabs: state.index.read().graph.all_slabs().count(),
             sweep_booking: Booking::default(),
             mop_up_booking: Booking::default(),
             free_booking: Booking::default(),
+            hurried_booking: Booking::default(),
             credited_deletes: state.protocol.totals.deletes,
             pack_at: now,
             unable: BTreeMap::new(),
         }
     }
 
-    /// Reclaims at full speed for a while, however few tombstones there are, because `check` is
+    /// Reclaims quickly for a while, however few tombstones there are, because `check` is
     /// waiting.
     pub fn hurry(&mut self, now: Moment) {
         self.hurry_until = now + HURRY;
@@ -116,7 +118,7 @@ impl ReclaimScheduler {
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
         let hurried = self.is_hurried(turn.cx.now);
         if hurried && turn.proposals.is_idle() {
-            self.reclaim_now(turn.state, turn.proposals);
+            self.reclaim_now(turn);
         }
         let is_new_round = turn.cx.is_new_round(&mut self.visit);
         if turn.proposals.is_backed_up() {
@@ -169,18 +171,29 @@ impl ReclaimScheduler {
         }
     }
 
-    fn reclaim_now(&mut self, state: &PartitionState, proposals: &mut Proposals) {
+    fn reclaim_now(&mut self, turn: &mut LeaderTurn) {
+        let LeaderTurn { cx, state, proposals, .. } = turn;
         let reclaim = &state.protocol.reclaim;
         let has_tombstones = state.index.read().graph.counts().tombstones > 0;
         if !reclaim.is_in_round() && (has_tombstones || reclaim.has_arrears_to_send()) {
             proposals.push(PartitionCommand::BeginRound);
         }
-        if reclaim.is_freeing() {
-            proposals.push(PartitionCommand::FreeSlots(4 * SLOTS_PER_FREE));
+        let (slice, cost) = if reclaim.is_freeing() {
+            (PartitionCommand::FreeSlots(4 * SLOTS_PER_FREE), 4 * FREE_COST)
+        } else if reclaim.is_sweeping() {
+            let slots = MAX_SLABS_PER_SWEEP * self.slots_per_slab(state);
+            let slabs = MAX_SLABS_PER_SWEEP as u32;
+            (PartitionCommand::Sweep { slabs }, SWEEP_COST_PER_SLOT * slots as u32)
+        } else {
+            return;
+        };
+        if cx.may_do(&mut self.hurried_booking, Chore::Check, cost) {
+            proposals.push(slice);
         }
-        if reclaim.is_sweeping() {
-            proposals.push(PartitionCommand::Sweep { slabs: MAX_SLABS_PER_SWEEP as u32 });
-        }
+    }
+
+    fn slots_per_slab(&self, state: &PartitionState) -> usize {
+        state.index.read().graph.counts().slots() / self.slabs.max(1) + 1
     }
 
     fn pace_rounds(&mut self, turn: &mut LeaderTurn) {
@@ -249,6 +262,7 @@ impl ReclaimScheduler {
 
     fn sweep(&mut self, turn: &mut LeaderTurn) {
         let is_overdue = turn.cx.now < self.overdue_until;
+        let slab_slots = self.slots_per_slab(turn.state);
         let (chore, booking, wanted) = match self.sweep_credit as usize {
             _ if !turn.state.protocol.reclaim.is_sweeping() => return,
             _ if is_overdue => (Chore::Sweep, &mut self.sweep_booking, usize::MAX),
@@ -256,7 +270,6 @@ impl ReclaimScheduler {
             0 => (Chore::MopUp, &mut self.mop_up_booking, 1),
             credit => (Chore::Sweep, &mut self.sweep_booking, credit),
         };
-        let slab_slots = turn.state.index.read().graph.counts().slots() / self.slabs.max(1) + 1;
         let slabs = (SLOTS_PER_SWEEP / slab_slots).clamp(1, MAX_SLABS_PER_SWEEP).min(wanted);
         if turn.cx.may_do(booking, chore, SWEEP_COST_PER_SLOT * (slabs * slab_slots) as u32) {
             self.sweep_credit = (self.sweep_credit - slabs as f64).max(0.0);

@@ -230,6 +230,11 @@ impl Partitions {
         Some(self.replicas.get(&partition)?.state.layout_version())
     }
 
+    /// How far this server's oldest check of the partition has got.
+    pub fn check_step(&self, partition: PartitionId) -> Option<crate::CheckStep> {
+        self.checks.iter().find_map(|check| check.step(partition))
+    }
+
     pub fn figures(&self, partition: PartitionId) -> Option<ReplicaFigures> {
         let replica = self.replicas.get(&partition)?;
         let counts_ids = !replica.state.is_sealed();

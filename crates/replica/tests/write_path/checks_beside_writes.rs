@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use trellis_graph::{Adoption, Graph, SlotState};
 use trellis_replica::{CheckSummary, WritePathReply};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Address, CellId, PartitionId};
 
 use crate::cluster::Cluster;
@@ -16,7 +17,31 @@ const DAMAGED: PartitionId = PartitionId(1);
 /// Returns the counts of dangling edges, diverged replicas and unlisted ids, after `damage` to two
 /// vertices that are never written again, on some of one partition's replicas.
 fn check(seed: u64, replicas: usize, damage: impl Fn(&mut Graph, [Address; 2])) -> [u64; 3] {
+    check_beside(Cluster::new(seed), |_, _| (), replicas, damage)
+}
+
+/// The same in the newest format, while some partition's leadership moves every 100 ms.
+fn check_beside_elections(
+    seed: u64,
+    replicas: usize,
+    damage: impl Fn(&mut Graph, [Address; 2]),
+) -> [u64; 3] {
     let mut cluster = Cluster::new(seed);
+    cluster.servers.values_mut().for_each(|it| it.partitions.set_format(FormatVersion::NEWEST));
+    let elect = |cluster: &mut Cluster, round: usize| {
+        if round.is_multiple_of(10) {
+            cluster.move_a_leadership(round / 10);
+        }
+    };
+    check_beside(cluster, elect, replicas, damage)
+}
+
+fn check_beside(
+    mut cluster: Cluster,
+    in_each_round: impl Fn(&mut Cluster, usize),
+    replicas: usize,
+    damage: impl Fn(&mut Graph, [Address; 2]),
+) -> [u64; 3] {
     insert(&mut cluster, 1000..1200);
     cluster.check();
     for server in cluster.placement[&DAMAGED].clone() {
@@ -31,6 +56,7 @@ fn check(seed: u64, replicas: usize, damage: impl Fn(&mut Graph, [Address; 2])) 
         writes.extend(deletes(Some(second).filter(|&id| id != first)));
         let via = cluster.any_server();
         cluster.begin_write(via, writes);
+        in_each_round(&mut cluster, round);
         cluster.run_for(Duration::from_millis(10));
         if round == 50 {
             for index in cluster.searchable(DAMAGED).take(replicas) {
@@ -56,6 +82,13 @@ fn inserts_overwrites_and_deletes_are_not_taken_for_damage() {
 }
 
 #[test]
+fn a_check_beside_writes_ends_although_leaders_keep_changing() {
+    for seed in 0..6 {
+        assert_eq!(check_beside_elections(seed, 0, |_, _| ()), [0; 3], "seed {seed}");
+    }
+}
+
+#[test]
 fn records_at_each_others_addresses_are_found() {
     let swap = |graph: &mut Graph, [a, b]: [Address; 2]| {
         let [place_of_a, place_of_b] = [a, b].map(|address| graph.place(address).unwrap());
@@ -63,6 +96,7 @@ fn records_at_each_others_addresses_are_found() {
         graph.set_place(b, place_of_a);
     };
     assert_eq!(check(1, 3, swap), [0, 0, 1]);
+    assert_eq!(check_beside_elections(1, 3, swap), [0, 0, 1]);
 }
 
 #[test]
@@ -103,4 +137,5 @@ fn an_edge_to_an_empty_slot_is_found() {
         }
     };
     assert!(check(3, 3, misdirect)[0] > 0);
+    assert!(check_beside_elections(3, 3, misdirect)[0] > 0);
 }

@@ -258,6 +258,16 @@ impl Cluster {
         request
     }
 
+    /// Each turn moves another partition's leadership on to its next replica.
+    pub fn move_a_leadership(&mut self, turn: usize) {
+        let partitions = self.placement.len();
+        let (&partition, servers) = self.placement.iter().nth(turn % partitions).unwrap();
+        let successor = servers[(1 + turn / partitions) % servers.len()];
+        for server in self.servers.values_mut() {
+            server.groups.transfer_leadership(partition, successor);
+        }
+    }
+
     pub fn try_check(&mut self) -> Result<WritePathReply, Error> {
         let request = self.begin_check();
         self.wait(request)

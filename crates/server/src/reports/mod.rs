@@ -119,6 +119,7 @@ impl Service {
             reassignments: partition.figures.reassignments,
             read_only: partition.figures.is_sealed,
             damaged: partition.is_damaged,
+            check_step: partition.check_step.map(|step| step.name().into()),
         });
         let servers = servers.collect();
         let partitions = partitions.collect();

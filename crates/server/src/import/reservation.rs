@@ -25,6 +25,8 @@ use crate::handle::from_node;
 /// How long an import waits for all of its replicas to be copied and to start serving.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
 const OUTSIDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a partition's last replica is waited for, beyond the time that writing took.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a worker waits for a new collection to reach its copy of the metadata. After that it
 /// assumes that the collection was never reserved.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -129,10 +131,11 @@ impl Reservation {
     /// Waits until a majority of each partition has its rows, and every live server can search the
     /// collection by its id. One whose disk is full cannot store the router, and so is not waited for.
     /// One that is up but not among `members` may have a hung disk, and is waited for only briefly.
+    /// A member that is slow is waited for longer, by `room_timeout`, which grows with the collection.
     /// Fails if full disks keep a partition from a majority for `room_timeout`.
     pub async fn served(&self, members: &[ServerId], room_timeout: Duration) -> Result<()> {
         let (mut had_room_at, mut had_majorities_at) = (Instant::now(), None);
-        let (mut started, mut all_started_at) = (BTreeSet::new(), None);
+        let mut started = BTreeSet::new();
         let outcome = |status: &Status| {
             // A server says so only if each partition has a leader, and a replica has no vote before it
             // has its rows. So at least one must say so.
@@ -141,24 +144,23 @@ impl Reservation {
             if status.servers.iter().any(serves) && awaited.clone().all(serves) {
                 return Some(Ok(()));
             }
-            // Among thousands of replicas, some are always between leaders or without a lease.
-            if self.have_all_started(status, &mut started)
-                && all_started_at.get_or_insert_with(Instant::now).elapsed() >= OUTSIDER_TIMEOUT
-            {
-                return Some(Ok(()));
-            }
-            // Nor does any server say so while a live one lacks its replicas.
+            // No server says so while a live one lacks its replicas, or is too slow to get leases. And among
+            // thousands of replicas, some are always between leaders.
             let partitions = || status.metadata.partitions_of(self.collection);
             let is_placed = |id| partitions().any(|it| status.metadata.placement(it).contains(&id));
             let is_in_the_way = |server: &ServerStatus| {
                 !members.contains(&server.id)
                     && (is_placed(server.id) || status.servers.iter().any(serves))
             };
-            if awaited.clone().any(is_in_the_way)
-                && self.has_majorities(&status.metadata)
-                && had_majorities_at.get_or_insert_with(Instant::now).elapsed() >= OUTSIDER_TIMEOUT
-            {
-                return Some(Ok(()));
+            if let Some(late) = self.late_servers(&status.metadata, &mut started) {
+                let is_late = |server: &ServerStatus| late.contains(&server.id);
+                let has_straggler =
+                    awaited.clone().any(is_late) && !awaited.clone().any(is_in_the_way);
+                let patience =
+                    if has_straggler { STRAGGLER_TIMEOUT + room_timeout } else { OUTSIDER_TIMEOUT };
+                if had_majorities_at.get_or_insert_with(Instant::now).elapsed() >= patience {
+                    return Some(Ok(()));
+                }
             }
             match self.check_room(status) {
                 Ok(()) => had_room_at = Instant::now(),
@@ -176,38 +178,24 @@ impl Reservation {
         }
     }
 
-    /// Adds the replicas that answer searches now to `started`. Returns whether that has a majority of
-    /// each partition's, and all whose servers are up and have room.
-    fn have_all_started(
+    /// Adds the replicas that answer searches now to `started`. Once that has a majority of each
+    /// partition's voters, returns the servers of the rest.
+    fn late_servers(
         &self,
-        Status { metadata, servers, .. }: &Status,
+        metadata: &Metadata,
         started: &mut BTreeSet<(PartitionId, ServerId)>,
-    ) -> bool {
+    ) -> Option<BTreeSet<ServerId>> {
         let view = self.handle.view();
-        let Some(collection) = view.collections.get(&self.collection) else { return false };
-        let partitions = || metadata.partitions_of(self.collection);
-        for partition in partitions() {
-            started
-                .extend(collection.layout.servers_of(partition).iter().map(|&it| (partition, it)));
-        }
-        let is_awaited =
-            |id: &ServerId| servers.iter().any(|it| it.id == *id && it.up && !it.disk_full);
-        partitions().all(|partition| {
+        let layout = &view.collections.get(&self.collection)?.layout;
+        let (mut all_late, mut has_majorities) = (BTreeSet::new(), true);
+        for partition in metadata.partitions_of(self.collection) {
+            started.extend(layout.servers_of(partition).iter().map(|&it| (partition, it)));
             let voters = metadata.voters(partition);
-            let mut late = voters.iter().filter(|&&voter| !started.contains(&(partition, voter)));
-            2 * late.clone().count() < voters.len() && !late.any(is_awaited)
-        })
-    }
-
-    /// Whether a majority of each partition's voters have its rows, and answer searches.
-    fn has_majorities(&self, metadata: &Metadata) -> bool {
-        let view = self.handle.view();
-        let Some(collection) = view.collections.get(&self.collection) else { return false };
-        metadata.partitions_of(self.collection).all(|partition| {
-            let (voters, serving) =
-                (metadata.voters(partition), collection.layout.servers_of(partition));
-            2 * voters.iter().filter(|voter| serving.contains(voter)).count() > voters.len()
-        })
+            let late = voters.iter().filter(|&&voter| !started.contains(&(partition, voter)));
+            has_majorities &= 2 * late.clone().count() < voters.len();
+            all_late.extend(late);
+        }
+        has_majorities.then_some(all_late)
     }
 
     /// Fails unless a majority of each partition's servers have room on their disks.

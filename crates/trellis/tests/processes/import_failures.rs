@@ -3,6 +3,8 @@
 use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use trellis_api::proto::import_client::ImportClient;
@@ -165,6 +167,24 @@ fn an_import_outlives_a_builder_which_gets_its_replicas_when_it_returns() {
     for id in (0..6000).step_by(37) {
         assert_eq!(hit_ids(&cluster.http(1).search("c", vectors.row(id), 1)), [id]);
     }
+}
+
+/// Such a server is up, but too slow to be given leases, so its replicas never answer searches.
+#[test]
+fn an_import_ends_beside_a_server_that_keeps_pausing() {
+    let cluster = Cluster::up(4);
+    let url = cluster.url(0).to_owned();
+    let importer = thread::spawn(move || import(&url, rows(6000), |_| ()));
+    // The import itself would give up only after half an hour.
+    for _ in (0..400).take_while(|_| !importer.is_finished()) {
+        cluster.pause(2).unwrap();
+        thread::sleep(Duration::from_millis(250));
+        cluster.resume(2).unwrap();
+        thread::sleep(Duration::from_millis(80));
+    }
+    assert!(importer.is_finished(), "it is waiting for the slow server");
+    assert_eq!(importer.join().unwrap().unwrap().rows, 6000);
+    assert_eq!(cluster.check("c")["live"], 6000);
 }
 
 #[test]

@@ -76,7 +76,8 @@ impl Client {
     }
 
     /// As [`Self::import`], as one of several senders or with a plan. The import begins when all senders
-    /// have called, and fails for all if any gives up.
+    /// have called, and fails for all if any gives up. If one's machine is lost, the rest go on, and wait for
+    /// its call to be made again only if its rows are needed.
     pub async fn import_as(
         &self,
         ImportRole { sender, plan, exports }: ImportRole,

@@ -17,7 +17,7 @@ use trellis_api::{CollectionSettings, Error, ErrorCode, ExportRuns, Result, vali
 use trellis_cluster::Settings;
 use trellis_security::Key;
 
-use super::importer::{Events, Importer, out_of_turn};
+use super::importer::{Departure, Events, Importer, out_of_turn};
 use super::orchestrator::orchestrate;
 use super::senders::Senders;
 use crate::Handle;
@@ -33,7 +33,9 @@ pub struct Gatherings(Arc<Mutex<BTreeMap<String, Arc<Gathering>>>>);
 struct Gathering {
     settings: Settings,
     senders: u32,
-    arrived: Mutex<BTreeSet<u32>>,
+    arrived: Mutex<BTreeMap<u32, ImportStart>>,
+    /// The senders that have fallen silent, and whose places others may take.
+    lost: Mutex<BTreeSet<u32>>,
     exports: Mutex<ExportRuns>,
     arrivals: mpsc::Sender<(ImportStart, Importer)>,
     /// Why a sender has gone, which ends the import.
@@ -58,15 +60,19 @@ impl Gatherings {
         let mut gone = pin!(gone);
         let venue = tokio::select! {
             venue = self.venue(&handle, &mut importer, key.as_deref()) => venue,
-            error = &mut gone => Err(error),
+            departure = &mut gone => Err(departure.into()),
         };
         match venue {
             Ok(Venue::Here(gathering, start)) => {
-                let number = start.sender + 1;
+                let sender = start.sender;
                 let _ = gathering.arrivals.try_send((start, importer));
-                let mut error = gone.await;
+                let departure = gone.await;
+                if matches!(departure, Departure::Lost) && gathering.outlives(sender) {
+                    return tracing::warn!(sender = sender + 1, "an import has lost a sender");
+                }
+                let mut error = Error::from(departure);
                 if gathering.senders > 1 {
-                    error.message.insert_str(0, &format!("sender {number} is gone: "));
+                    error.message.insert_str(0, &format!("sender {} is gone: ", sender + 1));
                 }
                 let _ = gathering.departures.try_send(error);
             }
@@ -120,9 +126,17 @@ impl Gatherings {
                 all,
                 departing,
             ));
-            let (arrived, exports) = (Mutex::new([start.sender].into()), Mutex::new(exports));
-            let gathering =
-                Arc::new(Gathering { settings, senders, arrived, exports, arrivals, departures });
+            let arrived = Mutex::new([(start.sender, start.clone())].into());
+            let (lost, exports) = (Mutex::default(), Mutex::new(exports));
+            let gathering = Arc::new(Gathering {
+                settings,
+                senders,
+                arrived,
+                lost,
+                exports,
+                arrivals,
+                departures,
+            });
             let mut gatherings = self.0.lock();
             gatherings.retain(|_, gathering| !gathering.arrivals.is_closed());
             gatherings.insert(name, gathering.clone());
@@ -132,18 +146,32 @@ impl Gatherings {
 }
 
 impl Gathering {
+    /// Notes that a sender is lost. Returns whether another is left, for whom the import goes on.
+    fn outlives(&self, sender: u32) -> bool {
+        let (arrived, mut lost) = (self.arrived.lock(), self.lost.lock());
+        lost.insert(sender);
+        lost.len() < arrived.len()
+    }
+
     fn admit(&self, settings: &Settings, start: &ImportStart) -> Result<()> {
+        let mut arrived = self.arrived.lock();
         let reason = if start.senders != self.senders {
             format!("whose number of senders is {}", self.senders)
         } else if *settings != self.settings {
             "with other settings; give every sender the same".to_owned()
-        } else if !self.arrived.lock().insert(start.sender) {
-            format!("which has its sender {} already", start.sender + 1)
+        } else if let Some(earlier) = arrived.get(&start.sender) {
+            let is_same = (earlier.rows, &earlier.exports) == (start.rows, &start.exports);
+            if is_same && self.lost.lock().remove(&start.sender) {
+                return Ok(());
+            }
+            let how = if is_same { "" } else { ", with other rows" };
+            format!("which has its sender {} already{how}", start.sender + 1)
         } else if let Err(error) = self.exports.lock().add_sender(&start.exports) {
             // Either side may have the stale part, so none is left waiting.
             let _ = self.departures.try_send(error.clone());
             return Err(error);
         } else {
+            arrived.insert(start.sender, start.clone());
             return Ok(());
         };
         Err(Error::new(ErrorCode::AlreadyExists, format!("an import has that name, {reason}")))

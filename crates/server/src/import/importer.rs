@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 use trellis_api::proto::import_event::Event;
@@ -19,6 +19,25 @@ pub type Events = mpsc::Sender<Result<ImportEvent, Status>>;
 pub struct Importer {
     steps: mpsc::Receiver<Step>,
     events: Events,
+    /// Closed once the importer is gone.
+    presence: watch::Sender<()>,
+}
+
+/// Why an importer is gone.
+pub enum Departure {
+    /// It has ended its call, or broken the protocol.
+    GaveUp(Error),
+    /// Its machine, or the network, has failed.
+    Lost,
+}
+
+impl From<Departure> for Error {
+    fn from(departure: Departure) -> Self {
+        match departure {
+            Departure::GaveUp(error) => error,
+            Departure::Lost => Error::unavailable("the importer fell silent; run it again"),
+        }
+    }
 }
 
 /// A sample of rows from the whole of the data. `vectors` holds a vector for each id.
@@ -34,9 +53,11 @@ impl Importer {
     pub fn new(
         mut stream: Streaming<ImportStep>,
         events: Events,
-    ) -> (Self, impl Future<Output = Error>) {
+    ) -> (Self, impl Future<Output = Departure>) {
         let (sender, steps) = mpsc::channel(1);
+        let (presence, is_present) = watch::channel(());
         let listen = async move {
+            let _is_present = is_present;
             loop {
                 match timeout(SILENCE_LIMIT, stream.message()).await {
                     Ok(Ok(Some(ImportStep { step: Some(Step::Alive(_)) | None }))) => {}
@@ -44,26 +65,39 @@ impl Importer {
                         // The channel stays full only if the importer has sent steps that the
                         // orchestrator is not expecting.
                         if !matches!(timeout(SILENCE_LIMIT, sender.send(step)).await, Ok(Ok(()))) {
-                            return out_of_turn();
+                            return Departure::GaveUp(out_of_turn());
                         }
                     }
-                    Ok(Err(status)) => return status.into(),
-                    Ok(Ok(None)) => return Error::unavailable("the importer gave up"),
-                    Err(_) => return Error::unavailable("the importer fell silent; run it again"),
+                    Ok(Err(status)) => return Departure::GaveUp(status.into()),
+                    Ok(Ok(None)) => {
+                        return Departure::GaveUp(Error::unavailable("the importer gave up"));
+                    }
+                    Err(_) => return Departure::Lost,
                 }
             }
         };
-        (Self { steps, events }, listen)
+        (Self { steps, events, presence }, listen)
     }
 
     pub async fn next(&mut self) -> Result<Step> {
-        self.steps.recv().await.ok_or_else(out_of_turn)
+        self.steps.recv().await.ok_or_else(|| Departure::Lost.into())
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.presence.is_closed()
     }
 
     pub async fn tell(&self, event: Event) {
-        // A failed send is ignored: if the importer has gone, the future from `new` ends the
-        // import.
-        let _ = self.events.send(Ok(ImportEvent { event: Some(event) })).await;
+        self.send(Ok(ImportEvent { event: Some(event) })).await;
+    }
+
+    /// A failure is ignored, since the future from `new` tells of it.
+    async fn send(&self, event: Result<ImportEvent, Status>) {
+        tokio::select! {
+            biased;
+            _ = self.events.send(event) => {}
+            () = self.presence.closed() => {}
+        }
     }
 
     /// Reports progress. The report is dropped if the importer is slow to read, so that it never
@@ -74,7 +108,7 @@ impl Importer {
     }
 
     pub async fn fail(&self, error: Error) {
-        let _ = self.events.send(Err(error.into())).await;
+        self.send(Err(error.into())).await;
     }
 
     pub async fn plan(&mut self, most_bytes: usize) -> Result<Vec<u8>> {

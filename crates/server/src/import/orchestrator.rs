@@ -52,8 +52,10 @@ pub async fn orchestrate(
     let (collection, spec) = (reservation.collection, ImportSpec::default());
     let mut orchestrator = Orchestrator { handle, senders, members: Vec::new(), spec, rows: 0 };
     let outcome = tokio::select! {
-        outcome = orchestrator.import(&settings, reservation) => outcome,
+        // A sender that has given up must not pass for one that is lost.
+        biased;
         Some(error) = departures.recv() => Err(error),
+        outcome = orchestrator.import(&settings, reservation) => outcome,
     };
     match outcome {
         Ok(imported) => orchestrator.senders.tell(Event::Imported(imported)).await,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use trellis_api::proto::import_event::Event;
@@ -26,18 +26,35 @@ impl Senders {
         Self { count, arrivals, arrived: Vec::new() }
     }
 
+    /// Waits until every sender is there. One that is lost must be started again.
     pub async fn gather(&mut self) -> Result<()> {
-        while self.arrived.len() < self.count as usize {
-            let (came, count) = (self.arrived.len() as u64, self.count);
+        self.take_in_arrivals();
+        loop {
+            let came = self.arrived.iter().filter(|(_, importer)| !importer.is_gone()).count();
+            let (came, count) = (came as u64, u64::from(self.count));
+            if count > 1 {
+                self.show(ImportStage::Gathering, came, count);
+            }
+            if came == count {
+                return Ok(());
+            }
             let late = || Error::unavailable(format!("only {came} of the {count} senders came"));
             let arrival = timeout(ARRIVAL_TIMEOUT, self.arrivals.recv()).await;
-            self.arrived.push(arrival.ok().flatten().ok_or_else(late)?);
-            if count > 1 {
-                self.show(ImportStage::Gathering, came + 1, count.into());
-            }
+            self.take_in(arrival.ok().flatten().ok_or_else(late)?);
         }
-        self.arrived.sort_by_key(|(start, _)| start.sender);
-        Ok(())
+    }
+
+    fn take_in(&mut self, arrival: (ImportStart, Importer)) {
+        match self.arrived.binary_search_by_key(&arrival.0.sender, |(start, _)| start.sender) {
+            Ok(lost) => self.arrived[lost] = arrival,
+            Err(at) => self.arrived.insert(at, arrival),
+        }
+    }
+
+    fn take_in_arrivals(&mut self) {
+        while let Ok(arrival) = self.arrivals.try_recv() {
+            self.take_in(arrival);
+        }
     }
 
     /// How many rows they have announced.
@@ -71,25 +88,31 @@ impl Senders {
 
     /// Has each send all of its rows. The inner error is one that interrupted a sender.
     pub async fn send_rows(&mut self, intake: ImportIntake) -> Result<Result<()>> {
+        if intake.round > 0 {
+            self.gather().await?;
+        }
         self.tell(Event::Intake(intake)).await;
         let answers = self.arrived.iter_mut().map(|(_, importer)| importer.next());
         let mut outcome = Ok(());
-        for answer in try_join_all(answers).await? {
+        for answer in join_all(answers).await {
             match answer {
-                Step::Finished(_) => {}
-                Step::Interrupted(reason) => outcome = Err(Error::unavailable(reason)),
+                Ok(Step::Finished(_)) => {}
+                Ok(Step::Interrupted(reason)) => outcome = Err(Error::unavailable(reason)),
+                Err(lost) => outcome = Err(lost),
                 _ => return Err(out_of_turn()),
             }
         }
         Ok(outcome)
     }
 
-    pub async fn tell(&self, event: Event) {
+    pub async fn tell(&mut self, event: Event) {
+        self.take_in_arrivals();
         join_all(self.arrived.iter().map(|(_, importer)| importer.tell(event.clone()))).await;
     }
 
     pub async fn fail(mut self, error: Error) {
         self.arrivals.close();
+        self.take_in_arrivals();
         join_all(self.arrived.iter().map(|(_, importer)| importer.fail(error.clone()))).await;
     }
 

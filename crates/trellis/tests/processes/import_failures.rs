@@ -1,8 +1,9 @@
 //! An import either gives a whole collection or leaves nothing, whatever goes wrong.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use parking_lot::Mutex;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::proto::{BuildMessage, RowBatch, SendRowsRequest};
 use trellis_client::{
-    Client, Error, ErrorCode, FieldType, ImportOptions, ImportSummary, RowSource, RowTexts, Rows,
-    SourceError,
+    Client, Error, ErrorCode, FieldType, ImportOptions, ImportRole, ImportSummary, Part, Progress,
+    RowSource, RowTexts, Rows, SourceError,
 };
 use trellis_types::PointSchema;
 
@@ -273,4 +274,51 @@ async fn a_payload_that_an_upsert_would_refuse_ends_an_import() {
     let error = imported.unwrap_err();
     assert!(error.message.contains("id 0 is bad: its field `price`"), "{error}");
     cluster.http(0).describe("c").fails(404, "no collection");
+}
+
+/// A machine that is lost takes a sender and a builder with it.
+#[test]
+fn an_import_goes_on_when_a_lost_sender_is_started_again() {
+    let mut cluster = Cluster::up(4);
+    let (url, runtime) = (cluster.url(0).to_owned(), tokio::runtime::Runtime::new().unwrap());
+    let all = rows(6000);
+    let send = |index: u32, count: usize, reached: Box<dyn Fn(Progress) + Send + Sync>| {
+        let (first, url) = (3000 * index as usize, url.clone());
+        let ids = all.ids[first..][..count].to_vec();
+        let vectors = all.vectors[first * DIM..][..count * DIM].to_vec();
+        let role = ImportRole { sender: Part { index, count: 2 }, ..ImportRole::default() };
+        async move {
+            let (client, source) = (Client::pinned(&url).await?, Source(Rows { ids, vectors }));
+            client.import_as(role, "c", ImportOptions::default(), Arc::new(source), reached).await
+        }
+    };
+    let (stages, reached) = mpsc::channel();
+    let tell = stages.clone();
+    let survivor = runtime.spawn(send(0, 3000, Box::new(move |at| _ = tell.send((0, at.stage)))));
+    // The second sender has one thread, so it falls silent while that is held.
+    let (_release, held) = mpsc::channel::<()>();
+    let held = Mutex::new(held);
+    let hang = move |at: Progress| {
+        if at.stage == "sending rows" && stages.send((1, at.stage)).is_ok() {
+            _ = held.lock().recv();
+        }
+    };
+    let lost = send(1, 3000, Box::new(hang));
+    let one_thread = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    thread::spawn(move || one_thread.block_on(lost));
+
+    let next = || reached.recv_timeout(Duration::from_secs(120)).expect("the import has ended");
+    let mut sending = BTreeSet::new();
+    while sending.len() < 2 {
+        sending.extend(Some(next()).filter(|&(_, stage)| stage == "sending rows"));
+    }
+    cluster.kill(2).unwrap();
+    while next() != (0, "waiting for senders") {}
+
+    let other_rows = runtime.block_on(send(1, 2999, Box::new(drop))).unwrap_err();
+    assert!(other_rows.message.contains("sender 2 already, with other rows"), "{other_rows}");
+    assert_eq!(runtime.block_on(send(1, 3000, Box::new(drop))).unwrap().rows, 6000);
+    assert_eq!(runtime.block_on(survivor).unwrap().unwrap().rows, 6000);
+    cluster.start().unwrap();
+    assert_eq!(cluster.check("c")["live"], 6000);
 }

@@ -192,7 +192,11 @@ impl Footprints {
             let size = sizes.entry(id).or_default();
             *size = replica.footprint_bytes().max(*size);
         }
-        for (&id, partition) in metadata.partitions.iter().filter(|it| it.1.expected_bytes > 0) {
+        // After a restart the estimate would pass for growth.
+        let is_importing =
+            |id| metadata.collections.get(&id).is_some_and(|it| it.importer.is_some());
+        let importing = metadata.partitions.iter().filter(|it| is_importing(it.1.collection));
+        for (&id, partition) in importing.filter(|it| it.1.expected_bytes > 0) {
             sizes
                 .entry(id)
                 .or_insert(partition.expected_bytes.saturating_mul(FOOTPRINT_OVER_GRAPH));
@@ -215,7 +219,14 @@ impl Footprints {
             let held = usage.replicas.values().map(|replica| replica.footprint_bytes() as f64);
             let disk = usage.free_disk_bytes as f64 + held.sum::<f64>();
             let memory = metadata.servers[&server].memory_bytes as f64;
-            let room = |at: usize| (MEMORY_SHARES[at] * memory).min(DISK_SHARES[at] * disk) as u64;
+            // The files of a replica that is still loading are neither free nor reported. They count for keeping it.
+            let placed =
+                metadata.partitions.iter().filter(|it| it.1.holders().any(|at| at == server));
+            let unreported = placed.filter(|it| !usage.replicas.contains_key(it.0));
+            let disks =
+                [disk, disk + unreported.filter_map(|it| self.0.get(it.0)).sum::<u64>() as f64];
+            let room =
+                |at: usize| (MEMORY_SHARES[at] * memory).min(DISK_SHARES[at] * disks[at]) as u64;
             spare.insert(server, [0, 1].map(room));
         }
         for (id, &size) in &self.0 {

@@ -12,6 +12,8 @@ struct Scene {
     heat: Heat,
     replica_mib: u64,
     free_disk_mib: u64,
+    /// How many of its replicas each server has loaded.
+    loaded: usize,
     copies: usize,
 }
 
@@ -19,7 +21,14 @@ impl Scene {
     fn new(servers: usize) -> Self {
         let mut cluster = Cluster::in_zones(&"a".repeat(servers));
         cluster.import("c", 40);
-        Self { cluster, heat: Heat::default(), replica_mib: 10, free_disk_mib: 1 << 20, copies: 0 }
+        Self {
+            cluster,
+            heat: Heat::default(),
+            replica_mib: 10,
+            free_disk_mib: 1 << 20,
+            loaded: usize::MAX,
+            copies: 0,
+        }
     }
 
     /// Returns how many read replicas each server has afterwards.
@@ -33,7 +42,7 @@ impl Scene {
             for &server in metadata.servers.keys() {
                 let record_bytes = self.replica_mib << 20;
                 let replica = ReplicaUsage { record_bytes, ..ReplicaUsage::default() };
-                let replicas = held(server).map(|id| (id, replica)).collect();
+                let replicas = held(server).take(self.loaded).map(|id| (id, replica)).collect();
                 let free_disk_bytes = self.free_disk_mib << 20;
                 self.heat.record(server, Usage { replicas, free_disk_bytes, load_percent: 0 });
             }
@@ -95,6 +104,20 @@ fn a_restart_costs_no_standing_replica_and_none_is_added_meanwhile() {
     assert_eq!(scene.run(100), [6].into());
     scene.cluster.down.insert(ServerId(3), POLICY.rebuild_after);
     assert_eq!(scene.run(10), [0, 6].into());
+}
+
+#[test]
+fn servers_that_are_still_loading_keep_their_standing_replicas() {
+    let mut scene = Scene { replica_mib: 50, ..Scene::new(20) };
+    let partitions = scene.cluster.metadata().partitions.keys();
+    let graphs = partitions.map(|&id| (id, 18 << 20)).collect();
+    scene.cluster.apply(MetadataCommand::Expect(graphs)).unwrap();
+    assert_eq!(scene.run(100), [6].into());
+    scene.free_disk_mib = 1000;
+    for loaded in 0..=12 {
+        scene.loaded = loaded;
+        assert_eq!((scene.run(3), scene.copies), ([6].into(), 120), "with {loaded} loaded");
+    }
 }
 
 #[test]

@@ -181,6 +181,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more in a larger cluster.
 - [many-peers.md](many-peers.md): what a hand-off costs, fewer partitions, and heartbeats in slots among 200 servers.
 - [two-billion.md](two-billion.md): what had to change before 2B could be imported on 144 machines.
+- [hundred-million-and-a-billion.md](hundred-million-and-a-billion.md): 100M on 10, 20 and 40 machines, and 1B on 64.
 - [separate-machines.md](separate-machines.md): what a message costs between machines, and 100M on 10, 20 and 40 of them.
 - [rivals.md](rivals.md): one graph compared with independent shards on the same engine, searching all shards or only the nearest.
 - [baseline.md](baseline.md): the throughput of the first complete version, and what limited it.
@@ -530,6 +531,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
 - [bug-810-one-probe-capped-a-rating.md](bug-810-one-probe-capped-a-rating.md): a stall during a probe capped the rated load.
 - [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Open.
+- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-761-a-read-cut-short-was-taken-for-proof.md](bug-761-a-read-cut-short-was-taken-for-proof.md): a search at its deadline could return an overwrite too soon.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
@@ -537,7 +539,9 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-710-kept-files-outlive-an-upgrade.md](bug-710-kept-files-outlive-an-upgrade.md): during an upgrade, replicas that were set aside were never erased.
 - [bug-770-listing-skipped-matches.md](bug-770-listing-skipped-matches.md): a scroll or a delete by filter could skip matches.
 - [bug-790-narrow-filters-missed-parts.md](bug-790-narrow-filters-missed-parts.md): narrow filters missed the few rows that share a part with the query.
-- [bug-793-import-waits-for-a-slow-server.md](bug-793-import-waits-for-a-slow-server.md): an import waited for replicas that would never get leases. Open, with a patch.
+- [bug-793-import-waits-for-a-slow-server.md](bug-793-import-waits-for-a-slow-server.md): an import waited for replicas that would never get leases.
+- [bug-820-import-ends-with-a-lost-sender.md](bug-820-import-ends-with-a-lost-sender.md): an import ended when a sender's machine was lost.
+- [bug-821-restart-drops-standing-replicas.md](bug-821-restart-drops-standing-replicas.md): servers that were still loading seemed too small for their read replicas.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
 - [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.

@@ -545,3 +545,4 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
 - [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.
 - [bug-852-answers-that-differ-from-qdrants.md](bug-852-answers-that-differ-from-qdrants.md): ties in facets and `mmr`, and why the other differences from Qdrant stay.
+- [bug-853-scans-stalled-on-a-lone-server.md](bug-853-scans-stalled-on-a-lone-server.md): after a restart of a lone server, counts, facets and sparse searches read every point.

@@ -50,6 +50,26 @@ fn a_server_whose_peers_are_dead_refuses_writes_soon_after_it_starts() {
     assert!(cluster.now - began < LEASE);
 }
 
+/// A scan of matches waits for that, and a lone voter's lease is never renewed to tell it again.
+#[test]
+fn a_lone_server_shows_scans_its_log_as_applied_whenever_its_first_sync_is_slow() {
+    for steps in 0..40 {
+        let mut cluster = Cluster::of(&["a"]);
+        let collection = cluster.create();
+        assert_eq!(cluster.write("a", collection, upsert(0)), WriteOutcome::Saved);
+        let disk = cluster.kill("a");
+        cluster.start("a", config("a"), disk);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.hung_log = Some("a");
+        (0..20).for_each(|_| cluster.step());
+        cluster.resume_disks();
+        cluster.run_for(3);
+        let replicas = &cluster.hosts["a"].view.collections[&collection].local;
+        let log = replicas.values().next().unwrap().directory_writes.log();
+        assert!(log.votes && log.applied >= log.last, "{log:?} after {steps} steps");
+    }
+}
+
 /// A node cannot be copied, so the snapshot is a second cluster that was run only up to that moment.
 #[test]
 fn a_write_in_a_snapshot_of_a_starting_server_is_not_made_twice() {

@@ -105,6 +105,8 @@ impl LocalReplica {
             cx.partitions.index(self.id).zip(cx.groups.log_span(self.id))
         {
             let votes = cx.groups.keeps_vote(self.id);
+            // A lone voter acts on no entry before it has applied it, and its lease is never renewed.
+            let last = if self.grantors.are_confirmed_by(&[]) { applied } else { last };
             index.directory_writes.set_log(trellis_store::LogSpan { applied, last, votes });
         }
         let revivals = cx.groups.revivals(self.id);

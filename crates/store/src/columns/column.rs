@@ -19,8 +19,6 @@ const SEVERAL: u16 = u16::MAX - 1;
 const NONE: u16 = u16::MAX;
 /// A run with more slots than this is quicker to find by a pass over the ranks than from its list.
 const MOST_LISTED: usize = 256;
-/// So many keys are quicker to count through than to search.
-const SHORT_RUN: usize = 32;
 
 /// What a slot has.
 pub(super) enum Held {
@@ -367,12 +365,7 @@ fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> 
             }
             at += match keys.get(start + 1) {
                 _ if last == u64::MAX => keys.len() - start,
-                Some(&next) if next <= last => {
-                    // Most runs are short, and a search of all later keys would miss the cache anew.
-                    let is_short = keys.get(start + SHORT_RUN).is_some_and(|&key| key > last);
-                    let end = if is_short { start + SHORT_RUN } else { keys.len() };
-                    count_below(&keys[start..end], last + 1)
-                }
+                Some(&next) if next <= last => count_below(&keys[start..], last + 1),
                 _ => 1,
             };
             return Some(start..at);
@@ -383,7 +376,7 @@ fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> 
 /// Keys are seldom in the CPU's cache. So each round has seven probes, whose misses overlap.
 fn count_below(mut keys: &[u64], bound: u64) -> usize {
     let mut count = 0;
-    while keys.len() > SHORT_RUN && bound > 0 {
+    while keys.len() > 32 && bound > 0 {
         let step = keys.len().div_ceil(8);
         let probes = keys[step..].iter().step_by(step);
         let skipped = step * probes.map(|&key| usize::from(key < bound)).sum::<usize>();

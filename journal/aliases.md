@@ -72,3 +72,16 @@ server's copy. That the API demands one or the other is tested only with real pr
 
 - A reply's `Trellis-Collection-Id` header says which collection answered, and `Trellis-Id-Type` gives its `id_type`. In a call's path, `@ID` or `NAME@ID` stands for just that collection, and never for a later one.
   Use it to keep several requests to one collection, as the Python client and `import --append` do.
+
+## Why a collection cannot be renamed
+A server uses a collection's own name with no lookup. That is safe because a name is freed only when its partitions close. A rename would free the name while they go on serving, so a stale server could answer from,
+or save into, the collection that the name used to mean. None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Wait until every server has saved the rename | A server that later goes back to an old disk or a snapshot has the old name again, and nothing makes it look that up. |
+| Look every name up, as for an alias | Every write and get would pay what the table above shows. |
+| The old name stays an alias for good | That is only an alias. |
+| Requests carry how many renames their server knew of, and a partition refuses those that knew of fewer | It is right, and costs a collection that was never renamed no bytes. But writes, gets, listings, scans and searches each need the number and a new refusal, and it takes a format. |
+
+So give clients an alias from the start. A restore [keeps an alias an alias](bug-437-438-backups-logs-and-aliases.md), which was the case that asked for a rename.

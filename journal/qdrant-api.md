@@ -41,3 +41,11 @@ every match, however vectors move. So scrolling and deleting are built on search
 | All | The same | 27 ms |
 
 The second is the weak case, since each search reads records to learn their ids. A column of ids would cure it, for 8 B a point. [Counting](columns.md#counting) needs no ids.
+
+## VectorDBBench
+This is one run of `scripts/vectordbbench`, on a build from before 5b5237a6. Three servers of two threads and the benchmark shared 16 cores of a busy host.
+
+| Filter | Upserts | Searches a second, 8 clients | p99, one client | Recall |
+|---|---|---|---|---|
+| None | 21 s | 1,356 | 6.1 ms | 0.999 |
+| A label that 1% have | 20 s | 1,316 | 6.7 ms | 1.000 |

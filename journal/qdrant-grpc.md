@@ -23,6 +23,15 @@ The table has the search thread's µs for a search, and the median and range of 
 | 1,536, 1,000 | no | 448 | 468 | 1.03 (0.83 to 1.33) | **1.70** |
 | 1,536, 1,000 | yes | 455 | 523 | 1.15 (0.86 to 1.30) | **1.56** |
 
+It was measured again on an optimised build without LTO, with 1,000 points and nine pairs of 400 searches, on a busy host. Every median is under 1.3, but single pairs are not.
+
+| Dimensions | Payloads | Own | Qdrant's | Ratio |
+|---|---|---|---|---|
+| 96 | no | 247 | 284 | 1.16 (0.89 to 1.33) |
+| 96 | yes | 319 | 352 | 1.17 (0.83 to 1.37) |
+| 1,536 | no | 457 | 586 | 1.28 (0.80 to 1.58) |
+| 1,536 | yes | 686 | 780 | 1.12 (0.82 to 1.32) |
+
 **A wrong guess.** We expected printing and parsing a float to take 70 ns. It took 220, since a query's JSON is scanned once for each form that it may have. So a list of floats is now passed on as one string of Base64.
 
 ## What the protocol cannot say

@@ -13,6 +13,7 @@ So the head is an ordinary collection whose record has the whole point, and each
 
 - **A sync carries no data.** The sibling holds the id's queue while it reads the head. So late and repeated syncs are harmless, and any leader can send them.
 - **The mark `unsynced` is replicated** by the entry that begins a write, and is apart from the intent. A sibling's read would otherwise queue behind the write that waits for it.
+- **The simulator catches a sibling that is left stale:** with `stale-sibling.patch` planted, its first seed fails.
 - **Only a collection that has siblings, or a point that has a section, has new bytes.** The golden files of the others are unchanged.
 
 ## No vector
@@ -55,7 +56,6 @@ that counts, waits for the weights, and then scores what it kept.
 ## Left to do
 
 - Measure dense searches beside a flood of sparse ones, and the time of a write that has siblings.
-- Plant a bug for `crates/sim/tests/named_vectors.rs`. Nothing yet shows that it catches a sibling that is left stale.
 - A bulk import of such collections, and adding a vector to one that exists.
 - A sibling's partition that is lost or revived is not rebuilt from the head, although it could be.
 - Fusion and BM25's tokenizer are only in Qdrant's API.

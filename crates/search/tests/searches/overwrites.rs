@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_graph::SlotState;
 use trellis_search::{Answer, EngineRequest, Rung};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{ForwardingPointer, LogPosition, LogPositions, Provisional, SharedIndex};
@@ -23,11 +24,16 @@ fn begin_overwrite(rig: &Rig, new: &[f32]) -> (&'static [f32], Address, Partitio
     let home = home_partition(rig, new);
     let old = queries().find(|old| home_partition(rig, old) != home).unwrap();
     let replaces = insert(rig, ROWS, 1, old);
-    let fingerprint = fingerprint(&rig.layout.space.point(new));
-    let mark = Provisional { version: 2, fingerprint, replaces };
-    replicas(rig, home).for_each(|shared| shared.set_provisional(ROWS.into(), Some(mark)));
-    insert(rig, ROWS, 2, new);
+    insert_provisional(rig, ROWS, 2, replaces, new);
     (old, replaces, home_partition(rig, old))
+}
+
+fn insert_provisional(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -> Address {
+    let fingerprint = fingerprint(&rig.layout.space.point(new));
+    let mark = Provisional { version, fingerprint, replaces };
+    replicas(rig, home_partition(rig, new))
+        .for_each(|shared| shared.set_provisional(id.into(), Some(mark)));
+    insert(rig, id, version, new)
 }
 
 #[test]
@@ -94,13 +100,48 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
     assert_eq!((answer.partial, answer.hits[0].id.to_integer()), (false, ROWS));
 }
 
+/// Bug 761. The old vector is on every replica's disk, and its read never ends. The later a resolution
+/// begins, the less it keeps in reserve, so some have time for another visit after giving that read up.
+#[test]
+fn a_read_of_the_old_vector_that_is_cut_short_does_not_prove_that_it_has_gone() {
+    let (new, mut replies_without_the_read) = (&QUERIES[..DIM], 0);
+    for late_ms in 0..50 {
+        let mut rig = rig_of(&BUILT);
+        // The search has no other reason to read the old vector, which is far from the new.
+        let home = replicas(&rig, home_partition(&rig, new)).next().unwrap().read().clone();
+        let stored = |at| (at, home.locate(at).unwrap().read().unwrap());
+        let distance = |vector: &[u8]| rig.layout.space.precise_distance(new, vector);
+        let (replaces, old) = (home.graph.addresses(SlotState::Linked).map(stored))
+            .max_by(|(_, a), (_, b)| distance(&a.vector).total_cmp(&distance(&b.vector)))
+            .unwrap();
+        insert_provisional(&rig, old.id.to_integer(), old.version + 1, replaces, new);
+
+        let via = rig.layout.servers_of(home_partition(&rig, new))[0];
+        rig.stalled_reads = Some(Vec::new());
+        // Only a costly search gives a read up before its deadline.
+        let ticket = rig.begin(via, EngineRequest { beam: Some(1000), ..request(new, 10) });
+        rig.deliver();
+        rig.now += Duration::from_millis(late_ms);
+        let mut was_asked_for = false;
+        while let Some(mut reads) =
+            rig.stalled_reads.replace(Vec::new()).filter(|it| !it.is_empty())
+        {
+            let asked = reads.len();
+            reads.retain(|(.., record)| record.read().unwrap().id != old.id);
+            was_asked_for |= reads.len() < asked;
+            rig.answer_reads(reads);
+        }
+        if let Ok(answer) = rig.finish(via, ticket) {
+            assert!(answer.hits.iter().all(|hit| hit.id != old.id), "{late_ms} ms: {answer:?}");
+            replies_without_the_read += usize::from(was_asked_for);
+        }
+    }
+    assert!(replies_without_the_read > 25, "{replies_without_the_read}");
+}
+
 /// All steps of an overwrite but the confirmation. Returns the new vertex.
 fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -> Address {
-    let space = &rig.layout.space;
-    let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
-    replicas(rig, home_partition(rig, new))
-        .for_each(|shared| shared.set_provisional(id.into(), Some(mark)));
-    let to = insert(rig, id, version, new);
+    let to = insert_provisional(rig, id, version, replaces, new);
     supersede(rig, replaces, to);
     to
 }

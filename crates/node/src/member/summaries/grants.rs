@@ -181,6 +181,8 @@ impl SummaryGrants {
             let is_first_of_term = self.terms.get(&id) != Some(&led.term);
             let last = self.resignations.remove(&id).filter(|_| is_first_of_term);
             if let Some(last) = last.filter(|last| Some(last.term) == led.term.checked_sub(1)) {
+                // Until now all servers were taken for holders.
+                led.holders.retain(|id, it| it.asked.is_some() || last.holders.contains(id));
                 led.inherited = Some(last.holders);
             }
             if !is_leased || led.began <= trellis_consensus::FIRST_ENTRY {

@@ -47,6 +47,27 @@ fn a_hand_over_makes_no_write_wait_for_a_server_that_has_long_been_dead() {
     assert!(save_after_a_hand_over(&mut cluster, collection, leader) < LONG_HOLD / 2);
 }
 
+/// Bug 630. The successor is elected, and holds a write, before it is told who has leases.
+#[test]
+fn nor_does_a_hand_over_whose_list_of_holders_comes_late() {
+    let (mut cluster, collection) = cluster();
+    let leader = leader(&mut cluster);
+    cluster.kill("d");
+    cluster.run_for(3);
+    save(&mut cluster, collection, 2.0);
+    let partition = cluster.metadata("a").partitions_of(collection).next().unwrap();
+    cluster.slow = Some((leader, Duration::from_millis(1)));
+    cluster.give(leader, Input::Shutdown);
+    cluster.until("it is deposed", |cluster| {
+        cluster.hosts[leader].node.inspect().unwrap().0.leading_term(partition).is_none()
+    });
+    let last_words = cluster.delayed.iter_mut().filter(|(_, to, _)| to != leader);
+    last_words.for_each(|(arrives, ..)| *arrives += LONG_HOLD / 2);
+    let began = cluster.now;
+    assert_eq!(cluster.write("e", collection, sized(5)), WriteOutcome::Saved);
+    assert!(cluster.now - began < LONG_HOLD, "{:?}", cluster.now - began);
+}
+
 #[test]
 fn a_server_that_stops_in_good_order_makes_no_write_wait_for_its_lease() {
     let (mut cluster, collection) = cluster();

@@ -62,6 +62,45 @@ fn overwrite(cluster: &mut Cluster, at: &str, collection: CollectionId, rounds: 
     }
 }
 
+/// Bug 840. Each replica's turn to save came only after those of all that had been loaded before it.
+#[test]
+fn a_start_that_saves_each_backlog_in_turn_is_not_held_up_by_writes_to_the_loaded_replicas() {
+    const REPLICAS: usize = 12;
+    let long_log = |address: &str| Config { log_bytes: 64 << 20, ..short_log(address) };
+    let mut cluster = start(&["a", "b", "c"], short_log);
+    let collections =
+        Vec::from_iter((0..REPLICAS).map(|n| create(&mut cluster, &format!("c{n}")).0));
+    let write_to_all = |cluster: &mut Cluster, rounds| {
+        collections.iter().for_each(|&collection| overwrite(cluster, "a", collection, rounds))
+    };
+    write_to_all(&mut cluster, 4);
+    let disk = cluster.kill("c");
+    cluster.start("c", long_log("c"), disk);
+    cluster.until_ready("c");
+    write_to_all(&mut cluster, 2);
+
+    let disk = cluster.kill("c");
+    cluster.hung_background = Some("c");
+    cluster.start("c", short_log("c"), disk);
+    let loaded = |cluster: &Cluster| -> usize {
+        cluster.hosts["c"].view.collections.values().map(|collection| collection.local.len()).sum()
+    };
+    // Each is loaded and saved, and may wait for one other checkpoint that has begun.
+    for count in 1..REPLICAS - 2 {
+        let mut rounds = 0;
+        while loaded(&cluster) < count {
+            cluster.resume_disks();
+            cluster.hung_background = Some("c");
+            write_to_all(&mut cluster, 1);
+            rounds += 1;
+            assert!(rounds <= 3, "replica {count} is still not loaded");
+        }
+        assert_eq!(loaded(&cluster), count, "replicas were loaded together");
+    }
+    cluster.resume_disks();
+    cluster.until_ready("c");
+}
+
 #[test]
 fn a_group_that_has_lost_its_majority_does_not_keep_the_log_long() {
     const ADDRESSES: [&str; 5] = ["a", "b", "c", "d", "e"];

@@ -142,8 +142,8 @@ impl Replicas {
         self.was_disk_full = is_disk_full;
     }
 
-    /// Chooses the replica to checkpoint. Replicas that are due a checkpoint take turns, and one
-    /// that another server waits for goes first. If none is due but too much is unsaved in all, the
+    /// Chooses the replica to checkpoint. Replicas that are due a checkpoint take turns, and one that
+    /// this server's start or another server waits for goes first. If none is due but too much is unsaved in all, the
     /// replica with the most is chosen. That staggers the checkpoints of replicas that change at
     /// the same rate.
     fn next_to_checkpoint(&self, cx: &MemberContext) -> Option<PartitionId> {
@@ -155,8 +155,10 @@ impl Replicas {
                 || r.checkpoints.merge_at.is_some_and(|at| cx.now >= at)
                 || cx.partitions.checkpoint_due(r.id)
         };
-        let order =
-            |r: &&LocalReplica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
+        let order = |r: &&LocalReplica| {
+            let is_awaited = r.checkpoints.is_awaited || self.saves_first == Some(r.id);
+            (!is_awaited, r.id <= self.last_checkpointed, r.id)
+        };
         ready.clone().filter(is_due).min_by_key(order).map(|r| r.id).or_else(|| {
             let unsaved = ready.map(|r| (cx.partitions.unsaved_bytes(r.id), r.id));
             let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();

@@ -83,11 +83,12 @@ fn expect_service_without(
     let broken = |at: Time, defect| {
         Rule::Recovers.broken(format!("at {at:?}, without {victim} of {servers}: {defect}"))
     };
+    let is_excused = |world: &World, defect: &str| {
+        may_wait(world) && is_awaited(world, victim) && defect.contains("trellis end-wait")
+    };
     while let Some(defect) = defect(world, victim)? {
         if world.now() > limit {
-            let is_excused =
-                may_wait(world) && is_awaited(world, victim) && defect.contains("trellis end-wait");
-            return if is_excused { Ok(false) } else { broken(limit, defect) };
+            return if is_excused(world, &defect) { Ok(false) } else { broken(limit, defect) };
         }
         world.run_for(POLL_EVERY);
     }
@@ -103,8 +104,15 @@ fn expect_service_without(
         let unready =
             Vec::from_iter(live.filter(|&at| !world.api_view(at).is_some_and(|view| view.ready)));
         let due = |machine| if shunned.contains(machine) { ready_by } else { limit };
-        if let Some(late) = unready.iter().find(|&machine| world.now() > due(machine)) {
-            return broken(world.now(), format!("{late} is not ready"));
+        let late = Vec::from_iter(unready.iter().filter(|&machine| world.now() > due(machine)));
+        if let Some(first) = late.first() {
+            // A server that was paused may have begun its wait only after `status` had shown no defect.
+            let do_all_wait = late.iter().all(|&&at| awaits(world, at, victim));
+            let defect = defect(world, victim)?.unwrap_or_default();
+            return match do_all_wait && is_excused(world, &defect) {
+                true => Ok(false),
+                false => broken(world.now(), format!("{first} is not ready")),
+            };
         } else if unready.is_empty() && world.now() >= to {
             break;
         }
@@ -122,12 +130,16 @@ fn boot_ids(world: &World) -> Vec<Option<u64>> {
 
 /// Whether some server takes no part for want of this one machine's word.
 fn is_awaited(world: &World, machine: usize) -> bool {
-    let waits = |at: usize| {
+    (0..world.scenario.servers).any(|at| awaits(world, at, machine))
+}
+
+fn awaits(world: &World, at: usize, machine: usize) -> bool {
+    let waits = || {
         let (groups, _) = world.machines[at].process.as_ref()?.node.inspect()?;
         let awaited = world.api_view(at)?.metadata.server_at(&machine.to_string())?;
         Some(!groups.is_admitted() && groups.awaited_witnesses() == [awaited])
     };
-    (0..world.scenario.servers).any(|at| waits(at) == Some(true))
+    waits() == Some(true)
 }
 
 fn serve_without(world: &mut World, victim: usize, from: Time, to: Time) {

@@ -106,6 +106,8 @@ struct Counts {
     /// How many tombstones have entered the frontier, and how many codes have been scored.
     tombstones: usize,
     codes: usize,
+    /// How many of those codes are of the fresh vertices that were seeded at the start.
+    fresh: usize,
     /// How many edges this holder has followed, and how many of those were revoked.
     edges: usize,
     revoked: usize,

@@ -27,7 +27,8 @@ impl Walk<'_, '_> {
         let last = notes.beam.score_at(self.baton.judged());
         let leaders = notes.beam.best[..self.leaders()].iter().map(|found| found.address.cell);
         let beyond = leaders.filter(|&cell| cells.near.iter().all(|near| near.cell != cell));
-        let met = notes.remote.len() + notes.counts.codes;
+        // No edge led to the fresh vertices. If they counted, a backlog of linking would make every search look strange.
+        let met = notes.remote.len() + notes.counts.codes.saturating_sub(notes.counts.fresh);
         let new_share = (met as f32 / notes.counts.edges.max(1) as f32).min(1.0);
         Signs::of([
             // How far the query is from its results, for their own neighbours' distance.

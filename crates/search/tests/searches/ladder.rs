@@ -14,7 +14,7 @@ use crate::evidence::trials_of_rows;
 use crate::rig::{Rig, request};
 use crate::trials::{rely_on, replay};
 use crate::unfitted::normal;
-use crate::{BASE, BUILT, QUERIES, SCHEMA, ids, queries, recall, rig_of};
+use crate::{BASE, BUILT, QUERIES, ROWS, SCHEMA, ids, insert, queries, recall, rig_of};
 
 /// A rig whose searches choose their own rungs, and whose servers all have this load.
 fn under_load(mut rig: Rig, load: f32) -> Rig {
@@ -42,6 +42,25 @@ fn a_higher_rung_works_harder_from_the_same_signs_and_the_top_one_misses_nothing
     let total = |found: &Vec<Answer>| found.iter().map(work).sum::<u32>();
     assert!(all[..=Rung::STRICT.index()].iter().map(total).is_sorted_by(|a, b| a < b));
     assert_eq!(recall(&all[Rung::EXACT.index()], 10), 1.0);
+}
+
+/// Bug 517. Signs that no trial has had cost a dear rung, and dear searches leave linking further behind.
+#[test]
+fn vectors_that_wait_to_be_linked_hardly_move_the_signs_of_searches() {
+    let bins = |rig: &mut Rig| {
+        let signs = answers(rig, |it| it).into_iter().map(|answer| answer.trace.signs.unwrap());
+        Vec::from_iter(signs.map(|signs| signs.bins))
+    };
+    let mut rig = rig_of(&BUILT);
+    let before = bins(&mut rig);
+    for (id, row) in (ROWS..).zip(BASE.chunks(DIM).step_by(4)) {
+        insert(&rig, id, 1, &Vec::from_iter(row.iter().map(|x| 3.0 * x)));
+    }
+    let has_moved = |(after, before): &([u8; 7], [u8; 7])| {
+        after.iter().zip(before).any(|(after, before)| after.abs_diff(*before) > 1)
+    };
+    let moved = bins(&mut rig).into_iter().zip(before).filter(has_moved).count();
+    assert!(moved <= 10, "{moved} of 200 have moved by more than a bin");
 }
 
 #[test]

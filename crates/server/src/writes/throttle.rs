@@ -7,7 +7,11 @@
 //!
 //! By the time that searches show a flood, they are failing. So while there are many searches there is always a
 //! limit, which *follows* the writes at a distance: a flood then comes on in steps, and is *cut* at the step that
-//! holds searches up. See journal/bug-517-writes-crowd-searches-out.md.
+//! holds searches up.
+//!
+//! Writes also make searches dearer, which their own share does not show. So when searches become pressed, or
+//! linking falls behind, writes that have risen go back towards their *usual* rate, whatever their share. If searches
+//! stay pressed all the same, writes grow to their share again. See journal/bug-517-writes-crowd-searches-out.md.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
@@ -31,6 +35,16 @@ const SHARE_IF_REFUSED: f32 = 0.2;
 /// It then grows ever faster, so that a passing stall is soon forgotten.
 const DEEPEST_CUT: f32 = 0.5;
 const GROWTH: f32 = 1.05;
+/// Writes that have risen are blamed in the first so many revisions in a row that find searches pressed. Each leaves
+/// this much of them, but the first cut leaves nothing of the rise if this share of the searches is pressed.
+const REVISIONS_TO_BLAME_A_RISE: u8 = 4;
+const LEFT_OF_A_RISE: f32 = 0.6;
+const HARD_PRESSED_SHARE: f32 = 0.25;
+/// The usual rate is the mean of about so many revisions.
+const REVISIONS_TO_BE_USUAL: f32 = 32.0;
+/// Linking is behind once so many vectors wait in one replica. Searches score those, and linking gives way to
+/// searches, so a longer backlog feeds itself. Leaders hold upserts back only at three times as many.
+const MOST_UNLINKED: usize = 320;
 /// A limit that follows is this many times the rate, and so grows by no more in one revision.
 const HEADROOM: f32 = 1.5;
 /// In items a second.
@@ -39,22 +53,40 @@ const LEAST_FOLLOWING_LIMIT: f32 = 1000.0;
 /// Searches are many if they keep the search threads this busy.
 const MANY_SEARCHES_LOAD: f32 = 0.15;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// Under a limit that has not been cut, and so is growing, a batch may also wait for this long to be given a turn.
+/// Under a limit that searches have not pressed on, and that will so grow, a batch may also wait for this long to be given a turn.
 const LONGEST_WAIT_FOR_GROWTH: Duration = Duration::from_millis(2500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// One large batch holds up its key's next for no longer than this.
 const LONGEST_TURN: Duration = Duration::from_secs(3);
+
+/// What a server has seen since the last revision.
+#[derive(Clone, Copy, Default)]
+pub struct Period {
+    pub delays: Delays,
+    /// That of the searches.
+    pub load: f32,
+    /// Writes' share of the busy time.
+    pub share: f32,
+    /// The most vectors that now wait to be linked in any one replica.
+    pub unlinked: usize,
+}
 
 #[derive(Default)]
 pub struct Throttle {
     /// The items a second that each key may write through this server, if there is a limit.
     limit: Option<f32>,
     is_cut: bool,
+    /// Whether searches have been pressed since the cut. Until they are, batches wait as long as for growth.
+    is_strict: bool,
+    is_loaded: bool,
     keys: BTreeMap<KeyTag, Writer>,
     revised: Moment,
-    is_pressed: bool,
-    /// For how many revisions in a row searches have not been pressed.
+    /// For how many revisions in a row searches have been pressed, and have not.
+    pressed: u8,
     calm: u8,
+    /// The rate that searches have lately borne, before any cut.
+    usual_rate: f32,
+    unlinked: usize,
 }
 
 #[derive(Default)]
@@ -68,9 +100,9 @@ struct Writer {
 pub async fn take_turn(throttle: &Mutex<Throttle>, key: KeyTag, items: usize) -> bool {
     let last_try = now() + LONGEST_WAIT_FOR_GROWTH;
     loop {
-        let (wait, is_cut) = {
+        let (wait, is_strict) = {
             let mut throttle = throttle.lock();
-            (throttle.admit(key, items, now()), throttle.is_cut)
+            (throttle.admit(key, items, now()), throttle.is_strict)
         };
         match wait {
             Some(Duration::ZERO) => return true,
@@ -78,7 +110,7 @@ pub async fn take_turn(throttle: &Mutex<Throttle>, key: KeyTag, items: usize) ->
                 sleep(wait).await;
                 return true;
             }
-            None if is_cut || now() >= last_try => return false,
+            None if is_strict || now() >= last_try => return false,
             None => sleep(ASK_AGAIN_AFTER).await,
         }
     }
@@ -95,32 +127,64 @@ impl Throttle {
         Some(wait)
     }
 
-    /// Takes how searches have fared since the last call, their load, and writes' share of the busy time.
-    pub fn revise(&mut self, delays: Delays, load: f32, share: f32, now: Moment) {
+    /// The limit that writes may have without counting as risen.
+    fn usual_limit(&self) -> f32 {
+        (HEADROOM * self.usual_rate).max(LEAST_FOLLOWING_LIMIT)
+    }
+
+    /// Begins to follow as soon as searches are many, since a flood may have begun with them.
+    pub fn notice(&mut self, load: f32) {
+        let was_loaded = replace(&mut self.is_loaded, load >= MANY_SEARCHES_LOAD);
+        if self.limit.is_none() && self.is_loaded && !was_loaded {
+            self.limit = Some(self.usual_limit());
+        }
+    }
+
+    pub fn revise(&mut self, Period { delays, load, share, unlinked }: Period, now: Moment) {
         let span = now - replace(&mut self.revised, now);
         let most = self.keys.values_mut().map(|writer| take(&mut writer.items)).max();
         let rate = most.unwrap_or(0) as f32 / span.as_secs_f32();
-        let many = FEWEST_SEARCHES.max((PRESSED_SHARE * delays.searches as f32) as u64);
-        let is_pressed = delays.held_up + delays.refused >= many;
-        self.calm = if is_pressed { 0 } else { self.calm.saturating_add(1) };
-        // One pressed period is taken for a stall.
-        let was_pressed = replace(&mut self.is_pressed, is_pressed) || self.is_cut;
-        let kept = if delays.refused >= many { SHARE_IF_REFUSED } else { SHARE_IF_HELD_UP };
+        let many = |share: f32| FEWEST_SEARCHES.max((share * delays.searches as f32) as u64);
+        let suffered = delays.held_up + delays.refused;
+        let is_pressed = suffered >= many(PRESSED_SHARE);
+        let has_searches = delays.searches >= FEWEST_SEARCHES;
+        let are_searches_many = has_searches && load >= MANY_SEARCHES_LOAD;
+        let is_behind = are_searches_many && unlinked >= MOST_UNLINKED;
+        let is_falling_behind = replace(&mut self.unlinked, unlinked) < unlinked && is_behind;
+        self.pressed = if is_pressed { self.pressed.saturating_add(1) } else { 0 };
+        self.calm = if is_pressed || is_behind { 0 } else { self.calm.saturating_add(1) };
+        if self.calm > 0 && !self.is_cut {
+            let borne = if has_searches { rate } else { 0.0 };
+            self.usual_rate += (borne - self.usual_rate) / REVISIONS_TO_BE_USUAL;
+        }
+
+        let is_refusing = delays.refused >= many(PRESSED_SHARE);
+        let kept = if is_refusing { SHARE_IF_REFUSED } else { SHARE_IF_HELD_UP };
         // How many times the work that would make their share, beside as many searches.
         let excess = share * (1.0 - kept) / (kept * (1.0 - share));
         let is_awaited = self.keys.values().any(|writer| writer.next_turn > now);
-        let has_searches = delays.searches >= FEWEST_SEARCHES;
+        let present = self.limit.filter(|&limit| limit < rate || is_awaited).unwrap_or(rate);
         let is_to_blame = is_pressed && excess > 1.0 && (rate > 0.0 || is_awaited);
+        // One pressed period is taken for a stall.
+        let for_share = (is_to_blame && (self.pressed > 1 || self.is_cut))
+            .then(|| (present * excess.sqrt().recip().max(DEEPEST_CUT)).max(LEAST_LIMIT));
+
+        let has_risen = self.limit.is_some() && present.min(rate) > self.usual_limit();
+        let does_harm =
+            is_falling_behind || (1..=REVISIONS_TO_BLAME_A_RISE).contains(&self.pressed);
+        let has_overshot = !self.is_cut && suffered >= many(HARD_PRESSED_SHARE);
+        let left = if has_overshot { 0.0 } else { LEFT_OF_A_RISE };
+        let for_rise = (has_risen && does_harm).then(|| (present * left).max(self.usual_limit()));
+
+        let cut = for_share.into_iter().chain(for_rise).reduce(f32::min);
         (self.limit, self.is_cut) = match self.limit {
-            limit if is_to_blame && was_pressed => {
-                let present = limit.filter(|&limit| limit < rate || is_awaited).unwrap_or(rate);
-                (Some((present * excess.sqrt().recip().max(DEEPEST_CUT)).max(LEAST_LIMIT)), true)
-            }
+            _ if cut.is_some() => (cut, true),
             limit @ Some(_) if is_to_blame => (limit, false),
+            Some(limit) if is_behind && limit >= self.usual_limit() => (Some(limit), self.is_cut),
             Some(limit) if self.is_cut && has_searches && (is_awaited || limit < 2.0 * rate) => {
                 (Some(limit * GROWTH.powi(self.calm.max(1).into()).min(HEADROOM)), true)
             }
-            limit if has_searches && load >= MANY_SEARCHES_LOAD => {
+            limit if are_searches_many => {
                 let used = limit.map_or(rate, |limit| {
                     if is_awaited && rate == 0.0 { limit } else { limit.min(rate) }
                 });
@@ -128,6 +192,7 @@ impl Throttle {
             }
             _ => (None, false),
         };
+        self.is_strict = self.is_cut && (self.is_strict || is_pressed);
         if self.limit.is_none() {
             self.keys.clear();
         }
@@ -135,100 +200,4 @@ impl Throttle {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const FLOOD: KeyTag = KeyTag(1);
-    const MODEST: KeyTag = KeyTag(2);
-
-    /// Plays a second on a server of one core, where writes go first and an item takes 100 µs. Searches ask
-    /// for a share of the core. Returns each key's items, and the share of that which searches got.
-    fn second(throttle: &mut Throttle, offered: [u32; 2], searching: f32) -> ([u32; 2], f32) {
-        let (mut admitted, mut served) = ([0; 2], 0.0);
-        for _ in 0..4 {
-            let (began, before) = (throttle.revised, admitted[0] + admitted[1]);
-            for (n, key) in [FLOOD, MODEST].into_iter().enumerate() {
-                let times =
-                    (0..offered[n] / 4).map(|at| Duration::from_secs(at.into()) / offered[n]);
-                admitted[n] +=
-                    times.filter_map(|at| throttle.admit(key, 1, began + at)).count() as u32;
-            }
-            let writing = ((admitted[0] + admitted[1] - before) as f32 * 4e-4).min(0.95);
-            let got = searching.min(1.0 - writing);
-            let refused = (500.0 * (1.0 - got / searching)) as u64;
-            let held_up = if got < searching { 500 - refused } else { 0 };
-            let delays = Delays { searches: 500, held_up, refused };
-            throttle.revise(
-                delays,
-                got,
-                writing / (writing + got),
-                began + Duration::from_millis(250),
-            );
-            served += got / searching / 4.0;
-        }
-        (admitted, served)
-    }
-
-    fn settled(offered: [u32; 2], searching: f32) -> ([u32; 2], f32) {
-        let mut throttle = Throttle::default();
-        (0..5).for_each(|_| _ = second(&mut throttle, offered, searching));
-        let add =
-            |(a, b): ([u32; 2], f32), (c, d): ([u32; 2], f32)| ([a[0] + c[0], a[1] + c[1]], b + d);
-        let (items, served) =
-            (0..10).map(|_| second(&mut throttle, offered, searching)).reduce(add).unwrap();
-        (items.map(|items| items / 10), served / 10.0)
-    }
-
-    #[test]
-    fn a_flood_of_writes_gets_what_searches_leave_and_costs_another_key_nothing() {
-        let ([flood, modest], served) = settled([20_000, 200], 0.6);
-        assert!(served > 0.97 && (2500..4000).contains(&flood), "{served}, {flood}");
-        assert_eq!(modest, 200);
-    }
-
-    #[test]
-    fn writes_keep_their_share_beside_a_flood_of_searches() {
-        assert_eq!(settled([1600, 200], 5.0).0, [1600, 200]);
-        let ([flood, _], _) = settled([8000, 0], 5.0);
-        assert!((1800..2300).contains(&flood), "{flood}");
-    }
-
-    #[test]
-    fn one_stall_limits_nothing() {
-        let mut throttle = Throttle::default();
-        throttle.admit(FLOOD, 1000, Moment::ZERO);
-        throttle.revise(
-            Delays { searches: 99, held_up: 0, refused: 99 },
-            0.1,
-            0.9,
-            Moment::ZERO + LONGEST_WAIT,
-        );
-        assert_eq!(throttle.limit, None);
-    }
-
-    #[test]
-    fn the_limit_ends_with_the_searches_or_with_the_flood() {
-        let mut throttle = Throttle::default();
-        second(&mut throttle, [20_000, 0], 0.6);
-        throttle.revise(Delays::default(), 0.0, 1.0, throttle.revised + LONGEST_WAIT);
-        assert_eq!(throttle.admit(FLOOD, 10_000, throttle.revised), Some(Duration::ZERO));
-
-        assert!(second(&mut throttle, [20_000, 0], 0.6).0[0] < 20_000);
-        (0..2).for_each(|_| _ = second(&mut throttle, [400, 0], 0.6));
-        assert_eq!((throttle.limit, throttle.is_cut), (Some(LEAST_FOLLOWING_LIMIT), false));
-        (0..2).for_each(|_| _ = second(&mut throttle, [400, 0], 0.1));
-        assert_eq!(throttle.limit, None);
-    }
-
-    #[test]
-    fn a_flood_comes_on_in_steps_and_goes_on_growing_while_searches_have_room() {
-        let after_calm = |searching| {
-            let mut throttle = Throttle::default();
-            (0..2).for_each(|_| _ = second(&mut throttle, [400, 0], searching));
-            [(); 3].map(|()| second(&mut throttle, [6000, 0], searching))
-        };
-        let [first, _, last] = after_calm(0.3);
-        assert!(first.0[0] < 4000 && first.1 > 0.95, "{first:?}");
-        assert!(last.0[0] >= 6000 && last.1 > 0.99, "{last:?}");
-    }
-}
+mod tests;

@@ -497,7 +497,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut, as all small clusters now do, and after long pauses too (open).
 - [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted is taken for a stand-in on its own volume (open).
 - [bug-629-writes-before-the-first-heartbeats.md](bug-629-writes-before-the-first-heartbeats.md): a server that had just started refused writes.
-- [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period (open).
+- [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period: four causes, of which one is fixed.
 - [bug-635-reply-to-the-old-boot.md](bug-635-reply-to-the-old-boot.md): the first write through a restarted server could end as unknown.
 - [bug-636-restarted-servers-are-shunned.md](bug-636-restarted-servers-are-shunned.md): a server that had just restarted was taken for too slow.
 - [bug-655-volume-mounted-again.md](bug-655-volume-mounted-again.md): a volume that was mounted again was taken for a stand-in of its own stand-in.
@@ -541,6 +541,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-793-import-waits-for-a-slow-server.md](bug-793-import-waits-for-a-slow-server.md): an import waited for replicas that would never get leases.
 - [bug-820-import-ends-with-a-lost-sender.md](bug-820-import-ends-with-a-lost-sender.md): an import ended when a sender's machine was lost.
 - [bug-821-restart-drops-standing-replicas.md](bug-821-restart-drops-standing-replicas.md): servers that were still loading seemed too small for their read replicas.
+- [bug-840-a-start-behind-checkpoints.md](bug-840-a-start-behind-checkpoints.md): a restarted server served nothing while it saved its backlogs.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
 - [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.

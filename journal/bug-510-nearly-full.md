@@ -62,6 +62,7 @@ It is a benchmark's choice of `--memory`. A server whose tombstones use up its m
 ## A restart with far less memory
 With a long log and 128 MiB, a restart peaked at 266, 286 and 301 MiB. Replicas that were still loading counted as stuck, so their log was read back and rewritten in one batch.
 They no longer do, and long backlogs are loaded and saved in turn (`node/src/member/replicas/loading.rs`). That gave 127, 134 and 136, together with releasing the holes of slabs at once, which was not kept. It has not been measured alone.
+That finished the patch that had been kept here. Beside writes such a start was slow, which was [bug 840](bug-840-a-start-behind-checkpoints.md).
 Test: `a_start_with_less_memory_saves_each_backlog_in_turn_and_does_not_read_the_log_again`.
 
 Under large batches the peak is 144 to 148 MiB: slabs 60, the program's pages 30, the allocator 15, and other heap 33 to 38. Releasing holes at once gave 137, 154 and 155. Also dropping the program's pages gave 135. Neither was kept.

@@ -30,6 +30,36 @@ With that rule, ten times the writes still failed [4% of searches](threads-at-th
 So while searches are many there is now always a limit, half as much again as the last period's rate. It refuses nothing for 2.5 s, in which it can grow 25 times over, and it stands still in a period in which searches are pressed.
 A search is held up at an eighth of its deadline, and writes then keep a third. The first tenth of a core does not count as theirs: with 1,000 idle collections, heartbeats alone had got writes cut.
 
+## Writes that make searches dearer
+A flood that began with the searches still failed [7% of them](long-beat.md#on-a-quiet-host) at 10M. On a smaller collection it failed 84%, and the limit was hardly cut: writes' share of the CPU was only a tenth to a fifth.
+Their cost was showing in the searches, in a circle:
+
+1. Linking yields to searches, so it falls behind a flood while searches are still well.
+2. Once one vertex in 200 of a partition waits to be linked, every search there scores them all. That doubled the time of a walk.
+3. Those codes counted in one of [the signs](ladder.md), the odds that an edge leads to a new vertex. Nearly every search so fell in a bin that no trial had had, and took rung 5 in place of 0. It scored four times the codes.
+4. Dearer searches left linking still less, and writes' share fell further.
+
+Five servers had two cores each, on a host whose other cores were busy with builds, without link-time optimisation. Each row is one run of `scripts/everyday writes`, and adds to those above it.
+
+| | Rows | Searches a second | Failed | p99, ms |
+|---|---|---|---|---|
+| Before | 1M | 13,800 | 84% | 50 |
+| Writes that have risen go back when searches are held up | 1M | 13,800 | 9.4% | 81 |
+| | 3M | 9,300 | 48%, 35% | 61, 50 |
+| Unlinked vertices do not count in the sign | 3M | 9,300 | 17% | 50 |
+| The usual rate is learnt half as fast | 3M | 9,300 | 1.5% | 50 |
+| **They also go back when 320 vertices of a replica wait to be linked** | 3M | 9,300 | 0.00% | 6.0, beside the control's 5.3 |
+
+The host was quieter for the last row, and cells were changing in most. [everyday-operations.md](everyday-operations.md) compares the builds in turn.
+
+The backlog is the early sign: it crossed 320 over a second before any search was held up. The rule never takes writes below half as much again as their *usual* rate, which searches have borne for the last 10 s, or below 1,000 a second for each gateway.
+If searches stay pressed all the same, writes grow back to their share. Until searches are pressed, a batch waits for up to 2.5 s, so that a loader which waits for its replies sees no error.
+
+**What failed.**
+- *A lower mark for the leaders' own congestion,* at 256 or at one vertex in 400, only halved the failures of the second and third rows, to 4.5% and 20%. Gateways release all that they have held at once, which overshot the mark by half, and writes timed out after 5 s.
+- *Going straight back to the usual rate at every hard cut* left a steady flood half of the CPU that searches did not need. Only the first cut does that now.
+- *Leaving out replicas whose cells are changing,* since reassignments have a backlog of their own. A flood soon starts such a change.
+
 ## Wrong guesses
 - **That one bad period is evidence.** On the quiet host, a stall at the start of a healthy hold cut the limit, which grew back by a tenth each period. Up to 21% of that hold's writes were refused.
   So a cut takes two periods, writes keep two fifths unless searches are being refused, and the limit grows ever faster.

@@ -10,3 +10,12 @@
 The log would have to name each server's incarnation as of when this one last took part.
 
 **Tests.** `known_issue_628_*`. Its neighbour passes, and differs only in the volume of the passing start.
+
+## At default settings
+
+Seeds 70000632 and 81001326 showed a relative. Of four servers, one ran on a bare mount point. Within 20 ms the others had logged that disk as their notary, and they had begun to rebuild it when the power failed.
+It came back on its own volume, and all three others waited for it, though all four were up.
+
+That wait is the one for a server that does not return from a power cut: the bare mount point may hold their latest positions, and it is gone. `trellis end-wait` ends it.
+A committee could keep the old incarnation until the new one has a vote, since any choice of notaries is safe. But a server whose volume has really been replaced would then be no notary for those seconds, and
+a second fault in them would stop writes instead. We did not take one rare wait for another. Such seeds still fail.

@@ -12,4 +12,8 @@ out of time ends with its reads undone, and the search could still make that nex
 
 **Test.** `paused_machines::a_search_that_is_paused_with_its_coordinator_too_late_to_start_over_is_partial`
 showed it once scripted runs had the servers' real beats. It fails without the fix and passes with
-it, unchanged. It meets the case by its timing: no test aims at it yet.
+it, unchanged. It meets the case by its timing.
+
+`a_read_of_the_old_vector_that_is_cut_short_does_not_prove_that_it_has_gone` aims at it. It withholds that one read, and begins
+the resolution later and later. Without the fix, the search that is 41 ms late returns the new vector. Its first form passed
+without the fix too: only a costly search gives a read up before its deadline, so the test needs a wide beam.

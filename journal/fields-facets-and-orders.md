@@ -24,9 +24,19 @@ A scan waited twice for a heartbeat, to know that its replicas were current. It 
 ## What Qdrant's engine showed
 `tests/qdrant/check_engine.py` found three faults of the engine, which are not copied. Its header lists them. A box and a circle exclude their borders, and a point with several values comes once for each in an order. Trellis's own API lists it once.
 
-## What is left
-[The figures](runs-after-d7f54cc.md#dates-places-words-and-facets) are for 1M points, and 10M is untried. **An area costs up to four times a range of prices.** Nobody has profiled it. The suspects are the cover's overshoot, a search
-of the column for each square, and the trigonometry for each candidate.
+## What they cost
+These are two runs of the `catalogue` example with 5M points on one server of eight threads, built without LTO, while the host's load average was over 100. No answer was partial. 10M is untried.
+
+| Server's µs a search, by the points that match | 50% | 10% | 1% | 0.1% |
+|---|---|---|---|---|
+| A range of prices | 245, 230 | 1,297, 1,215 | 1,036, 907 | 1,208, 1,125 |
+| A range of dates | 220, 233 | 1,098, 1,175 | 980, 932 | 1,147, 1,195 |
+| A circle | 647, 666 | 1,627, 2,123 | 2,061, 2,016 | 1,901, 1,872 |
+
+**A date costs what a price does, but a circle costs 1.3 to 2.9 times as much, which misses the aim.** It was not profiled at this size. [An earlier build](runs-after-d7f54cc.md#dates-places-words-and-facets) took up to 4.3 times, with 1M points.
+
+A facet of 100 values over 1M matches took 87 ms in the median of 15 calls (66 to 98), and the aim is 100. Over four pairs of rounds, versioned inserts, overwrites, changes and deletes cost 1.02, 1.05, 0.97 and 1.20 times
+what plain ones did. The aim is 1.3, which one pair of deletes exceeded, with 91 µs against 56.
 
 ## Pages at an offset
 Five pages of ten through Qdrant's API, with no writes, repeated no hit in 454 queries, of which 132 ran under load. That is no guarantee: a later page runs the earlier searches again, and their effort varies with load.

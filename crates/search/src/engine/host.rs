@@ -73,7 +73,7 @@ impl Engine {
 
     /// Sets how many edges a walk follows before it is suspended. Tests use very small slices.
     pub fn with_slice(mut self, edges: usize) -> Self {
-        self.walker.slice_edges = edges.max(1);
+        self.walker.slice_edges = Some(edges.max(1));
         self
     }
 

@@ -23,10 +23,16 @@ const COSTLY_REPLY_RESERVE: Duration = Duration::from_millis(1);
 const STEPS_PER_BACKLOG: f32 = 50.0;
 /// A deadline is *tight* if it is no longer than this. A search with more time can wait for others.
 const TIGHT_DEADLINE: Duration = Duration::from_millis(200);
+/// A first slice is lengthened to at most this time on a slow machine, and this share of the time left.
+const LONGEST_FIRST_SLICE: Duration = Duration::from_millis(5);
+const FIRST_SLICE_SHARE: f32 = 0.125;
 /// How many steps a read counts for.
 const STEPS_PER_READ: f32 = 4.0;
 /// How many steps a turn of putting a filter to payloads counts for.
 const STEPS_PER_FILTER_TURN: f32 = 1000.0;
+
+/// About how many edges a step follows.
+pub(crate) const EDGES_PER_STEP: f32 = 24.0;
 
 /// How many slots are scanned in the time of one step. Much of a step is a fixed wait for memory,
 /// which is worth fewer slots when codes are long.
@@ -50,6 +56,18 @@ impl Baton {
     /// How long so many steps take on a slow machine. That is about twice the usual time.
     pub fn time_for(&self, steps: f32) -> Duration {
         Duration::from_nanos((steps * (4000.0 + 5.0 * self.query.vector.len() as f32)) as u64)
+    }
+
+    /// How many steps a visit may take before it is first suspended, if that is more than a usual slice.
+    /// Resuming costs as much as a whole ordinary walk, and a search that climbs a few rungs outlasts a usual
+    /// slice only a little. One that has asked for much work would be suspended anyway. See journal/seats.md.
+    pub fn steps_in_first_slice(&self, time_left: Duration) -> f32 {
+        let (query, effort) = (&self.query, &self.progress.walk.effort);
+        if query.is_shadow || query.is_exact || query.filter.is_some() || effort.is_fixed {
+            return 0.0;
+        }
+        let time = time_left.mul_f32(FIRST_SLICE_SHARE).min(LONGEST_FIRST_SLICE);
+        time.div_duration_f32(self.time_for(1.0))
     }
 
     /// The time that a client's search keeps back from walking, to read its records and reply. It

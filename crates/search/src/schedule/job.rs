@@ -17,6 +17,9 @@ use crate::schedule::fair_queue::{Class, Flow};
 use crate::schedule::slices::{Allowance, Sliced, SlicedWalk, Walker};
 use crate::view::View;
 
+/// A search that has begun *lags* once it has taken this long.
+const LAGS_AFTER: Duration = Duration::from_millis(2);
+
 pub struct Job {
     pub(crate) label: Label,
     pub(crate) task: Task,
@@ -139,6 +142,17 @@ impl Job {
 impl FinishedJob {
     pub fn ticket(&self) -> SearchTicket {
         self.label.ticket
+    }
+
+    /// Whether this was a later job of a client's search that lags. Those are the slowest searches, so what
+    /// comes of it should be sent without waiting for other jobs. See journal/seats.md.
+    pub fn is_lagging(&self) -> bool {
+        let baton = match &self.outcome {
+            Outcome::Suspended(walk) => walk.baton(),
+            Outcome::Reranked(reranking, _) => reranking.baton(),
+            Outcome::Orphaned(_) | Outcome::Lost(_) => return false,
+        };
+        !self.label.is_new && baton.is_for_client() && baton.age() >= LAGS_AFTER
     }
 
     /// When it began and ended.

@@ -18,6 +18,7 @@ use crate::io::WorkCounts;
 use crate::rerank::Reranking;
 use crate::rerank::shortlist::Shortlist;
 use crate::rerank::sifting;
+use crate::schedule::budget::EDGES_PER_STEP;
 use crate::view::{CollectionView, View};
 use crate::walk::{Scratch, Tools, Walked, walk};
 
@@ -32,7 +33,8 @@ pub struct Walker {
     scratch: Scratch,
     /// Takes its place when a suspended walk takes it away.
     spare_scratch: Option<Scratch>,
-    pub(crate) slice_edges: usize,
+    /// The length of every slice, if a test has fixed it.
+    pub(crate) slice_edges: Option<usize>,
     pub(crate) cache: Option<Arc<BlockCache>>,
     /// Where a cached record is copied to be measured.
     pub(crate) record: Vec<u8>,
@@ -96,7 +98,7 @@ impl Walker {
     /// Records that are in `cache` are measured at once, and never asked of the host.
     pub fn new(me: ServerId, cache: Option<Arc<BlockCache>>) -> Self {
         let (scratch, record, work) = Default::default();
-        Self { me, scratch, spare_scratch: None, slice_edges: SLICE_EDGES, cache, record, work }
+        Self { me, scratch, spare_scratch: None, slice_edges: None, cache, record, work }
     }
 
     /// Runs a visit's first slice. That is usually a whole walk. If the search's walks are over,
@@ -152,9 +154,12 @@ impl Walker {
         };
         let (point, steps) = (baton.point(&collection.layout), baton.progress.results.trace.steps);
         let scratch = &mut self.scratch;
-        let slice_edges =
-            self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let time_left = sliced.deadline() - now;
+        let first_steps = if is_first { baton.steps_in_first_slice(time_left) } else { 0.0 };
+        let slice_edges = self
+            .slice_edges
+            .unwrap_or(SLICE_EDGES.max((first_steps * EDGES_PER_STEP) as usize))
+            .div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let tools = Tools {
             scratch,
             slice_edges,

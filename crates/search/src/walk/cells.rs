@@ -16,7 +16,7 @@ use trellis_vector::{Cut, Scoring, squared_distance};
 use super::{Notes, OutOfSlice, Walk, may_return};
 use crate::ladder::effort::FEWEST_JUDGED;
 use crate::ladder::rung::Scan;
-use crate::schedule::budget::slots_per_step;
+use crate::schedule::budget::{EDGES_PER_STEP, slots_per_step};
 
 /// A ranked scan first ranks so many cells, and four times as many whenever they run out, up to the most.
 const RANKED_CELLS: (usize, usize) = (128, 8192);
@@ -24,8 +24,6 @@ const RANKED_CELLS: (usize, usize) = (128, 8192);
 const BORDER_SHARE: f32 = 0.7;
 /// A walk with a fixed beam scans no more of a cell's slabs once it has had this many live vertices.
 const FIXED_SCAN_VERTICES: usize = 16_384;
-/// About how many edges a step follows.
-const EDGES_PER_STEP: f32 = 24.0;
 /// A slab counts as one of equal vectors if it has at least this many slots, and at most so many others.
 const EQUALS: (usize, usize) = (1024, 512);
 

@@ -75,6 +75,44 @@ fn a_wide_walk_holds_the_gate_for_a_few_hundred_steps_at_a_time() {
 }
 
 #[test]
+fn a_first_slice_is_longer_for_a_search_that_has_not_asked_for_its_work_and_has_time() {
+    let (mut rig, query) = (rig(), &QUERIES[..DIM]);
+    let mut first_steps = |beam, ms| {
+        let deadline = Duration::from_millis(ms);
+        let before = rig.engine(SERVER).work().steps;
+        let ticket = rig.begin(SERVER, EngineRequest { beam, deadline, ..request(query, 1000) });
+        let steps = rig.engine(SERVER).work().steps - before;
+        rig.finish(SERVER, ticket).unwrap();
+        steps
+    };
+    let usual = first_steps(Some(1000), 50);
+    assert!(first_steps(None, 10) < usual * 3 / 2);
+    for ms in [50, 50_000] {
+        let steps = first_steps(None, ms);
+        assert!((2 * usual..5 * usual).contains(&steps), "{steps} steps, against {usual}");
+    }
+}
+
+#[test]
+fn only_the_later_jobs_of_a_search_that_has_taken_long_are_lagging() {
+    let (rig, query) = (rig(), &QUERIES[..DIM]);
+    let view = &rig.views[&SERVER];
+    let lags_after = |waited_ms| {
+        let mut engine = Engine::new(ThreadId { server: SERVER, thread: 0 }, 0).lending(1);
+        engine.search(wide(query), rig.now);
+        let later = rig.now + Duration::from_millis(waited_ms);
+        [rig.now, later].map(|made| {
+            engine.run_next(view, made);
+            let job = engine.poll_job().unwrap().run(engine.walker(), view, later).ended_at(later);
+            let is_lagging = job.is_lagging();
+            engine.finish_job(view, job, later);
+            is_lagging
+        })
+    };
+    assert_eq!([1, 3].map(lags_after), [[false, false], [false, true]]);
+}
+
+#[test]
 fn searches_that_have_less_time_overtake_a_crowd_of_wide_ones() {
     let mut rig = rig();
     let crowd: Vec<_> = queries().take(20).map(|query| rig.begin(SERVER, wide(query))).collect();

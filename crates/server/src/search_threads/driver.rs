@@ -127,6 +127,7 @@ impl Driver {
                 }
             };
             take_events(&mut inbox, &mut events, is_idle.then_some(alarm)).await;
+            self.searcher.has_laggard.store(false, Relaxed);
             self.outwait_date_jump().await;
             due = self.turn(events.drain(..), due);
         }

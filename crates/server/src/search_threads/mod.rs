@@ -15,7 +15,7 @@ mod workers;
 
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -91,6 +91,8 @@ pub struct Searcher {
     /// have one.
     events: mpsc::UnboundedSender<(SearcherEvent, Moment)>,
     backlog: Arc<AtomicU32>,
+    /// Whether a job of a search that lags has been given back since the driver last took its events.
+    has_laggard: Arc<AtomicBool>,
     report: Arc<Mutex<DriverReport>>,
     /// The API key whose searches it submits.
     key: KeyTag,
@@ -120,6 +122,15 @@ impl Searcher {
     /// The searches that the thread had queued or running at the end of its last turn.
     pub fn backlog(&self) -> u32 {
         self.backlog.load(Ordering::Relaxed)
+    }
+
+    /// Gives the driver a job of its own that another thread has run.
+    fn give_back(&self, returned: Returned) {
+        let is_lagging = returned.job.is_lagging();
+        self.send(SearcherEvent::Returned(returned));
+        if is_lagging {
+            self.has_laggard.store(true, Ordering::Relaxed);
+        }
     }
 
     fn send(&self, event: SearcherEvent) {
@@ -193,8 +204,8 @@ impl Searchers {
             let cache = shared.handle.memory.cache.clone();
             let reader = Reader::new(cache, read_depth * threads / drivers)?;
             let (events, inbox) = mpsc::unbounded_channel();
-            let (backlog, report, key) = Default::default();
-            let searcher = Searcher { events, backlog, report, key };
+            let (backlog, has_laggard, report, key) = Default::default();
+            let searcher = Searcher { events, backlog, has_laggard, report, key };
             searchers.drivers.push(searcher.clone());
             searchers.runtimes.push(runtime.handle().clone());
             let shared = shared.clone();
@@ -210,13 +221,12 @@ impl Searchers {
             })?;
         }
         for number in drivers..threads {
-            let inboxes = searchers.drivers.iter().map(|driver| driver.events.clone()).collect();
-            let shared = shared.clone();
+            let (shared, drivers) = (shared.clone(), searchers.drivers.clone());
             named(number).spawn(move || {
                 Priority::Search.assume();
                 cores::keep_to_own();
                 trellis_allocator::keep_spares();
-                workers::work(shared, inboxes)
+                workers::work(shared, drivers)
             })?;
         }
         Ok(searchers)

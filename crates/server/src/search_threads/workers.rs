@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::mpsc::UnboundedSender;
 use trellis_search::{FinishedJob, Job, View, Walker};
-use trellis_types::Moment;
 
 use super::gate::Pass;
-use super::{SearcherEvent, Shared};
+use super::{Searcher, Shared};
 use crate::host::clock::now;
 use crate::host::panics::contain;
 
@@ -35,8 +33,8 @@ pub(super) fn run(job: Job, walker: &mut Walker, view: &View, pass: Pass) -> Ret
     Returned { job: job.ended_at(now()), gated }
 }
 
-/// A worker's life. `drivers` are their inboxes.
-pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEvent, Moment)>>) {
+/// A worker's life.
+pub(super) fn work(shared: Arc<Shared>, drivers: Vec<Searcher>) {
     let (handle, mut walker, mut was_long) = (&shared.handle, None, false);
     loop {
         let (Lent { job, view, driver }, is_long) = shared.pool.next(was_long);
@@ -49,8 +47,7 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
         let returned = run(job, walker, &view, pass);
         let [began, ended] = returned.job.times();
         shared.workers_busy_nanos.fetch_add((ended - began).as_nanos() as u64, Relaxed);
-        // A driver stops only with the process.
-        let _ = drivers[usize::from(driver)].send((SearcherEvent::Returned(returned), ended));
+        drivers[usize::from(driver)].give_back(returned);
         // Offer the core between jobs. Otherwise the kernel would take it in the middle of one, and both
         // that search and the closing of the gate would wait.
         std::thread::yield_now();

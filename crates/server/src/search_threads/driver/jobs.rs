@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use trellis_search::{Part, Urgency, View};
@@ -9,7 +10,6 @@ use trellis_types::Moment;
 
 use super::{Driver, TURN};
 use crate::host::clock::now;
-use crate::search_threads::SearcherEvent;
 use crate::search_threads::workers::{self, Lent, Returned};
 
 /// The longest that sockets wait so that a key's walks need not.
@@ -20,14 +20,24 @@ pub(super) const USUAL_JOBS: RangeInclusive<Duration> =
     Duration::from_micros(50)..=Duration::from_micros(500);
 
 impl Driver {
-    /// Runs jobs until the sockets must be served again. Returns whether it has done anything.
+    /// Runs jobs until the sockets must be served again, or a search that lags has something to send.
+    /// Returns whether it has done anything.
     pub(super) fn work(&mut self, view: &Arc<View>) -> bool {
         let (began, shared) = (now(), self.shared.clone());
         let (mut time, away, mut has_worked) = (began, began - self.turn_ended, false);
+        let has_laggard = self.searcher.has_laggard.clone();
         // The sockets may have taken so long for one key's flood. So while several keys wait, their
         // walks get as long.
-        let limit = |keys| if keys > 1 { away.clamp(TURN, LONGEST_TURN) } else { TURN };
-        while self.joined.as_ref().is_some_and(|it| time - began < limit(it.0.waiting_keys())) {
+        let limit = |keys, has_worked| match keys {
+            2.. => away.clamp(TURN, LONGEST_TURN),
+            _ if has_worked && has_laggard.load(Relaxed) => Duration::ZERO,
+            _ => TURN,
+        };
+        while self
+            .joined
+            .as_ref()
+            .is_some_and(|it| time - began < limit(it.0.waiting_keys(), has_worked))
+        {
             // With no worker, what is ready leaves before a long job.
             if has_worked
                 && shared.pool.workers == 0
@@ -60,11 +70,11 @@ impl Driver {
             let returned = workers::run(job, engine.walker(), &its_view, pass);
             (time, has_worked) = (returned.job.times()[1], true);
             if driver == self.thread {
+                has_laggard.fetch_or(returned.job.is_lagging(), Relaxed);
                 self.take_back(view, returned, time);
                 self.carry_out(view);
             } else {
-                let owner = &shared.handle.searchers().drivers[usize::from(driver)];
-                owner.send(SearcherEvent::Returned(returned));
+                shared.handle.searchers().drivers[usize::from(driver)].give_back(returned);
             }
         }
         has_worked

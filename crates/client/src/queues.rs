@@ -1,13 +1,11 @@
 //! The searches that a client has for one server, and when they are sent. There is no I/O here.
 //!
-//! A packet costs both ends more than the searches in it do, so a busy client gathers a batch. It
-//! lets searches linger only while more of its searches are at the server than are waiting here. So
-//! a lone search waits for nothing, and a closed loop keeps the server supplied.
+//! Nothing waits for company: a batch is what has gathered by the time that its stream can send. Waiting
+//! for more saved the servers no CPU, and added a tenth to the median latency. See journal/seats.md.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -15,12 +13,8 @@ use tokio::time::Instant;
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedSearch};
 use trellis_api::{Error, ErrorCode, Result, SearchReply};
 
-/// How long a batch may gather. Tokio's timer adds up to a millisecond.
-const LINGER: Duration = Duration::from_millis(1);
-/// A search with less time left is sent at once.
-const LEAST_TIME_TO_LINGER: Duration = LINGER.saturating_mul(30);
-/// A larger batch would save little more, and would queue at one of the server's threads.
-const MAX_LINGERING: usize = 16;
+/// So many unsent searches join one stream. More would queue at one of the server's threads.
+const MAX_GATHERED: usize = 16;
 const MAX_UNSENT: usize = 16_384;
 const MAX_BATCH_SEARCHES: usize = 1024;
 /// A batch is full once its vectors take this many bytes.
@@ -43,22 +37,11 @@ pub enum SearchEnding {
     Lost(Error),
 }
 
-/// What a stream should do next.
-pub enum Next {
-    Send(SearchBatch),
-    /// Wait until woken, or until this time.
-    Wait(Option<Instant>),
-}
-
-/// One queue for each stream to the server. New searches all join one, until its batch is released.
+/// One queue for each stream to the server. New searches all join one, until it has sent them.
 pub struct Queues {
     queues: Vec<Queue>,
     filling: usize,
     turn: usize,
-    /// How many searches linger in the filling queue, and until when.
-    lingering: Option<(usize, Instant)>,
-    /// The searches of all queues that await an answer, sent or not.
-    unanswered: usize,
     last_tag: u64,
     /// A stream that has something new to do, for the caller to wake once it holds no lock.
     to_wake: Option<Waker>,
@@ -74,18 +57,13 @@ struct Queue {
 impl Queues {
     pub fn new(streams: usize) -> Self {
         let queues = (0..streams).map(|_| Queue::default()).collect();
-        let (filling, turn, lingering, unanswered, last_tag, to_wake) = Default::default();
-        Self { queues, filling, turn, lingering, unanswered, last_tag, to_wake }
+        let (filling, turn, last_tag, to_wake) = Default::default();
+        Self { queues, filling, turn, last_tag, to_wake }
     }
 
     /// Queues a search, and returns its stream and its tag.
-    pub fn push(
-        &mut self,
-        query: Query,
-        reply: oneshot::Sender<SearchEnding>,
-        now: Instant,
-    ) -> (usize, u64) {
-        if self.lingering.is_none() {
+    pub fn push(&mut self, query: Query, reply: oneshot::Sender<SearchEnding>) -> (usize, u64) {
+        if !(1..MAX_GATHERED).contains(&self.queues[self.filling].unsent.len()) {
             self.choose_stream();
         }
         self.last_tag += 1;
@@ -96,21 +74,11 @@ impl Queues {
             reply
                 .send(SearchEnding::Answered(Err(Error::new(ErrorCode::Overloaded, message))))
                 .ok();
-            self.release();
             return (stream, tag);
         }
-        let is_urgent = query.answer_by < now + LEAST_TIME_TO_LINGER;
         queue.unsent.push_back((tag, query));
         queue.waiting.insert(tag, reply);
-        self.unanswered += 1;
-        let (count, until) = self.lingering.unwrap_or((0, now + LINGER));
-        self.lingering = Some((count + 1, until));
-        if is_urgent || !self.may_linger(now) {
-            self.release();
-        } else if count == 0 {
-            // The stream has to set its timer.
-            self.to_wake = self.queues[stream].sender.take();
-        }
+        self.to_wake = queue.sender.take();
         (stream, tag)
     }
 
@@ -123,63 +91,35 @@ impl Queues {
         self.filling = if is_quieter { other } else { self.turn };
     }
 
-    fn may_linger(&self, now: Instant) -> bool {
-        self.lingering.is_some_and(|(count, until)| {
-            now < until && count < MAX_LINGERING && 2 * count < self.unanswered
-        })
-    }
-
-    fn release(&mut self) {
-        if self.lingering.take().is_some() {
-            self.to_wake = self.queues[self.filling].sender.take();
-        }
-    }
-
     /// The stream that the last call has given something to do, if any.
     pub fn take_waker(&mut self) -> Option<Waker> {
         self.to_wake.take()
     }
 
-    pub fn next(&mut self, stream: usize, waker: &Waker, now: Instant) -> Next {
-        if stream == self.filling && !self.may_linger(now) {
-            self.lingering = None;
-        }
+    /// A stream's next batch. If there is none, the stream is woken once there is.
+    pub fn next(&mut self, stream: usize, waker: &Waker, now: Instant) -> Option<SearchBatch> {
         let queue = &mut self.queues[stream];
-        // Searches that were released earlier take the lingering ones along.
-        let held =
-            self.lingering.filter(|&(n, _)| stream == self.filling && n == queue.unsent.len());
-        if held.is_none() {
-            self.lingering.take_if(|_| stream == self.filling);
-            let batch = queue.take_batch(now);
-            if !batch.searches.is_empty() {
-                return Next::Send(batch);
-            }
-        }
-        queue.sender = Some(waker.clone());
-        Next::Wait(held.map(|(_, until)| until))
+        let batch = Some(queue.take_batch(now)).filter(|batch| !batch.searches.is_empty());
+        queue.sender = batch.is_none().then(|| waker.clone());
+        batch
     }
 
-    pub fn deliver(&mut self, stream: usize, batch: AnswerBatch, now: Instant) {
+    pub fn deliver(&mut self, stream: usize, batch: AnswerBatch) {
         for answer in batch.answers {
             if let Some(reply) = self.remove(stream, answer.tag) {
                 reply.send(SearchEnding::Answered(answer.into_result())).ok();
             }
         }
-        if !self.may_linger(now) {
-            self.release();
-        }
     }
 
     /// Stops waiting for a search's answer. If it is still unsent, it never will be.
     pub fn remove(&mut self, stream: usize, tag: u64) -> Option<oneshot::Sender<SearchEnding>> {
-        self.queues[stream].waiting.remove(&tag).inspect(|_| self.unanswered -= 1)
+        self.queues[stream].waiting.remove(&tag)
     }
 
     /// Ends every search of a stream that has broken.
     pub fn fail(&mut self, stream: usize, error: &Error) {
         let Queue { waiting, sender, .. } = std::mem::take(&mut self.queues[stream]);
-        self.unanswered -= waiting.len();
-        self.lingering.take_if(|_| stream == self.filling);
         self.to_wake = sender;
         for reply in waiting.into_values() {
             reply.send(SearchEnding::Lost(error.clone())).ok();
@@ -214,7 +154,7 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use trellis_api::proto::TaggedAnswer;
+    use std::time::Duration;
 
     use super::*;
 
@@ -222,59 +162,36 @@ mod tests {
 
     fn push(queues: &mut Queues, collection: &str, now: Instant, left: Duration) -> (usize, u64) {
         let (collection, search) = (collection.into(), TaggedSearch::default());
-        queues.push(Query { collection, search, answer_by: now + left }, oneshot::channel().0, now)
+        queues.push(Query { collection, search, answer_by: now + left }, oneshot::channel().0)
     }
 
     fn sent(queues: &mut Queues, stream: usize, now: Instant) -> Vec<u64> {
-        match queues.next(stream, Waker::noop(), now) {
-            Next::Send(batch) => batch.searches.iter().map(|search| search.tag).collect(),
-            Next::Wait(_) => Vec::new(),
-        }
-    }
-
-    /// Queues whose searches 1 to 40 are at the server.
-    fn busy(streams: usize, now: Instant) -> Queues {
-        let mut queues = Queues::new(streams);
-        for _ in 0..40 {
-            let (stream, tag) = push(&mut queues, "x", now, Duration::ZERO);
-            assert_eq!(sent(&mut queues, stream, now), [tag], "an urgent search lingered");
-        }
-        queues
+        let searches = queues.next(stream, Waker::noop(), now).unwrap_or_default().searches;
+        searches.iter().map(|search| search.tag).collect()
     }
 
     #[test]
-    fn one_or_two_searches_in_flight_never_linger() {
+    fn a_search_leaves_at_once_however_many_are_in_flight() {
         let (mut queues, now) = (Queues::new(3), Instant::now());
-        for _ in 0..2 {
+        (0..3).for_each(|stream| assert!(sent(&mut queues, stream, now).is_empty()));
+        for _ in 0..40 {
             let (stream, tag) = push(&mut queues, "x", now, DEADLINE);
+            assert!(queues.take_waker().is_some());
             assert_eq!(sent(&mut queues, stream, now), [tag]);
+            assert!(sent(&mut queues, stream, now).is_empty());
         }
     }
 
     #[test]
-    fn a_busy_client_gathers_on_one_stream_until_its_time_is_up() {
-        let now = Instant::now();
-        let mut queues = busy(3, now);
+    fn searches_gather_on_one_stream_until_it_sends_them_or_has_many() {
+        let (mut queues, now) = (Queues::new(3), Instant::now());
         let [(stream, a), (_, b)] = [(); 2].map(|()| push(&mut queues, "x", now, DEADLINE));
-        let next = queues.next(stream, Waker::noop(), now);
-        assert!(matches!(next, Next::Wait(until) if until == Some(now + LINGER)));
-        assert_eq!(sent(&mut queues, stream, now + LINGER), [a, b]);
-        assert_ne!(push(&mut queues, "x", now + LINGER, DEADLINE).0, stream);
-    }
+        assert_eq!(sent(&mut queues, stream, now), [a, b]);
 
-    #[test]
-    fn a_batch_leaves_early_once_it_is_full_or_the_server_has_run_out_of_work() {
-        let now = Instant::now();
-        let mut queues = busy(1, now);
-        let full = [(); MAX_LINGERING].map(|()| push(&mut queues, "x", now, DEADLINE).1);
-        assert_eq!(sent(&mut queues, 0, now), full);
-
-        let (_, last) = push(&mut queues, "x", now, DEADLINE);
-        assert!(sent(&mut queues, 0, now).is_empty());
-        let answers = (1..last).map(|tag| TaggedAnswer::new(tag, Ok(Default::default()))).collect();
-        queues.deliver(0, AnswerBatch { answers, ..Default::default() }, now);
-        assert!(queues.take_waker().is_some());
-        assert_eq!(sent(&mut queues, 0, now), [last]);
+        let full = [(); MAX_GATHERED].map(|()| push(&mut queues, "x", now, DEADLINE));
+        let (next, last) = (full[0].0, push(&mut queues, "x", now, DEADLINE).0);
+        assert!(next != stream && last != next);
+        assert_eq!(sent(&mut queues, next, now), full.map(|(_, tag)| tag));
     }
 
     #[test]

@@ -265,7 +265,7 @@ impl ClientSearch<'_> {
             let mut query = self.query.clone();
             query.search.route = route.into();
             server.record_search();
-            let asked = server.streams.ask(query, now);
+            let asked = server.streams.ask(query);
             self.tried.push(server.id);
             self.open.push((server, asked));
         }

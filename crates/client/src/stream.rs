@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{self, AbortHandle};
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::Instant;
 use trellis_api::proto::SearchBatch;
 use trellis_api::{Error, Result};
 
 use crate::health::ServerHealth;
-use crate::queues::{Next, Query, Queues, SearchEnding};
+use crate::queues::{Query, Queues, SearchEnding};
 use crate::server::Stub;
 
 pub struct SearchStreams {
@@ -62,10 +62,10 @@ impl SearchStreams {
         }
     }
 
-    pub fn ask(&self, query: Query, now: Instant) -> Asked {
+    pub fn ask(&self, query: Query) -> Asked {
         let (reply, ending) = oneshot::channel();
         let (stream, tag) = self.shared.change(|state| {
-            let (stream, tag) = state.queues.push(query, reply, now);
+            let (stream, tag) = state.queues.push(query, reply);
             state.tasks[stream].get_or_insert_with(|| {
                 let (stub, shared) = (self.stubs[stream].clone(), self.shared.clone());
                 self.runtime.spawn(run(stub, shared, stream, self.health.clone())).abort_handle()
@@ -104,14 +104,12 @@ impl Shared {
 
 async fn run(mut stub: Stub, shared: Arc<Shared>, stream: usize, health: Arc<ServerHealth>) {
     let opened = Opened { shared: shared.clone(), stream, task: task::id() };
-    let mut timer = Box::pin(sleep_until(Instant::now()));
-    let batches =
-        futures::stream::poll_fn(move |context| opened.poll_batch(timer.as_mut(), context));
+    let batches = futures::stream::poll_fn(move |context| opened.poll_batch(context));
     let receive = async {
         let mut answers = stub.search_stream(batches).await?.into_inner();
         while let Some(batch) = answers.message().await? {
             health.hear_answers(batch.load, batch.backlog);
-            shared.change(|state| state.queues.deliver(stream, batch, Instant::now()));
+            shared.change(|state| state.queues.deliver(stream, batch));
         }
         Ok(())
     };
@@ -124,25 +122,13 @@ fn closed() -> Error {
 }
 
 impl Opened {
-    fn poll_batch(
-        &self,
-        mut timer: Pin<&mut Sleep>,
-        context: &mut Context,
-    ) -> Poll<Option<SearchBatch>> {
-        loop {
-            let mut state = self.shared.0.lock();
-            if state.tasks[self.stream].as_ref().is_none_or(|task| task.id() != self.task) {
-                return Poll::Ready(None);
-            }
-            let until = match state.queues.next(self.stream, context.waker(), Instant::now()) {
-                Next::Send(batch) => return Poll::Ready(Some(batch)),
-                Next::Wait(None) => return Poll::Pending,
-                Next::Wait(Some(until)) => until,
-            };
-            drop(state);
-            timer.as_mut().reset(until);
-            ready!(timer.as_mut().poll(context));
+    fn poll_batch(&self, context: &mut Context) -> Poll<Option<SearchBatch>> {
+        let mut state = self.shared.0.lock();
+        if state.tasks[self.stream].as_ref().is_none_or(|task| task.id() != self.task) {
+            return Poll::Ready(None);
         }
+        let batch = state.queues.next(self.stream, context.waker(), Instant::now());
+        batch.map_or(Poll::Pending, |batch| Poll::Ready(Some(batch)))
     }
 }
 

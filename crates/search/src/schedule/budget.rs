@@ -59,7 +59,7 @@ impl Baton {
     }
 
     /// How many steps a visit may take before it is first suspended, if that is more than a usual slice.
-    /// Resuming costs as much as a whole ordinary walk, and a search that climbs a few rungs outlasts a usual
+    /// Resuming costs about as much as an ordinary walk, and a search that climbs a few rungs outlasts a usual
     /// slice only a little. One that has asked for much work would be suspended anyway. See journal/seats.md.
     pub fn steps_in_first_slice(&self, time_left: Duration) -> f32 {
         let (query, effort) = (&self.query, &self.progress.walk.effort);

@@ -99,6 +99,7 @@ fn golden_commands_of_formats_7_to_9_give_the_same_metadata_as_ever() {
         MetadataCommand::Introduced(ServerId(6)),
         MetadataCommand::Stand(new, [(ServerId(3), vec![partitions[1]])].into()),
         MetadataCommand::AllowBare(new),
+        MetadataCommand::BackedUp(new, 1_800_000_000),
     ];
     let after = commands.into_iter().enumerate().map(|(nth, command)| {
         _ = cluster.apply(command);

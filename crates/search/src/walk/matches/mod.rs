@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use trellis_graph::{SlabId, VertexKey};
 use trellis_store::{Matcher, SlotMask};
 use trellis_types::{CellId, PartitionId};
+use trellis_vector::prefetch;
 
 use super::{Notes, OutOfSlice, Walk};
 use crate::baton::filtering::{CellOrder, Plan};
@@ -37,6 +38,8 @@ const SCATTERED: usize = 4;
 const LISTED_AT_ONCE: usize = 16;
 const EDGES_PER_LISTING: usize = 4;
 const SCORED_AT_ONCE: usize = 512;
+/// A centroid is fetched from memory while so many before it are scored.
+const CENTROIDS_AHEAD: usize = 4;
 /// A slab with so many matches is scanned as a whole, which prepares the query once for them all.
 const DENSE: usize = 256;
 /// If every vertex matched, hardly any search would have more [strays](trellis_graph::FarGroups) among its results.
@@ -279,6 +282,7 @@ impl Walk<'_, '_> {
         let (cut, Notes { beam, visited, scored, counts, .. }) = (self.cut(), &mut *self.notes);
         self.graph.access.score_targets(batch, cut, scored);
         counts.codes += scored.codes;
+        self.graph.prefetch_verdicts(&scored.live);
         scored.live.retain(|hit| self.graph.may_match(hit.address) && visited.insert(hit.address));
         beam.contend(&scored.live);
         beam.merge();
@@ -339,11 +343,14 @@ impl Walk<'_, '_> {
         self.set_queue(self.ranked().iter().rev().copied().collect());
     }
 
-    fn queue_all_of(&mut self, cells: impl IntoIterator<Item = CellId>) {
-        let router = &self.graph.layout.router;
-        let cells = cells.into_iter().filter(|cell| (cell.0 as usize) < router.cell_count());
-        let score = |cell| self.scoring.score(self.point, router.centroid(cell)).min(f32::MAX);
-        let mut queue = Vec::from_iter(cells.map(|cell| (cell, score(cell))));
+    fn queue_all_of(&mut self, mut cells: Vec<CellId>) {
+        let (router, scanned) = (&self.graph.layout.router, &self.notes.matches.scanned);
+        cells.retain(|cell| (cell.0 as usize) < router.cell_count() && !scanned.contains(cell));
+        let score = |(nth, &cell): (usize, &CellId)| {
+            cells.get(nth + CENTROIDS_AHEAD).inspect(|&&later| prefetch(router.centroid(later)));
+            (cell, self.scoring.score(self.point, router.centroid(cell)).min(f32::MAX))
+        };
+        let mut queue = Vec::from_iter(cells.iter().enumerate().map(score));
         queue.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
         self.slice_edges = self.slice_edges.saturating_sub(queue.len());
         self.set_queue(queue);

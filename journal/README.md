@@ -91,6 +91,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [ids.md](ids.md): one 128-bit key for integers, UUIDs and other strings, and large integers in JSON.
 - [filters.md](filters.md): walking or scanning a filter's matches, when a scan stops, and what each share costs.
 - [marketplace.md](marketplace.md): filters at 256 dimensions and k = 100, on real text, and against faiss.
+- [marketplace-tail.md](marketplace-tail.md): which of the marketplace's searches are long, and why more trials for a hundred results were not kept.
 - [columns.md](columns.md): declared fields in RAM, and why they are never stored.
 - [grades-and-earned-scans.md](grades-and-earned-scans.md): a byte a slot for filters, how far a scan goes, and why checks ran away at k = 100.
 - [payloads.md](payloads.md): where payloads lie, changing one without touching the graph, and returning them with hits.
@@ -543,6 +544,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-821-restart-drops-standing-replicas.md](bug-821-restart-drops-standing-replicas.md): servers that were still loading seemed too small for their read replicas.
 - [bug-840-a-start-behind-checkpoints.md](bug-840-a-start-behind-checkpoints.md): a restarted server served nothing while it saved its backlogs.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
+- [bug-830-floor-for-a-hundred.md](bug-830-floor-for-a-hundred.md): many searches for a hundred results took a rare hard kind's recall down to 0.94.
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
 - [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.
 - [bug-852-answers-that-differ-from-qdrants.md](bug-852-answers-that-differ-from-qdrants.md): ties in facets and `mmr`, and why the other differences from Qdrant stay.

@@ -233,7 +233,13 @@ impl Evidence {
                 && self.table(several).whole.spread(rung, several.k) <= SPREAD_AIM * allowed
                 && self.table(several).whole.skew(rung) <= SKEW_AIM * allowed
         };
-        Rung::all().take_while(|&rung| rung < Rung::USUAL).find(is_even).unwrap_or(Rung::USUAL)
+        // A hard kind's few bad misses hardly show among a hundred results. They do among ten, where they
+        // put the floor this high: see journal/bug-830-floor-for-a-hundred.md.
+        let of_ten = (kind.k > 10 && !kind.is_filtered)
+            .then(|| self.floor(SearchKind::of(10, false), allowed))
+            .filter(|&floor| floor >= Rung::TRIGGERED);
+        let cheap = of_ten.unwrap_or(Rung::LEAN)..Rung::USUAL;
+        Rung::all().filter(|rung| cheap.contains(rung)).find(is_even).unwrap_or(Rung::USUAL)
     }
 
     fn table(&self, kind: SearchKind) -> &Table {

@@ -199,3 +199,14 @@ fn no_more_searches_for_a_hundred_fall_back_for_its_having_fewer_trials() {
     };
     assert_eq!([5, 15].map(rung_after), [Rung::FALLBACK, Rung::SCANNING]);
 }
+
+#[test]
+fn a_floor_that_shows_hard_kinds_among_searches_for_ten_holds_for_more_results_too() {
+    let rungs = |below| {
+        let kinds = [100, 1000].map(|k| SearchKind::of(k, false));
+        let even = kinds.map(|kind| (6000, Trial { kind, ..trial(COMMON, 0.01, 5) }));
+        let evidence = after(&[one_in(80, trial(COMMON, 0.8, below), 4000), even.into()].concat());
+        [TEN, kinds[0], kinds[1]].map(|kind| evidence.rung(kind, &COMMON, 0.95).index())
+    };
+    assert_eq!([2, 3, 4].map(rungs), [[2, 0, 0], [3; 3], [4; 3]]);
+}

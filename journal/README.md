@@ -159,6 +159,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.
 - [planted-bugs.md](planted-bugs.md): planting ninety bugs in one build, and those that had slipped through.
 - [freezing-format-7.md](freezing-format-7.md): what the golden files lacked, and the last reading of changed tests.
+- [freezing-format-9.md](freezing-format-9.md): the commands whose effects no test had pinned, and what builds from before the freeze left on disk.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
 - [manual.md](manual.md): rewriting the manual for an operator, and where its details went.

@@ -8,6 +8,8 @@ All figures are from an idle 32-core EPYC, with ten servers of three search thre
 old walk. Each run is `trellis bench run --insert-share 0 --delete-share 0` for only 2 s, so differences of 5% mean little.
 
 ## The rule
+The client [no longer lingers](seats.md#what-was-kept), since that had stopped saving the servers anything.
+
 New searches for a server join one stream's batch. It leaves as soon as one of these holds:
 
 - No more searches are at the server than are waiting. So one or two in flight never wait, and a closed loop keeps the server supplied.

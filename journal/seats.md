@@ -48,6 +48,8 @@ Rounds that leave early were not kept, since a round costs [twenty servers](pric
   The generator took 37 µs in place of 34 there, and the same 47 at a fixed rate. A network on which packets are dearer was not tried.
 - **A core for each driver,** its *seat*. On the quiet host it hardly moves the median window, but in two of three runs below it had far fewer bad ones. Its large gain is beside other programs.
 
+The four were not timed together as they were built, and this experiment sought no rated load. The third row below is the nearest.
+
 | Whole settings, in turn, 7 or 8 windows of 2 s: median p99 in ms; share over 15 ms | 31,800 a second | 35,900 | 39,300 |
 |---|---|---|---|
 | As it was | 12.5; 0.45% | 12.4; 1.83% | 16.4; 6.07% |
@@ -68,6 +70,6 @@ So the form that [seemed safe](threads-at-the-limit.md#cores-and-threads) gains 
 A driver is tied only while its server polls, so that idle clusters on one host do not all queue for the same cores. A server without `--cores` has no seats, since it cannot know which cores others have taken.
 
 ## What stands in the way
-**The guess was wrong: 45,000 a second with writes is about all that this host can answer at any latency.** Flat out and with no writes it answered 50,900, and writes add a sixth to a search's CPU.
+**The guess was wrong: by estimate, 45,000 a second with writes is about all that this host can answer at any latency.** Flat out and with no writes it answered 50,900, and writes add a sixth to a search's CPU.
 Oldest first, one queue for a server, and choosing a replica by its backlog were all there already. With every good switch the median window had a p99 of 10.6 ms at 39,300, but one window in four was far worse.
 We did not trace those windows. From one run to the next, with another hot region and 2.5% more load, hand-offs went from 0.52 to 0.70, a search from 560 to 622 µs, and the share over 15 ms from 1.3% to 8.6%. So what is left is CPU, and the margin for such regions.

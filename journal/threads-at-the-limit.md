@@ -35,7 +35,7 @@ At 31,400 a second. In some of these holds an early throttle refused up to 4% of
 
 A core for the driver looks a tenth better. But a driver that is tied to one core is at the mercy of whatever else is, such as a second local cluster. So we built a safe form, in which the others keep off the driver's core, and it may use theirs.
 The run that was to confirm that met a host whose hypervisor withheld 3.6 cores on average: p99 swung from 7 to 117 ms at one rate. In its one calm stretch, at 14,900 a second, five overlapping cores, the tied form and the safe form gave 6.9, 6.7 and 7.4 ms.
-**It was not kept,** for want of a gain. Drivers wait only 4 to 8 µs a search for a core in any of these layouts.
+**It was not kept,** for want of a gain. The tied form [was kept later](seats.md). Drivers wait only 4 to 8 µs a search for a core in any of these layouts.
 
 ## Other switches
 With three pinned threads at 31,400, where no switch gave 13.4 to 17.8 ms and 523 to 537 µs:

@@ -112,10 +112,6 @@ that code, and came after the search's time had run out. That time is the deadli
 
 ## How the Rust client fails over
 
-- While many of its searches are at a server, it holds new ones for up to 2 ms and sends them together, which saves CPU at both
-  ends. A lone search, or one with under 30 ms left, is sent at once. So share one client, by cloning it. A program with a runtime
-  on each core can use `connect_another`, which gives each its own connections and one copy of the routers.
-
 - If the connection is lost, or the server has not answered after 40% of the deadline, the client asks another server, and
   the first full reply wins. Unless the server has gone silent, this is limited to one search in twenty.
 - It avoids a server that has failed, until that server answers a probe. Meanwhile it looks for the server at the address that the cluster

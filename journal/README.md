@@ -532,7 +532,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
 - [bug-810-one-probe-capped-a-rating.md](bug-810-one-probe-capped-a-rating.md): a stall during a probe capped the rated load.
-- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections.
+- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Partly open.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-761-a-read-cut-short-was-taken-for-proof.md](bug-761-a-read-cut-short-was-taken-for-proof.md): a search at its deadline could return an overwrite too soon.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.

@@ -1,4 +1,4 @@
-# Bug 720: `check` did not finish at 2B, and caused elections
+# Bug 720: `check` did not finish at 2B, and caused elections (partly open)
 
 **Symptom.** On 143 servers with 576 partitions of 3.5M vectors, just after two minutes of writes, `check` had not answered in 7 min 47 s, when the machines had to be given back. It had finished in 11 s on 144 servers with 3M vectors.
 
@@ -21,4 +21,20 @@ With an election every 100 ms, a sound collection was reported to have an unlist
 and only then did the new vertex's directory begin its watch. So the census counted that slot, and it was taken for the removed record. The same could happen before, whenever starting took longer than reclaiming.
 Once all watches have begun, they now forget their removals so far, before any census is taken.
 
-**Tests.** `a_check_beside_writes_ends_although_leaders_keep_changing`, and `sweeps_orphans_and_tallies_wait_for_a_checks_budget_and_it_says_how_far_it_has_got`. [The runs at size](hundred-million-and-a-billion.md) have its times.
+**Tests.** `a_check_beside_writes_ends_although_leaders_keep_changing`, and `sweeps_orphans_and_tallies_wait_for_a_checks_budget_and_it_says_how_far_it_has_got`.
+
+## At size
+Each is one run on [separate machines](hundred-million-and-a-billion.md), just after writes. The build from before these changes was not timed on them.
+
+| | Draining, s | Reading | Counting | Elections | Result |
+|---|---|---|---|---|---|
+| 100M on 40, at rest | 40 | 25 | 6 | 4 | clean |
+| 1B on 63, at rest, beside a rebuild | 277 | 86 | 90 | 879 | clean |
+| 1B on 63, beside 3,000 writes a second | | over 463 | | not counted | **given up** |
+
+**Two things are still open.**
+- **It still causes elections:** 115 a minute, against 25 under 50,000 searches a second. Half came in one minute, which began just as all partitions freed their tombstones' slots together.
+  Our guess is that freeing 1,024 slots, scattered over as many slabs, costs far more than the 2 ms that it is booked at. Try slices of 256, and time them.
+- **Beside writes, one slow machine held it up.** It did not start again, and had read 246 of 256 partitions after 280 s. Two more followed in three minutes, the last 40 s of them without writes, and then the machines were given back.
+  All the rest had a replica on one machine, which lost 43% of its time to its host and was elected 40 times. When we looked it was auditing nothing. So suspect `Subject::follow`: each new leader makes it aim twice as far ahead,
+  elections keep the log from standing still, and a server's other partitions wait their turn. That was not confirmed.

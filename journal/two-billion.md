@@ -69,6 +69,6 @@ A sender now gives a server another batch of rows only once it has answered the 
 The dense rehearsal was cut from 83M rows to 42M, to try the loans sooner. Its disks peaked at 8.4 GB, for 7.8 GB at the end, and no insert was refused.
 
 ## Not mended
-- A lost machine that is also a sender ends the import, and so does any loss once partitions are being written. The first try at 2B ended that way, at a cost of 170 core-hours.
+- A lost machine that is also a sender ends the import, and so does any loss once partitions are being written. The first try at 2B ended that way, at a cost of 170 core-hours. A lost sender has [since been mended](bug-820-import-ends-with-a-lost-sender.md).
 - A client's outline misses the home of 14% of queries, which costs each a hand-off.
 - Probes and sweeps still grow with the number of partitions.

@@ -133,7 +133,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
 
 ## Operating
-- [everyday-operations.md](everyday-operations.md): one script that times searches beside imports, new servers and the like, and what it has yet to show.
+- [everyday-operations.md](everyday-operations.md): searches beside imports, floods of writes, lost zones and the like, on five servers.
 - [many-collections.md](many-collections.md): what idle collections cost, and fewer partitions.
 - [zones.md](zones.md): keeping searches in their client's zone.
 - [security.md](security.md): TLS on one port, how servers authenticate each other, and what that costs.

@@ -50,7 +50,7 @@ Five servers had two cores each, on a host whose other cores were busy with buil
 | The usual rate is learnt half as fast | 3M | 9,300 | 1.5% | 50 |
 | **They also go back when 320 vertices of a replica wait to be linked** | 3M | 9,300 | 0.00% | 6.0, beside the control's 5.3 |
 
-The host was quieter for the last row, and cells were changing in most. [everyday-operations.md](everyday-operations.md) compares the builds in turn.
+The host was quieter for the last row, and cells were changing in most. At 15,200 searches a second, [two later runs](everyday-operations.md#at-50a334cc) failed 0.06% and **3.9%**, where the build before failed 75%. So the bug stays open.
 
 The backlog is the early sign: it crossed 320 over a second before any search was held up. The rule never takes writes below half as much again as their *usual* rate, which searches have borne for the last 10 s, or below 1,000 a second for each gateway.
 If searches stay pressed all the same, writes grow back to their share. Until searches are pressed, a batch waits for up to 2.5 s, so that a loader which waits for its replies sees no error.

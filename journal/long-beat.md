@@ -81,4 +81,8 @@ The scripted runs draw them too. At first the one in which a server is a few mil
 For a while those runs were left on their old beat, which was wrong. One random run also had an overwrite pass its deadline of 830 ms. Since an overwrite's later steps keep the short beat, the first fails 12 of 20,210, all at their deadline of 54 ms.
 A shorter time as provisional would explain that, but these counts are too small to show it, and the test has little margin. Those failures were not traced.
 The real beats also showed [an older wrong answer](bug-761-a-read-cut-short-was-taken-for-proof.md).
-`distant_servers` failed once with them (a search waited 18.1 ms, where 12 are allowed). It passed after a rebase, which is no fix: that was not traced either.
+`distant_servers` failed once with them (a search waited 18.1 ms, where 12 are allowed). It passed after a rebase, which is no fix.
+
+**That wait is a hedge's late start.** With 120 seeds in place of the test's four, searches waited up to 21.6 ms. The ten that were printed last were all among their coordinators' first 35. Until a coordinator has learnt how long searches take, it hedges
+too soon, and a hedge that wins shows only its own route. The test allows 6 ms for that in the first 20 searches, but the delay grows beyond 6 ms, and for longer. With hedges put off to 150 ms and no allowance at all, the longest wait in those 120 seeds was 10.5 ms.
+So probes do cost one round trip, and the test's accounting is at fault. It is unchanged, and a shift of its traces can fail it again. A search's trace would have to say when its baton began.

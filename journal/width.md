@@ -42,3 +42,11 @@ Both ran in process at 1M, alternately, on the same four cores. The peer is `rab
 | Trellis, default settings | 80, 86, 86 | 0.990 | 0.981 |
 
 **The aim was half of the second row, and Trellis takes 1.1 times as much.** It was set at 10M, where this was not run. [query-rounded-once.md](query-rounded-once.md) has the roofline.
+
+**Again at 2d7b3099,** with seed 270999, on four cores of a busy EPYC with AVX-512. Trellis takes 1.5 times as much as the second row, for a higher recall. It was not run at an equal one.
+
+| | Mean µs a search | Recall | In the sparsest tenth |
+|---|---|---|---|
+| SymphonyQG, beam 53 | 47, 48, 45 | 0.950 | 0.832 |
+| SymphonyQG, beam 127 | 88, 95, 84 | 0.990 | 0.950 |
+| Trellis, default settings | 111, 134, 136 | 0.996 | 0.989 |

@@ -53,6 +53,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [what-the-margin-buys.md](what-the-margin-buys.md): spending the recall above the target saves 6%, so the floor was made safer instead, and the fallback rarer at 100M.
 - [spread-of-misses.md](spread-of-misses.md): why the first evidence made no search cheaper, and earning rungs by how evenly the misses are spread.
 - [rungs-at-scale.md](rungs-at-scale.md): why the earned rung rises with the collection, what each setting buys at 100M, and a rung 4 with fewer hand-offs.
+- [ladder-against-its-aims.md](ladder-against-its-aims.md): which of the ladder's six aims hold, and which have not been measured.
 - [recall-monitor.md](recall-monitor.md): the monitor that this replaced, with one strictness for all searches.
 - [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.

@@ -3,7 +3,7 @@
 **Found** while [trying more trials for a hundred results](marketplace-tail.md). A rare hard kind's recall *fell* as the trials grew. An import makes few, but steady traffic with that k makes up to 8,000.
 
 **Cause.** What protected such a kind was that its bins had too few trials to be common. The [floor](spread-of-misses.md#the-rule) should take over from that, but among a hundred results a few bad misses hardly show.
-So searches for ten had a floor of 4, and those for a hundred in the same collection a floor of 0.
+So searches for ten had a floor of 4, while ordinary ones for a hundred in the same collection ended at rung 1 on average.
 
 **Fix.** Where the floor for ten is rung 3 or 4, it holds for more results too.
 
@@ -13,8 +13,8 @@ So searches for ten had a floor of 4, and those for a hundred in the same collec
 | One rung under the floor for ten | 0.977 | 0.971 | 0.960 |
 | **The fix** | 0.986 | 0.983 | 0.973 |
 
-**Cost.** That collection's ordinary searches for a hundred take about half as much CPU again. The stand-in's are as they were wherever its floor for ten is under 3. Taking over a lower floor too would have put them at rung 1 for 0, for nothing.
+**Cost.** That collection's ordinary searches for a hundred take a fifth to a half more CPU. The stand-in's are as they were wherever its floor for ten is under 3. Taking over a lower floor too would have put them at rung 1 for 0, for nothing.
 
-**Not mended.** `centres-and-parts/part` also falls with the trials, from 0.987 to 0.962, and its searches under a half rise from 1.4% to 4.4%. Its collection's floor for ten is low, so the fix does not reach it.
+**Not mended.** `centres-and-parts/part` also falls with the trials, from 0.987 to 0.962, and its searches under a half rise from 1.4% to 4.4%. Taking over the floor for ten changes nothing for it.
 
 **Test.** `a_floor_that_shows_hard_kinds_among_searches_for_ten_holds_for_more_results_too`.

@@ -2,7 +2,7 @@
 
 **The problem.** [At 10M](runs-of-f9f734c1.md#the-marketplace-mix-has-no-rated-load) the mix had a p99 of 29 ms and 0.15% partial at any rate. **We found two likely causes, and mended neither.** The mix has not been rated again.
 
-**Method.** 8M rows of the stand-in, of 96 dimensions and not 256, on ten servers in one process, with warm caches and a busy host. Each line has 4,000 searches for 100, with the evidence of an import. A random filter here is one range.
+**Method.** [This patch](marketplace-tail.patch) to the examples builds on [another](rungs-at-scale.patch), whose examples it replaces. 8M rows of the stand-in, of 96 dimensions and not 256, on ten servers in one process, with warm caches and a busy host. Each line has 4,000 searches for 100, with the evidence of an import. A random filter here is one range.
 
 | Filter | CPU, ms: mean | p99 | p99.9 | Hand-offs | The longest |
 |---|---|---|---|---|---|

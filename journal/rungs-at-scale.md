@@ -20,7 +20,7 @@ This is the evidence of 100M rows of the stand-in on 40 machines, just after the
 | Root mean square | 7.0 | 4.4 | **3.5** | 2.1 | 1.0 | 3.2 |
 | Cubic mean | 9.4 | 6.3 | 4.4 | 2.6 | 1.6 | 5.0 |
 
-The same walk misses more in a larger collection: at rung 1, 1.5% among 3M rows and 3.3% here. So the rung has to rise. The beams of 100 and 190 missed about 2.5 times as much at 2B as at 100M.
+The same walk misses more in a larger collection: at rung 1, 1.5% among 3M rows of 256 dimensions, and 3.3% here. So the rung has to rise. The beams of 100 and 190 missed about 2.5 times as much at 2B as at 100M.
 By that ratio rung 3 fails the floor at 2B and rung 4 passes, which is what was seen. The evidence of that run was not kept.
 
 **Hidden rows are pessimistic,** by a fifth in process, and here by a half: new queries missed 2.2% at rung 1. But those had warm caches and more replicas too. After a few minutes of traffic the floor fell to rung 2.
@@ -53,6 +53,19 @@ The share of a lean walk's edges that lead to other servers predicted misses bet
 So a step costs about 2 µs and a hand-off 290, and the machines' network as much again. The old rung 4 doubled the hand-offs for results that were seldom there: in process, only 0.03 of its 0.40% of misses were on servers that it had not visited.
 
 **Rung 4 is now 1.3; 4; 0.7; 4, and rung 2 is 1; 1.2; 1; 1.** The old rung 2 was hardly better than rung 1, so a collection that just failed it paid for rung 3. Rungs 0, 1 and 3, which 98% of searches take at 10M, are as they were.
+
+## What it gave
+
+| Hand-offs at rung 4, on ten servers in one process | Before | After |
+|---|---|---|
+| 1,000 searches among 300,000 rows of the stand-in | 2,220 | 1,656 |
+| `scenes-with-objects/like`, at its earned rungs; its recall | 2.25; 0.996 | 1.93; 0.996 |
+
+Of 63 rows of eight hard cases, the largest loss was `translated-topics/topic` at k = 10, from 0.976 to 0.971. The exact new settings were not timed on machines, and lie between those of the table above.
+
+**At 1B** [on 64 machines](hundred-million-and-a-billion.md), with the new rungs, 92% of searches took rung 3. The default had a recall of 0.983, and 0.953 for the sparsest tenth, with 3.5 hand-offs.
+Hidden rows missed 3.7, 2.7, 1.9 and 1.0% at rungs 1 to 4. So the floor was 3, and **neither change did much for that size.** The new rung 4 kept about half of rung 3's misses there, where the old one had kept two fifths at 100M.
+The 5% of searches at rung 5, whose bins are uncommon, still make its many hand-offs. **2B was not run again,** so the gain there is an estimate: a quarter to a half fewer hand-offs at rung 4.
 
 ## What lost
 

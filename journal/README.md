@@ -7,6 +7,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, which says how the parts fit t
 A figure here was measured when its decision was made, often on a busy machine, and may be out of date. For the performance
 of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d7f54cc.md](runs-to-d7f54cc.md) has every run up to that release.
 - [where-the-time-goes.md](where-the-time-goes.md): importing and searching 2B vectors on 144 machines, by phase and by part of a search, beside the limits.
+- [runs-of-2d7b3099.md](runs-of-2d7b3099.md): the rated load against 5b5237a6, twenty servers against ten, and every hold that failed.
 - [second-hold-at-100m.md](second-hold-at-100m.md): partial replies and the slowdown at 100M are mended, and what a cold start does to a rating.
 - [runs-of-f9f734c1.md](runs-of-f9f734c1.md): the rated load against 5b5237a6 on a disturbed host, and the marketplace mix at 10M.
 - [where-the-time-goes-on-one-host.md](where-the-time-goes-on-one-host.md): the holds and imports at 10M and 100M, by part of a search and by thread, beside their limits.

@@ -297,7 +297,7 @@ page names no format changed none. The
 - [bug-A13-voter-goes-back.md](bug-A13-voter-goes-back.md): an election against a slow leader failed, and left its group with none.
 - [bug-A14-probes-while-cells-change.md](bug-A14-probes-while-cells-change.md): a search probed at every visit while cells were changing, though no vector could move.
 - [bug-starved-repair.md](bug-starved-repair.md): a damaged replica was not repaired while checkpoints kept falling due.
-- [long-runs-of-seeds.md](long-runs-of-seeds.md): what 9,000 fresh seeds found after the rewrite.
+- [long-runs-of-seeds.md](long-runs-of-seeds.md): what each run of fresh seeds has found since the rewrite.
 - [restored-simulator-checks.md](restored-simulator-checks.md): what the simulator's weakened checks had hidden, and its new faults.
 
 ### Bugs of 54b9b63d

@@ -65,6 +65,41 @@ The build had the [first form of the fix for 660](bug-660-create-answers-with-an
 |---|---|---|
 | 70000457 | The metadata has no majority. | Fixed: [661](bug-661-two-voters-while-a-move-is-put-off.md). |
 | 70000253, 70000557; by its message also 70000763 | A lookup is refused. | It was sent within the grace period, to a server whose syncs had been failing, and which retries its disk once a second. The promises allow that, so the checker was wrong. It now excuses a refusal within the grace period by a server that has no data directory open, and nothing else. Seed 21 later failed in the same way. |
-| 70000632 | Three servers wait for a running one, which had twice started on a bare mount point. | It looks like [628](bug-628-once-unmounted-witness.md). Not confirmed. |
-| 70000366, 70000489, 70000544, 70000861 | A write, a get or a search misses a short deadline after the grace period. | Not traced. They resemble [630](bug-630-writes-stall-after-grace.md). |
-| 70000841 | A partition stays down while two servers of four are. | Not traced. |
+| 70000632 | Three servers wait for a running one, which had twice started on a bare mount point. | Open: [628](bug-628-once-unmounted-witness.md#at-default-settings). |
+| 70000366, 70000489, 70000861 | A write or a get misses a short deadline after the grace period. | Three causes of [630](bug-630-writes-stall-after-grace.md#traced). That of 70000861 is fixed. |
+| 70000544 | A search is partial. | It had [slow disks](#searches-on-slow-disks). |
+| 70000841 | A partition stays down while two servers of four are. | Fixed: [840](bug-840-a-start-behind-checkpoints.md). |
+
+Those six were traced on a build of 949c0c3d. At dc664875 all six pass with no fix, since their traces have shifted.
+
+## At dc664875
+
+Ten of 2,673 fresh seeds failed, from 80000000, 81000000 and 82000000. The 824 from 81000000 were only those that rank by `dot`. None lost a write or gave a wrong answer.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 82000987; by their logs also 82000417 and 82001135 | A restarted server saves its backlogs behind other checkpoints. | Fixed: [840](bug-840-a-start-behind-checkpoints.md). |
+| 81001224, 81001274, 82000634 | Under `require_witness`, a paused server waits for the dead one, as [documented](bug-627-power-cut-beside-an-absent-notary.md). | The check was wrong. It excused that wait only if it had begun before `status` first looked well. It now applies the same conditions afterwards, and each late server must itself be waiting for the dead one alone. |
+| 80000206, 81007849 | A write is late as a leadership is handed back. | Open: [630](bug-630-writes-stall-after-grace.md#traced). |
+| 81001326 | A power cut just after a start on a bare mount point. | Open: [628](bug-628-once-unmounted-witness.md#at-default-settings). |
+| 82000495 | A search is partial. | It had [slow disks](#searches-on-slow-disks). |
+
+With those changes, all 526 seeds from 83000000 passed at 50a334cc.
+
+A profile of three seeds was flat: allocating and copying had 6% each, and no other function had 3%. So seeds were not made cheaper.
+
+## At 2d7b3099
+
+**Five of the 3,215 seeds from 90000000 failed,** so the aim of 10,000 with no failure is missed. None lost a write or gave a wrong answer. The build was optimised, without debug assertions.
+
+| Seed | What happened |
+|---|---|
+| 90000121 | A power cut came 1.3 s after a start on a bare mount point, and the others wait: [628](bug-628-once-unmounted-witness.md#at-default-settings). |
+| 90000760, 90002321 | A search is partial, on [slow disks](#searches-on-slow-disks). |
+| 90000835 | **Bug 841, open.** A restarted server was not ready after 10 s. Eight snapshots in a row failed, each for a blob that no peer had. Its peers took up to three checkpoints a second, so each offer was probably replaced before its blobs were pinned. That was not confirmed. |
+| 90001097 | Under `dot`, a batch missed its 400 ms, 2.9 s after noise had ended. Two servers were still taken for slow, and replicas were moving. It is of [630](bug-630-writes-stall-after-grace.md)'s kind, and was traced no further. |
+
+## Searches on slow disks
+
+Four of the failures above are searches that were partial for their deadline, in runs whose disks take 16 ms. Three had made four hand-offs, with 54 or 70 ms, while replicas were moving. Each visit may read records.
+The fourth read 34 records on one server, with 210 ms. An ordinary search's deadline in the simulator grows with the network's delay and not with the disk's. Where the time went was not measured, so the check stands, and such seeds fail.

@@ -7,7 +7,7 @@ can act on stood beside the steps that they must follow. Many sentences used a w
 |---|---|
 | Shorten the sentences | That had been done before, and is how they became unreadable. |
 | Keep every rule, on more pages | The reader still has to decide which rules matter. |
-| **Keep what a reader acts on or relies on, and move the rest** | The eleven pages below went from 41,462 words to about 23,500. |
+| **Keep what a reader acts on or relies on, and move the rest** | The eleven pages below went from 41,462 words to about 24,400. |
 
 They are ARCHITECTURE.md, CHANGELOG.md and, in docs/, api, audit, backups, filters, guarantees, installing, kubernetes, operations and recovery.
 

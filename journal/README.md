@@ -157,6 +157,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [audit-of-format-9.md](audit-of-format-9.md): recorded faults, old disks and upgrades on five servers, and what a busy host could not show.
 - [audit-of-notaries-and-filters.md](audit-of-notaries-and-filters.md): three findings, the attempts on L17 and H18, and the review of replaced tests.
 - [audit-of-scale-and-filters.md](audit-of-scale-and-filters.md): recall of each kind of query, recorded faults, named vectors and the review of replaced tests.
+- [audit-of-2d7b3099.md](audit-of-2d7b3099.md): recorded faults through every client, upgrades, time on a busy and an idle host, and recall on ten new data sets.
 - [audits-to-d7f54cc.md](audits-to-d7f54cc.md): every audit up to that release.
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.
 - [planted-bugs.md](planted-bugs.md): planting ninety bugs in one build, and those that had slipped through.

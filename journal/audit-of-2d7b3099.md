@@ -15,7 +15,7 @@ The checker can fail: in a record of 7f4e348b, it caught all 27 kinds of falsifi
 - *New features* are named and sparse vectors, versions with late repeats, dotted changes, facets, ordered scrolls, fusion, conditional upserts, and filters by date, place, words and UUID.
   They went through HTTP, gRPC, the Python client and Qdrant's REST and gRPC, and each reply was compared with a model.
 
-The twelve runs had 36 minutes of load, with up to two clusters at a time. The longest had seven. Faults include planned restarts and drains.
+The twelve runs had 36 minutes of load, on up to two clusters at a time. The longest lasted seven minutes. Faults include planned restarts and drains.
 
 | Run | Servers | Requests | Faults |
 |---|---|---|---|

@@ -1,7 +1,17 @@
 # What limits the main job now
 
-The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting. The first section is about the stopping rule, as it was
-at 86a021a. [Confirming leases](runs-to-d7f54cc.md#confirming-leases) has since added to a search's cost. The others were measured at 48edeca or before, and their limits are still there behind it.
+The runs are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+## At 2d7b3099
+
+| Setting | What stands in the way | Next |
+|---|---|---|
+| 10M on one host | The CPU. [41,000 searches a second](runs-of-2d7b3099.md) take 476 µs each, against [an estimated least of 193](where-the-time-goes-on-one-host.md#the-holds-beside-the-limit). Of some thirty changes to the queues, [none gained over 6%](seats.md) in p99 on a quiet host. | Less work in each visit and each hand-off. No single part is large. |
+| 100M on one host | Not known, since [the one rating began on cold caches](second-hold-at-100m.md). At about 900 µs a search, 32 cores cannot reach 50,000. | Rate it warm. |
+| Twenty servers | p99, and not the CPU: they do 1.88 times the searches of ten flat out, but are rated at 1.38 times. | Fewer [probes for leases](price-of-distribution.md). |
+| A billion | [The rung that the whole collection needs](rungs-at-scale.md), and the hand-offs that it makes. | Better edges for sparse regions. |
+
+The next section is about the stopping rule, as it was at 86a021a. The others were measured at 48edeca or before.
 
 ## The stopping rule
 A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and 954 with the first fit of [the stopping rule](stopping.md). The second fit takes 16% less than the first

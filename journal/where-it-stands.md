@@ -6,7 +6,7 @@ The runs are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 | Setting | What stands in the way | Next |
 |---|---|---|
-| 10M on one host | The CPU. [41,000 searches a second](runs-of-2d7b3099.md) take 476 µs each, against [an estimated least of 193](where-the-time-goes-on-one-host.md#the-holds-beside-the-limit). Of some thirty changes to the queues, [none gained over 6%](seats.md) in p99 on a quiet host. | Less work in each visit and each hand-off. No single part is large. |
+| 10M on one host | Queues at single servers, with 22 of the 32 cores busy. [41,000 searches a second](runs-of-2d7b3099.md) take 476 µs each, against [an estimated least of 193](where-the-time-goes-on-one-host.md#the-holds-beside-the-limit). Of some thirty changes to the queues, [none gained over 6%](seats.md) in p99 on a quiet host. | Less work in each visit and each hand-off. No single part is large. |
 | 100M on one host | Not known, since [the one rating began on cold caches](second-hold-at-100m.md). At about 900 µs a search, 32 cores cannot reach 50,000. | Rate it warm. |
 | Twenty servers | p99, and not the CPU: they do 1.88 times the searches of ten flat out, but are rated at 1.38 times. | Fewer [probes for leases](price-of-distribution.md). |
 | A billion | [The rung that the whole collection needs](rungs-at-scale.md), and the hand-offs that it makes. | Better edges for sparse regions. |

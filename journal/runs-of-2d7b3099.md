@@ -27,6 +27,26 @@ This is the second round, at 41,742 a second. The servers took 468 µs a search 
 
 The coordinator's queues are now half of the slowest searches' time, and those searches are shorter than they were. So short overloads of single servers seem to set the limit now, more than long searches do.
 
+## The one long hold failed
+
+**No load has been shown to hold for 15 minutes on this build.** This run had 855 s, on a new import with seed 810401, after a restart and 8 s of searches flat out.
+
+    trellis bench run --rate 36k --traffic skewed --seconds 855 --samples 10000
+
+Its p99 was 69 ms, and 5.5% of searches failed. With those as 0, recall was 0.929. No answer was wrong, and no write was refused. A search took 579 µs.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99, ms | 91 | 79 | 80 | 74 | 78 | 38 | 56 | 19 | 25 | 22 | 13 | 33 | 30 | 17 |
+| Failed, % | 25 | 15 | 15 | 9.2 | 10 | 0.41 | 2.6 | 0.01 | 0.07 | 0.13 | 0.02 | 0.20 | 0.24 | 0.01 |
+
+The host withheld **1,473 core-seconds,** where a calm run has a few. That is the likely cause of the first seven minutes, but we have only the total. Just one later minute met the bound, so 36,000 may be too high on a calm host too. There was no time for another run.
+
+## 54b9b63d is probably still faster
+
+One rating of that release, with the same commands, seed 810301 and `--from 44k`, ran out of time. Probes passed at 50,961. Holds of 60 s failed at that rate and at 47,394, with a p99 of 33 and 22 ms. The host withheld 8 core-seconds.
+Its [earlier rated loads](runs-after-d7f54cc.md#the-rated-load) were 43,685 to 47,710, held for 30 s at recall 0.978. Neither da6b228 nor the marketplace mix was run.
+
 ## Scaling
 
 This is 9f0e2d4f, which lacks the last changes to slices and to the client. Each size was imported once, and restarted for each round. The script ran with `--dir` and `--only`, one size at a time, in the order of the table's rounds.

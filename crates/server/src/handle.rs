@@ -205,15 +205,16 @@ impl Handle {
             kind as u8 >= FieldType::Uuid as u8 || path.contains('[')
         };
         fields.iter().find(is_new).map_or(Ok(()), |(path, _)| {
-            self.require_newest_format(&format!(
-                "`{path}` can be declared with this type, or with `[]`,"
-            ))
+            self.require_format(
+                FormatVersion::EVIDENCE,
+                &format!("`{path}` can be declared with this type, or with `[]`,"),
+            )
         })
     }
 
-    /// Refuses `what` until every server of the cluster understands it.
-    pub fn require_newest_format(&self, what: &str) -> Result<()> {
-        match self.metadata()?.format() < FormatVersion::EVIDENCE {
+    /// Refuses `what` until the cluster runs in `format`, so that every server understands it.
+    pub fn require_format(&self, format: FormatVersion, what: &str) -> Result<()> {
+        match self.metadata()?.format() < format {
             true => Err(Error::invalid(format!("{what} only once the upgrade is finalized"))),
             false => Ok(()),
         }

@@ -52,7 +52,8 @@ impl Service {
         check_scope(name)?;
         settings.validate()?;
         if !settings.is_plain() {
-            self.handle.require_newest_format("vectors can be named or optional")?;
+            self.handle
+                .require_format(FormatVersion::EVIDENCE, "vectors can be named or optional")?;
         }
         let (schema, target_recall) = (settings.schema(), settings.target_recall);
         let settings = Settings {

@@ -3,6 +3,7 @@
 use trellis_api::proto::Deletes;
 use trellis_api::{Error, Result, limits, validate_name};
 use trellis_replica::{Operation, Refusal, Versioned, Write, WriteOutcome, WritePathReply};
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{IdType, PointKey};
 
@@ -15,7 +16,7 @@ pub async fn restore(
 ) -> Result<()> {
     validate_name(&name)?;
     limits::batch("versions", versions.len())?;
-    handle.require_newest_format("deletes can have versions")?;
+    handle.require_format(FormatVersion::EVIDENCE, "deletes can have versions")?;
     let metadata = handle.look_up(Some(&name), LOOKUP_TIMEOUT).await?;
     let (id, stored) =
         metadata.meaning_of(&name).ok_or_else(|| Error::no_such_collection(&name))?;

@@ -238,7 +238,10 @@ impl OwnCalls<'_> {
     ) -> Result<Edit> {
         let (patch, json) = match has_paths {
             true => {
-                self.service.handle.require_newest_format("a change of payload can have paths")?;
+                self.service.handle.require_format(
+                    FormatVersion::EVIDENCE,
+                    "a change of payload can have paths",
+                )?;
                 let patch = format!("[{json}]");
                 let contents = patch::contents(patch.as_bytes())
                     .map_err(|_| Error::invalid("the change is too large"))?;

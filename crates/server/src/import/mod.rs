@@ -31,6 +31,7 @@ use trellis_api::proto::import_server::{Import, ImportServer};
 use trellis_api::proto::{BuildMessage, Empty, ImportEvent, ImportStep, SendRowsRequest};
 use trellis_api::{Error, ErrorCode, Result, string_key};
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 
 use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
 use self::disk_watch::DiskWatch;
@@ -79,7 +80,7 @@ impl Import for Imports {
         let metadata = self.handle.metadata()?;
         check_scope(metadata.collections.get(&CollectionId(import)).map_or("", |it| &it.name))?;
         if rows.has_versions() {
-            self.handle.require_newest_format("rows can have versions")?;
+            self.handle.require_format(FormatVersion::EVIDENCE, "rows can have versions")?;
         }
         let (worker, disk) = self.worker(CollectionId(import))?;
         disk.unless_hung(worker.route(round, rows)).await?;

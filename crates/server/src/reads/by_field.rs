@@ -9,6 +9,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::{Dialect, FieldKeys, Span};
 use trellis_query::{OrderBy, OrderedPage};
+use trellis_types::format::FormatVersion;
 use trellis_types::{FieldType, PointKey};
 
 use super::by_filter::{MAX_PAGE_BYTES, held_bytes};
@@ -145,7 +146,7 @@ impl Service {
         key: &str,
         (kinds, kinds_named): Kinds,
     ) -> Result<(String, FieldKeys)> {
-        self.handle.require_newest_format("there can be facets and orders")?;
+        self.handle.require_format(FormatVersion::EVIDENCE, "there can be facets and orders")?;
         let find = |stored: &CollectionMetadata| {
             let field = FieldKeys::new(dialect, &stored.point_schema.fields, key);
             let undeclared = || {

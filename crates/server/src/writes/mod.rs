@@ -21,6 +21,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Guard, Refusal, Versioned, Write, WriteOutcome, Written};
+use trellis_types::format::FormatVersion;
 use trellis_types::stamps::Stamps;
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 
@@ -60,7 +61,7 @@ impl Service {
 
     /// An upsert that keeps the members of stored payloads that the points lack.
     pub async fn merge(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
-        self.handle.require_newest_format("payloads can be kept")?;
+        self.handle.require_format(FormatVersion::EVIDENCE, "payloads can be kept")?;
         let write = |vector, id, payload, version: Option<_>| match version.map(Guard::MergeVersion)
         {
             Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
@@ -107,7 +108,7 @@ impl Service {
         let batch =
             self.admit(call, name, changes, [0, text_bytes], changes::validate, write).await?;
         if batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. })) {
-            self.handle.require_newest_format("a path can be changed")?;
+            self.handle.require_format(FormatVersion::EVIDENCE, "a path can be changed")?;
         }
         self.write(call, name, batch).await
     }
@@ -219,7 +220,10 @@ impl Service {
             .iter()
             .any(|write| matches!(write, Write::Guarded { .. } | Write::Versioned { .. }))
         {
-            self.handle.require_newest_format("writes can have versions or conditions")?;
+            self.handle.require_format(
+                FormatVersion::EVIDENCE,
+                "writes can have versions or conditions",
+            )?;
             outdated = versions::keep_newest(&mut writes)?;
         }
         let began = Instant::now();

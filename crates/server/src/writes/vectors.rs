@@ -10,6 +10,7 @@ use trellis_api::{Error, GivenFilter, Result, Vectors, parse_filter, vectors};
 use trellis_cluster::{CollectionMetadata, MetadataCommand};
 use trellis_qdrant::VectorChange;
 use trellis_replica::{Guard, Precondition, StoredVector, Write};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -72,7 +73,7 @@ impl Service {
         if self.handle.metadata()?.collections.get(&id).is_some_and(|it| it.point_schema.has_bare) {
             return Ok(());
         }
-        self.handle.require_newest_format("points can lack a vector")?;
+        self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
         let allowed = self.handle.change_everywhere(MetadataCommand::AllowBare(id)).await;
         // Whatever comes of that, no point has been written.
         allowed.map_err(|error| {

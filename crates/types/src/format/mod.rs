@@ -43,10 +43,14 @@ impl FormatVersion {
     /// Adds the evidence from which searches earn their effort, and that which exposes an old machine.
     pub const EVIDENCE: Self = Self(9);
 
+    /// Adds what keeps a write whole: versions that no order can defeat, one end for a write to several
+    /// graphs, and restores that stay hidden until they are complete.
+    pub const WHOLE_WRITES: Self = Self(10);
+
     /// The oldest version in which this build runs. It is reached by one restart of all servers.
     pub const FLOOR: Self = Self::PRECONDITIONS;
 
-    pub const NEWEST: Self = Self::EVIDENCE;
+    pub const NEWEST: Self = Self::WHOLE_WRITES;
 
     /// The versions in which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::FLOOR..=Self::NEWEST;

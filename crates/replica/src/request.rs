@@ -41,7 +41,7 @@ impl RequestId {
 /// What a request asks of its collection.
 #[derive(Debug)]
 pub enum Operation {
-    /// Writes, each of which has an outcome of its own.
+    /// Writes, each of which has an outcome of its own. Those of one id end as they would one by one.
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
     Get(Vec<PointKey>),
@@ -210,15 +210,31 @@ pub enum Refusal {
     NotAnObject,
     #[error("the point has been written or deleted with a version that is at least as new")]
     Stale,
+    /// Only a gateway gives this, so no server is sent it.
+    #[error("it was not sent, since an earlier write of its id was not confirmed in time")]
+    AfterUnknown,
 }
 
 impl Refusal {
+    /// Whether it is owed to the write and its point, so that the write would be refused again.
+    pub fn is_lasting(self) -> bool {
+        matches!(
+            self,
+            Self::NoSuchPoint
+                | Self::PayloadTooLarge
+                | Self::PreconditionFailed
+                | Self::WrongFieldType
+                | Self::NotAnObject
+                | Self::Stale
+        )
+    }
+
     /// The partition that caused the refusal, if any did.
     pub fn partition(self) -> Option<PartitionId> {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
-            Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale => None,
+            Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale | Self::AfterUnknown => None,
             Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
         }
     }

@@ -2,8 +2,9 @@
 //! results.
 
 use rustc_hash::FxHashMap;
-use trellis_types::{PartitionId, PointKey};
+use trellis_types::{Moment, PartitionId, PointKey};
 
+use super::sequence::Sequence;
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
@@ -15,6 +16,10 @@ pub(super) struct RequestBatch {
     /// The ids as the client gave them, repeats included.
     pub ids: Vec<PointKey>,
     pub results: Results,
+    /// The writes of each id that comes more than once.
+    pub sequences: FxHashMap<PointKey, Sequence>,
+    /// When it is too late to begin a write.
+    pub take_by: Moment,
     /// The size of the payloads among the results.
     pub payload_bytes: usize,
     pub most_payload_bytes: usize,
@@ -34,16 +39,23 @@ pub(super) enum Results {
 impl RequestBatch {
     pub fn new(request: AcceptedRequest, ids: Vec<PointKey>, results: Results) -> Self {
         Self {
+            take_by: request.deadline,
             request,
             items: Vec::new(),
             unfinished: 0,
             ids,
             results,
+            sequences: FxHashMap::default(),
             payload_bytes: 0,
             most_payload_bytes: 0,
             unanswered: None,
             is_reassign_batch: false,
         }
+    }
+
+    /// The memory that its sequences take, beside their items.
+    pub fn sequence_bytes(&self) -> usize {
+        self.sequences.values().map(Sequence::bytes).sum()
     }
 
     pub fn give_up_read(&mut self, partition: PartitionId) {
@@ -63,8 +75,11 @@ impl RequestBatch {
     pub fn into_reply(self) -> Result<WritePathReply, Error> {
         Ok(match self.results {
             Results::Written(outcomes) => {
+                let mut repeated: FxHashMap<_, _> =
+                    self.sequences.into_iter().map(|(id, own)| (id, own.into_ends())).collect();
                 let written = |id| {
-                    let (outcome, partition) = outcomes[&id];
+                    let own = repeated.get_mut(&id).and_then(Iterator::next);
+                    let (outcome, partition) = own.unwrap_or_else(|| outcomes[&id]);
                     Written { id, outcome, partition }
                 };
                 WritePathReply::Written(self.ids.into_iter().map(written).collect())

@@ -9,7 +9,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::Gateway;
 use super::batch::Results;
-use super::item::PendingItem;
+use super::item::{Flow, PendingItem};
 use crate::context::WriteContext;
 use crate::request::AcceptedRequest;
 use crate::{Error, Refusal, RequestId, StoredVector, WriteLayout, WriteOutcome};
@@ -114,8 +114,15 @@ impl Gateway {
         outcome: WriteOutcome,
         at: Option<PartitionId>,
     ) {
+        let item = self.items.get_mut(&number).expect("an item ends once");
+        let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
+        let (request, id, layout) = (item.request, item.id, item.layout.clone());
+        let batch = self.batches.get_mut(&request).expect("an item has a batch");
+        if let Some(sequence) = batch.sequences.get_mut(&id) {
+            sequence.record(number, (outcome, partition));
+            self.begin_round(cx, request, &layout, id);
+        }
         self.end(cx, number, |item, results| {
-            let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
             if let Results::Written(outcomes) = results {
                 outcomes.insert(item.id, (outcome, partition));
             }
@@ -173,6 +180,7 @@ impl Gateway {
         if batch.unfinished == 0 {
             let batch = self.batches.remove(&request).expect("it was just seen");
             self.deadlines.remove(&(batch.request.deadline, request));
+            *self.waiting_bytes.entry(Flow::Writes).or_default() -= batch.sequence_bytes();
             if batch.is_reassign_batch {
                 self.ended_reassignments.push((request, batch.unsaved()));
             } else {

@@ -35,6 +35,7 @@ pub(super) struct PendingItem {
     pub timeouts: u32,
 }
 
+#[derive(Clone)]
 pub(super) enum ItemTask {
     /// `home` is computed only when it is first needed, so that routing a large batch does not
     /// stall the control thread. `from` is set for a reassignment: it is the directory entry that
@@ -68,6 +69,20 @@ pub(super) enum ItemTask {
     },
 }
 
+impl ItemTask {
+    /// The size of its vector and its JSON.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Upsert { vector, payload, .. } => vector.len() + payload.len(),
+            Self::SetPayload(change) => change.len(),
+            Self::Edit(edit, _) => edit.json_bytes(),
+            Self::Versioned(write) => write.bytes(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone)]
 pub(super) enum UpsertMode {
     Replace,
     Merge,
@@ -142,15 +157,7 @@ impl PendingItem {
 
     /// How much of the gateway's memory the item takes.
     pub fn bytes(&self) -> usize {
-        match &self.task {
-            ItemTask::Upsert { vector, payload, .. } => {
-                size_of::<Self>() + vector.len() + payload.len()
-            }
-            ItemTask::SetPayload(change) => size_of::<Self>() + change.len(),
-            ItemTask::Edit(edit, _) => size_of::<Self>() + edit.json_bytes(),
-            ItemTask::Versioned(write) => size_of::<Self>() + write.bytes(),
-            _ => size_of::<Self>(),
-        }
+        size_of::<Self>() + self.task.bytes()
     }
 
     /// About how much the item puts on a link, either in its request or in the answer.

@@ -5,13 +5,14 @@
 //! out is refused if no server holds it, and unknown otherwise. A get changes nothing, so it is
 //! simply repeated.
 //!
-//! This file accepts requests and handles responses. `sending` sends items to leaders, and `ending`
-//! ends items and replies to clients.
+//! This file accepts requests and handles responses. `sending` sends items to leaders, `ending` ends
+//! items and replies to clients, and `sequence` orders the writes of an id that is repeated.
 
 mod batch;
 mod ending;
 mod item;
 mod sending;
+mod sequence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
 use self::batch::{RequestBatch, Results};
 use self::item::{Flow, ItemTask, PendingItem, UpsertMode};
 use self::sending::{Congestion, DirectoryQueue};
+use self::sequence::Sequence;
 use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
@@ -68,12 +70,11 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    /// Starts a batch of writes. Of several writes to one id only the last is sent, and the others
-    /// share its outcome. That is the same as if they took effect in order, with no time between
-    /// them. So the caller must first combine an id's changes of payload into one.
+    /// Starts a batch of writes. Several writes of one id form a [`Sequence`].
     pub fn write(&mut self, cx: &mut WriteContext, request: AcceptedRequest, writes: Vec<Write>) {
         let (request_id, mut tasks) = (request.id, Tasks::new());
         let (ids, is_empty) = (writes.iter().map(Write::id).collect(), writes.is_empty());
+        let mut repeated = BTreeMap::<PointKey, Vec<ItemTask>>::new();
         // Each vector is freed once it has its stored form, so that the batch is never held twice.
         for write in writes {
             let task = match &write {
@@ -100,9 +101,15 @@ impl Gateway {
                 Write::Sync { .. } => ItemTask::Sync,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };
-            tasks.insert(write.id(), task);
+            if let Some(earlier) = tasks.insert(write.id(), task) {
+                repeated.entry(write.id()).or_default().push(earlier);
+            }
         }
-        let batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
+        let mut batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
+        for (id, mut own) in repeated {
+            own.extend(tasks.remove(&id));
+            batch.sequences.insert(id, Sequence::new(own));
+        }
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
         let overloaded =
@@ -218,47 +225,78 @@ impl Gateway {
 
     fn start(&mut self, cx: &mut WriteContext, mut batch: RequestBatch, tasks: Tasks) {
         let AcceptedRequest { id: request, ref layout, deadline, .. } = batch.request;
-        if tasks.is_empty() {
+        if tasks.is_empty() && batch.sequences.is_empty() {
             return cx.reply(request, batch.into_reply());
         }
         let span = deadline - cx.now;
-        let take_by = cx.now + (span - (span / 4).min(MAX_TIME_TO_FINISH));
-        for (id, task) in tasks {
-            let awaited = match task {
-                ItemTask::List { directory, .. } => directory,
-                // A server that is a generation behind may not know the cell. It then asks a partition
-                // that has no such record, and the search is repeated.
-                ItemTask::Payload(at) => {
-                    *layout.owners.get(at.address.cell.0 as usize).unwrap_or(&layout.partitions[0])
-                }
-                _ => layout.directory_owner(id),
-            };
-            let (number, layout) = (cx.number(), layout.clone());
-            let mut item = PendingItem {
-                request,
-                layout,
-                id,
-                task,
-                directory_owner: awaited,
-                queued_at: cx.now,
-                take_by,
-                held_by: None,
-                awaited,
-                setback: None,
-                timeouts: 0,
-            };
-            if item.is_read() {
-                item.take_by = deadline;
-            }
-            *self.waiting_bytes.entry(item.flow()).or_default() += item.bytes();
-            let queue = self.queues.of(item.directory_owner);
-            queue.of(item.flow()).push_back(number);
-            self.items.insert(number, item);
-            batch.items.push(number);
-        }
-        batch.unfinished = batch.items.len();
+        batch.take_by = cx.now + (span - (span / 4).min(MAX_TIME_TO_FINISH));
+        let (layout, mut repeated) =
+            (layout.clone(), Vec::from_iter(batch.sequences.keys().copied()));
+        *self.waiting_bytes.entry(Flow::Writes).or_default() += batch.sequence_bytes();
         self.deadlines.insert((deadline, request));
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
+        for (id, task) in tasks {
+            let number = cx.number();
+            self.add_item(cx.now, request, &layout, id, (number, task));
+        }
+        repeated.sort_unstable();
+        repeated.into_iter().for_each(|id| self.begin_round(cx, request, &layout, id));
+    }
+
+    /// Queues the next writes of an id that is repeated in its request, if it is their turn.
+    fn begin_round(
+        &mut self,
+        cx: &mut WriteContext,
+        request: RequestId,
+        layout: &Arc<WriteLayout>,
+        id: PointKey,
+    ) {
+        let batch = self.batches.get_mut(&request).expect("the request is under way");
+        let sequence = batch.sequences.get_mut(&id).expect("the id is repeated");
+        for item in sequence.next_round(|| cx.number()) {
+            self.add_item(cx.now, request, layout, id, item);
+        }
+    }
+
+    fn add_item(
+        &mut self,
+        now: Moment,
+        request: RequestId,
+        layout: &Arc<WriteLayout>,
+        id: PointKey,
+        (number, task): (u64, ItemTask),
+    ) {
+        let batch = self.batches.get_mut(&request).expect("the request is under way");
+        let awaited = match task {
+            ItemTask::List { directory, .. } => directory,
+            // A server that is a generation behind may not know the cell. It then asks a partition
+            // that has no such record, and the search is repeated.
+            ItemTask::Payload(at) => {
+                *layout.owners.get(at.address.cell.0 as usize).unwrap_or(&layout.partitions[0])
+            }
+            _ => layout.directory_owner(id),
+        };
+        let mut item = PendingItem {
+            request,
+            layout: layout.clone(),
+            id,
+            task,
+            directory_owner: awaited,
+            queued_at: now,
+            take_by: batch.take_by,
+            held_by: None,
+            awaited,
+            setback: None,
+            timeouts: 0,
+        };
+        if item.is_read() {
+            item.take_by = batch.request.deadline;
+        }
+        *self.waiting_bytes.entry(item.flow()).or_default() += item.bytes();
+        self.queues.of(item.directory_owner).of(item.flow()).push_back(number);
+        self.items.insert(number, item);
+        batch.items.push(number);
+        batch.unfinished += 1;
     }
 
     /// Handles a response to the item with this number.

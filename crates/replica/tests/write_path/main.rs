@@ -15,6 +15,7 @@ mod lost_partitions;
 mod pacing;
 mod peeks;
 mod reclaiming;
+mod repeated_ids;
 mod server;
 
 use std::collections::BTreeMap;

@@ -1,38 +1,39 @@
-//! Turns a call's changes of payload into one write for each id.
+//! Turns a call's changes of payload into writes.
 //!
-//! Changes that name only top-level members are merged, which lets a directory log many as one. An id with
-//! any path among its names gets a [patch] instead, and one with versions gets [those with them](stamps::Draft::change).
+//! A change that names only top-level members is merged, which lets a directory log many as one. An id with
+//! any path among its names gets a [patch] instead.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use trellis_api::{Error, PayloadChange, Result, payload};
 use trellis_replica::{Edit, Precondition, Versioned, Write};
 use trellis_types::patch::{self, PatchError};
-use trellis_types::{Fields, PointKey, PointSchema, Schema, json_text, stamps};
+use trellis_types::{Fields, PointKey, PointSchema, Schema, json_text};
 
 use crate::reads::at_item;
 
-/// Of an id's writes in one batch only the last is made, so each of its changes is given them all.
-pub fn validate(
-    changes: &[PayloadChange],
+/// Gives each change's key, and its JSON as [`write`] takes it.
+pub fn validate<'a>(
+    changes: &'a [PayloadChange],
     _: Schema,
     of: &PointSchema,
 ) -> Result<Vec<(PointKey, Bytes)>> {
-    let placed = |index: usize| move |error| at_item("points", index, &changes[index].id(), error);
-    let mut by_key = BTreeMap::<PointKey, Vec<(usize, Change)>>::new();
-    for (index, change) in changes.iter().enumerate() {
-        let key = change.id().key(of.id_type).map_err(placed(index))?;
-        let change = Change::parse(change, &of.fields).map_err(placed(index))?;
-        by_key.entry(key).or_default().push((index, change));
-    }
-    let mut valid = vec![Default::default(); changes.len()];
-    for (key, listed) in by_key {
-        let (indexes, changes): (Vec<_>, _) = listed.into_iter().unzip();
-        let json = Bytes::from(combined(changes).map_err(placed(indexes[0]))?);
-        indexes.into_iter().for_each(|index| valid[index] = (key, json.clone()));
-    }
-    Ok(valid)
+    let parse = |(index, change): (usize, &'a PayloadChange)| {
+        Change::parse(change, of).map_err(|error| at_item("points", index, &change.id(), error))
+    };
+    let changes = changes.iter().enumerate().map(parse).collect::<Result<Vec<_>>>()?;
+    // An id's changes have one form, so that the gateway can join them.
+    let patched = BTreeSet::from_iter(changes.iter().filter(|it| it.has_paths).map(|it| it.key));
+    let spell = |Change { key, json, version, .. }| {
+        let json = match version {
+            Some(version) => format!("[{version},{json}]"),
+            None if patched.contains(&key) => format!("[{json}]"),
+            None => json.to_owned(),
+        };
+        (key, json.into())
+    };
+    Ok(changes.into_iter().map(spell).collect())
 }
 
 /// The write for what [`validate`] gave.
@@ -45,6 +46,7 @@ pub fn write(id: PointKey, change: Bytes, has_versions: bool) -> Write {
 }
 
 struct Change<'a> {
+    key: PointKey,
     json: &'a str,
     version: Option<u64>,
     /// Whether any name is a path, or is in quotes.
@@ -52,10 +54,8 @@ struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    fn parse(
-        PayloadChange { set: json, version, .. }: &'a PayloadChange,
-        fields: &Fields,
-    ) -> Result<Self> {
+    fn parse(change: &'a PayloadChange, of: &PointSchema) -> Result<Self> {
+        let (key, json, fields) = (change.id().key(of.id_type)?, &change.set, &of.fields);
         payload::check_length(json)?;
         let mut has_paths = false;
         for name in json_text::members(json).unwrap_or_default().keys() {
@@ -67,31 +67,8 @@ impl<'a> Change<'a> {
         } else {
             payload::validate(json, fields)?;
         }
-        Ok(Self { json, version: *version, has_paths })
+        Ok(Self { key, json, version: change.version, has_paths })
     }
-}
-
-/// One object with all of these changes, or else a patch.
-fn combined(mut changes: Vec<Change>) -> Result<String> {
-    if changes.iter().any(|change| change.version.is_some()) {
-        changes.sort_by_key(|change| change.version);
-        let spelt =
-            changes.iter().map(|change| Some(format!("{},{}", change.version?, change.json)));
-        let list = spelt.collect::<Option<Vec<_>>>().ok_or_else(super::versions::mixed)?.join(",");
-        payload::check_length(&list)?;
-        let list = format!("[{list}]");
-        return stamps::contents(list.as_bytes()).map_err(unfit).map(|_| list);
-    }
-    if changes.iter().any(|change| change.has_paths) {
-        let list = Vec::from_iter(changes.iter().map(|change| change.json)).join(",");
-        payload::check_length(&list)?;
-        let patch = format!("[{list}]");
-        return contents(&patch).map(|_| patch);
-    }
-    let mut members = json_text::Members::new();
-    members.extend(changes.iter().filter_map(|change| json_text::members(change.json)).flatten());
-    let json = json_text::object(&members);
-    payload::check_length(&json).map(|()| json)
 }
 
 fn contents(patch: &str) -> Result<String> {

@@ -35,7 +35,9 @@ pub struct Editor<'a, E = Edit> {
 impl Service {
     /// Edits those of the points that exist.
     pub async fn edit_ids(&self, call: &Call, name: &str, ids: &[Id], edit: Edit) -> Result<()> {
-        let (collection, (.., keys)) = self.resolve_ids(name, ids, |_| Ok(())).await?;
+        let (collection, (.., mut keys)) = self.resolve_ids(name, ids, |_| Ok(())).await?;
+        keys.sort_unstable();
+        keys.dedup();
         let mut editor =
             Editor { service: self, call, name, collection, edit, filter: None, count: 0 };
         editor.edit(keys).await.map_err(|error| editor.failure(error))

@@ -4,10 +4,10 @@
 //! request was partly applied.
 
 mod changes;
+mod conditions;
 pub mod edits;
 pub mod throttle;
 pub mod vectors;
-mod versions;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -210,12 +210,10 @@ impl Service {
             let (outcome, partition, reason, code) = (Outcome::Refused, None, None, None);
             (write, WriteResult { id, string_id, outcome, partition, reason, code })
         };
-        let (mut writes, mut results): (Vec<_>, Vec<_>) =
-            batch.writes.into_iter().map(refused).unzip();
+        let (writes, mut results): (Vec<_>, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
         if writes.iter().any(vectors::is_bare) {
             self.allow_bare(batch.collection).await?;
         }
-        let mut outdated = Vec::new();
         if writes
             .iter()
             .any(|write| matches!(write, Write::Guarded { .. } | Write::Versioned { .. }))
@@ -224,7 +222,6 @@ impl Service {
                 FormatVersion::EVIDENCE,
                 "writes can have versions or conditions",
             )?;
-            outdated = versions::keep_newest(&mut writes)?;
         }
         let began = Instant::now();
         if throttle::take_turn(&self.handle.throttle, call.searcher().key(), writes.len()).await {
@@ -237,17 +234,12 @@ impl Service {
                 )
                 .await;
             self.metrics.time_write(began.elapsed());
-            let WritePathReply::Written(mut written) = written
+            let WritePathReply::Written(written) = written
                 .map_err(about(name))
                 .inspect_err(self.count_unwritten(name, results.len()))?
             else {
                 unreachable!()
             };
-            for at in outdated {
-                if written[at].outcome == WriteOutcome::Saved {
-                    written[at].outcome = WriteOutcome::Refused(Refusal::Stale);
-                }
-            }
             results.iter_mut().zip(written).for_each(|(result, written)| record(result, written));
         } else {
             // Refuse each item instead of failing the call. A client would retry a failed call on

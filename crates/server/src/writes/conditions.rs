@@ -1,13 +1,12 @@
-//! Batches whose writes have versions or conditions.
+//! Upserts that are made only under a condition.
 
-use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
 use trellis_api::{Error, GivenFilter, Point, Result, WriteReply, parse_filter};
 use trellis_cluster::CollectionMetadata;
 use trellis_qdrant::UpdateMode;
-use trellis_replica::{Guard, Precondition, Versioned, Write};
+use trellis_replica::{Guard, Precondition, Write};
 use trellis_types::PointSchema;
 
 use crate::gateway::call::Call;
@@ -47,40 +46,5 @@ impl Service {
         let write =
             |vector, id, payload, _| Write::Guarded { id, vector, payload, guard: guard.clone() };
         self.write_points(call, name, points, write).await
-    }
-}
-
-/// Of an id's writes in one batch only the last is made. So this swaps the newest into its place, and returns
-/// the positions of those that are older.
-pub fn keep_newest(writes: &mut [Write]) -> Result<Vec<usize>> {
-    let mut by_id = BTreeMap::<_, Vec<_>>::new();
-    for (at, write) in writes.iter().enumerate() {
-        by_id.entry(write.id()).or_default().push((version_of(write), at));
-    }
-    let mut outdated = Vec::new();
-    for own in by_id.values() {
-        let (&(newest, at), &(_, last)) = own.iter().max().zip(own.last()).expect("it has a write");
-        if newest.is_some() && own.iter().any(|(version, _)| version.is_none()) {
-            return Err(mixed());
-        }
-        outdated.extend(own.iter().filter(|&&(version, _)| version < newest).map(|&(_, at)| at));
-        writes.swap(at, last);
-    }
-    Ok(outdated)
-}
-
-pub fn mixed() -> Error {
-    Error::invalid("an id comes both with a version and without one; send those in separate calls")
-}
-
-/// Changes of payload have none here, since each holds all those of its id.
-fn version_of(write: &Write) -> Option<u64> {
-    match write {
-        Write::Guarded { guard, .. } => match **guard {
-            Guard::Version(version) | Guard::MergeVersion(version) => Some(version),
-            Guard::Holds(_) | Guard::Differs => None,
-        },
-        &Write::Versioned { write: Versioned::Delete(version), .. } => Some(version),
-        _ => None,
     }
 }

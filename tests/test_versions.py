@@ -41,9 +41,8 @@ def test_the_example_keeps_a_catalogue_in_step(cluster: Cluster) -> None:
 def test_a_stale_write_is_reported_and_changes_nothing(client: trellis.Client, target: Any) -> None:
     shop = client.create(target.name, 2)
     rows = [[1, 0], [5, 0], [3, 0]]
-    assert (
-        shop.upsert([1, 1, 1], rows, [{"a": 1}, {"a": 5}, {"a": 3}], versions=[1, 5, 3]).size == 2
-    )
+    payloads = [{"a": 1}, {"a": 5}, {"a": 3}]
+    assert shop.upsert([1, 1, 1], rows, payloads, versions=[1, 5, 3]).tolist() == [1]
     # A repeat is saved, but another write with the same version is not.
     assert shop.upsert([1], [[5, 0]], [{"a": 5}], versions=[5]).tolist() == []
     assert shop.upsert([1], [[6, 0]], [{"a": 5}], versions=[5]).tolist() == [1]

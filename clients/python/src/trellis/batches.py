@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Set, Sized
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -70,18 +70,27 @@ def as_id(id: Any) -> int | str:
         if not 0 < len(id.encode()) <= MAX_ID_BYTES:
             raise ValueError(f"an id must have 1 to {MAX_ID_BYTES} bytes of UTF-8, unlike {id!r}")
         return str.__str__(id)
+    return as_integer(id, "a boolean is not an id; if this is a mask, pass the ids that it selects")
+
+
+def as_integer(value: Any, if_boolean: str) -> int:
     # The elements of NumPy's, PyTorch's and other arrays give Python's value by `item`.
-    if isinstance(id.item() if hasattr(id, "item") else id, bool):
-        raise TypeError("a boolean is not an id; if this is a mask, pass the ids that it selects")
-    return operator.index(id)
+    if isinstance(value.item() if hasattr(value, "item") else value, bool):
+        raise TypeError(if_boolean)
+    return operator.index(value)
+
+
+def is_column(values: object) -> bool:
+    """The others can be iterated too, but give their characters, bytes, keys or columns."""
+    is_table = len(getattr(values, "shape", ())) > 1
+    is_bytes = isinstance(values, memoryview) and values.itemsize == 1
+    return not (is_table or is_bytes or isinstance(values, str | bytes | bytearray | Mapping))
 
 
 def as_ids(ids: AnyIds) -> Ids:
     if isinstance(ids, memoryview) and ids.itemsize > 1:
         ids = np.asarray(ids)
-    # Each of these can be iterated, but gives its characters, bytes, keys or columns.
-    is_table = len(getattr(ids, "shape", ())) > 1
-    if is_table or isinstance(ids, str | bytes | bytearray | memoryview | Mapping):
+    if not is_column(ids):
         raise ValueError(f"ids must be a list or one column, unlike this {type(ids).__name__}")
     if np.ma.is_masked(ids):
         raise ValueError("some of the ids are masked")
@@ -101,7 +110,12 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_versions(versions: Iterable[int], count: int) -> list[int]:
-    listed = [operator.index(version) for version in as_list(versions)]
+    if not is_column(versions) or isinstance(versions, Set):
+        kind = type(versions).__name__
+        raise ValueError(f"versions must be a list or one column, in the ids' order, not a {kind}")
+    if np.ma.is_masked(versions):
+        raise ValueError("some of the versions are masked")
+    listed = [as_integer(version, "a boolean is not a version") for version in as_list(versions)]
     if len(listed) != count:
         raise ValueError(f"there are {count} ids and {len(listed)} versions")
     if not all(0 <= version < 2**64 for version in listed):

@@ -28,7 +28,7 @@ from .batches import (
 )
 from .errors import PartialResult, TrellisError
 from .offload import off_loop
-from .payloads import AnyPayload, as_json, batch_payloads, combined, narrowing
+from .payloads import AnyPayload, as_json, batch_payloads, changes_as_json, narrowing
 from .pinning import ID_TYPE, Pin
 from .results import (
     NO_ID,
@@ -255,9 +255,7 @@ class AsyncCollection:
         """
         row_ids = await off_loop(as_ids, ids)
         numbers = await versions_of(versions, len(row_ids))
-        # With versions every row is sent, so none is combined with another.
-        groups = row_ids if numbers is None else np.arange(len(row_ids))
-        texts = await off_loop(as_json, await off_loop(combined, groups, changes), len(row_ids))
+        texts = await off_loop(changes_as_json, changes, len(row_ids))
 
         def body(rows: Rows) -> Any:
             points = [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]
@@ -267,7 +265,9 @@ class AsyncCollection:
         write = Write(
             client._servers, self._path, "payload", row_ids, body, client.timeout, numbers
         )
-        return await write.run(min(MAX_BATCH_POINTS, batch_payloads(texts)), progress)
+        return await write.run(
+            min(MAX_BATCH_POINTS, batch_payloads(texts)), progress, replaces=False
+        )
 
     async def delete(
         self, ids: AnyIds, *, versions: Iterable[int] | None = None, progress: Progress = True

@@ -9,8 +9,6 @@ from typing import Any
 import numpy as np
 from orjson import Fragment
 
-from .results import Ids
-
 AnyPayload = Mapping[str, Any]
 
 MAX_PAYLOAD_BYTES = 64 << 10
@@ -122,18 +120,12 @@ def date_unit(kind: np.dtype[Any]) -> np.dtype[Any]:
     return np.dtype("datetime64[s]") if is_coarse else kind
 
 
-def combined(ids: Ids, changes: Iterable[AnyPayload]) -> list[AnyPayload]:
-    """Gives each row all the changes of its id, since only an id's last row is sent."""
-    by_id: dict[Any, dict[str, Any]] = {}
+def changes_as_json(changes: Iterable[AnyPayload], count: int) -> list[bytes]:
+    listed = [change or {} for change in checked(changes, count)]
     # Each row of a typed column has the members of every other, as nulls.
-    has_filled_rows = is_typed(changes)
-    for id, change in zip(ids, checked(changes, len(ids)), strict=True):
-        if has_filled_rows and any(member is None for member in (change or {}).values()):
-            raise ValueError(
-                "a null in a column may mean a removal or no change; pass a list of dicts"
-            )
-        by_id.setdefault(id, {}).update(change or {})
-    return [by_id[id] for id in ids]
+    if is_typed(changes) and any(member is None for row in listed for member in row.values()):
+        raise ValueError("a null in a column may mean a removal or no change; pass a list of dicts")
+    return as_json(listed, count)
 
 
 def batch_payloads(texts: list[bytes]) -> int:

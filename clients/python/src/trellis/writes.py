@@ -38,6 +38,25 @@ def last_rows(ids: Ids) -> Rows:
     return np.sort(len(ids) - 1 - from_end)
 
 
+def first_rows(ids: Ids) -> Rows:
+    """For each row, the first that has its id."""
+    by_id: dict[Any, int] = {}
+    return np.fromiter((by_id.setdefault(id, row) for row, id in enumerate(ids)), np.intp)
+
+
+def cut_between_ids(firsts: Rows, size: int) -> list[Rows]:
+    """Parts that have all the rows of their ids, in order. Only one id's may pass `size` rows."""
+    rows = np.argsort(firsts, kind="stable")
+    ends = np.append(np.flatnonzero(np.diff(firsts[rows])) + 1, len(rows))
+    parts, start = [], 0
+    while start < len(rows):
+        least, most = np.searchsorted(ends, [start, start + size], side="right")
+        end = int(ends[max(least, most - 1)])
+        parts.append(rows[start:end])
+        start = end
+    return parts
+
+
 async def versions_of(versions: Iterable[int] | None, count: int) -> list[int] | None:
     return None if versions is None else await off_loop(as_versions, versions, count)
 
@@ -75,16 +94,23 @@ class Write:
         self._slow_link = asyncio.Lock()
         # What is never sent will never take effect, which is what a refusal says.
         self._outcomes = np.full(len(ids), REFUSED, np.uint8)
+        # `first_rows`, if the rows of an id must take effect in order.
+        self._firsts: Rows | None = None
         self._reasons: dict[int, str] = {}
         self._rejection: TrellisError | None = None
 
-    async def run(self, batch_size: int, progress: Progress) -> Ids:
-        """Returns the ids of the rows that were stale."""
-        if self._versions is None:
-            # Batches overtake each other, so only the last row of an id may be sent.
-            rows = await off_loop(last_rows, self._ids)
+    async def run(self, batch_size: int, progress: Progress, replaces: bool = True) -> Ids:
+        """Returns the stale rows' ids. With `replaces`, a row undoes its id's earlier ones."""
+        rows, self._batch_size = np.arange(len(self._ids)), batch_size
+        # Batches overtake each other. So without versions, either only an id's last row is sent, or
+        # all of its rows are in one part, whose batches go in turn.
+        if self._versions is None and not replaces:
+            self._firsts = await off_loop(first_rows, self._ids)
+            parts = await off_loop(cut_between_ids, self._firsts, batch_size)
         else:
-            rows = np.arange(len(self._ids))
+            if self._versions is None:
+                rows = await off_loop(last_rows, self._ids)
+            parts = [rows[at : at + batch_size] for at in range(0, len(rows), batch_size)]
         self._give_up_at = monotonic() + self._patience_s
         saved = 0
 
@@ -97,15 +123,15 @@ class Write:
 
         hidden = progress is not True
         with tqdm(total=len(rows), unit=" points", delay=SECONDS_BEFORE_BAR, disable=hidden) as bar:
-            batches = (rows[at : at + batch_size] for at in range(0, len(rows), batch_size))
-            await each(batches, lambda batch: self._save(batch, count), BATCHES_AT_ONCE)
+            await each(parts, lambda part: self._save(part, count), BATCHES_AT_ONCE)
         if saved < len(rows):
             raise self._failure(rows)
         return self._ids[np.flatnonzero(self._outcomes == STALE)]
 
-    async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
+    async def _save(self, part: Rows, count: Callable[[int], None]) -> None:
         pause_s = FIRST_PAUSE_S
-        while True:
+        while len(part):
+            rows, later = part[: self._batch_size], part[self._batch_size :]
             async with self._pin.turn(), self._link:
                 if self._rejection or monotonic() >= self._give_up_at:
                     return
@@ -117,11 +143,15 @@ class Write:
                 self._give_up_at = monotonic() + self._patience_s
                 count(saved)
             may_resend = outcomes <= (REFUSED if self._versions is None else UNKNOWN)
-            rows = rows[may_resend & ~is_final]
-            if len(rows) == 0:
-                return
-            await asyncio.sleep(pause_s * random.uniform(0.5, 1))
-            pause_s = min(2 * pause_s, MAX_PAUSE_S)
+            again = rows[may_resend & ~is_final]
+            part = np.concatenate([again, later])
+            if self._firsts is not None:
+                # A row that is unknown could yet undo the later rows of its id.
+                in_doubt = self._firsts[rows[outcomes == UNKNOWN]]
+                part = part[~np.isin(self._firsts[part], in_doubt)]
+            if len(again) and len(part):
+                await asyncio.sleep(pause_s * random.uniform(0.5, 1))
+                pause_s = min(2 * pause_s, MAX_PAUSE_S)
 
     async def _send(self, rows: Rows) -> NDArray[np.bool_]:
         """Returns which of the rows got a refusal that would only be repeated."""

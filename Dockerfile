@@ -12,10 +12,11 @@ FROM debian:bookworm-slim
 # Only S3 needs these.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/release/trellis /usr/local/bin/
-RUN install -d -o 7700 -g 7700 -m 700 /var/lib/trellis
+RUN install -d -o 7700 -g 7700 -m 700 /var/lib/trellis /var/cache/trellis
 USER 7700:7700
 ENV TRELLIS_DATA=/var/lib/trellis/data TRELLIS_LISTEN=0.0.0.0:7700
-VOLUME /var/lib/trellis
+# The second is for the marker, which is kept there if that is another device than the data's.
+VOLUME /var/lib/trellis /var/cache/trellis
 EXPOSE 7700
 ENTRYPOINT ["trellis"]
 CMD ["serve"]

@@ -21,6 +21,11 @@ taken away, the two sound servers went on waiting for the restored one's origina
 One that is emptied and upgraded at once sees in the metadata that an older build last ran there, and gives the older identity for that boot.
 Carrying both in the boot's id would have left it 24 random bits, and a new field would be in every packet.
 
-**What is left.** Two identities agree by chance once in 65,536 times. Clones on devices with no name, such as virtio disks with no serial number, are still alike.
+**Devices with no name,** such as virtio disks with no serial number, were at first still alike. The first server to use one now gives it a random name, in an extended attribute of its root. That outlasts
+emptying the data directory, and a clone of the unused image lacks it. A volume that is already in use gets the empty name, so its identity stays. The device's place on its bus was rejected, since a twin is
+attached where the original was, and a boot may move it.
+
+**What is left.** Two identities agree by chance once in 65,536 times. Nameless clones are alike if the server may not change their root, if that is `/`, or if both were first used by an older build.
+Each of those loses a write only if the restored server has lost its marker too.
 
 **Tests.** `test_a_twin_volume_vouches_for_no_old_disk` on real volumes, and `a_volume_that_an_older_build_has_named_is_not_new_after_the_upgrade`.

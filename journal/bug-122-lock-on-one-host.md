@@ -7,6 +7,12 @@
 **Fix.** A server locks the file `trellis.lock` too (`store/src/disk/lock.rs`). It keeps the directory's lock, which excludes a build of format 8 on the same host, and holds if somebody deletes the file.
 A server that made the file removes it as it ends, since one that refuses a directory must leave it unchanged. The file is left out of `Disk::list`, so no snapshot of set-aside replicas links it. On a disk with no room for it the server starts all the same, since only a running server can delete points.
 
-**What is left.** A mount with `nolock` or `local_lock` passes on no lock, and a build of format 8 on another host takes none that is passed on. Real NFS has not been tried.
+**Mounts that pass on no locks,** such as NFS with `nolock`, at first still let two servers in. On a network file system the holder now also changes the lock file's text five times a second (`store/src/disk/beacon.rs`).
+A server that finds text there watches it for 4 s, and stays out if it changes. A holder that finds another's text stops. To refuse such mounts by their options was rejected: it would stop servers that run
+alone on them, and FUSE shows no such option.
 
-**Test.** `either_lock_alone_keeps_a_server_out_and_a_server_holds_both`.
+**Cost.** On a network file system, five small syncs a second. A start takes 0.4 s longer, or 4.4 s after a crash.
+
+**What is left,** where no lock is passed on. A holder that is frozen for over 4 s while a second server starts may write for 0.2 s after it wakes. An older build changes no text. Real NFS has not been tried.
+
+**Tests.** `either_lock_alone_keeps_a_server_out_and_a_server_holds_both`, and on two FUSE mounts `test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks`.

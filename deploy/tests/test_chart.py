@@ -49,6 +49,15 @@ def test_its_resources_are_valid(values):
         kubernetes_validate.validate(resource, "1.35", strict=True)
 
 
+def test_the_marker_has_a_volume_that_outlasts_the_pod_and_is_not_the_datas() -> None:
+    [servers] = (each["spec"] for each in render("insecure=true") if each["kind"] == "StatefulSet")
+    [container] = servers["template"]["spec"]["containers"]
+    [folder] = (each["value"] for each in container["env"] if each["name"] == "TRELLIS_MARKER_DIR")
+    [volume] = (each["name"] for each in container["volumeMounts"] if each["mountPath"] == folder)
+    claims = [claim["metadata"]["name"] for claim in servers["volumeClaimTemplates"]]
+    assert claims == ["data", volume]
+
+
 def test_unsafe_values_are_refused():
     assert "either `secret`" in helm("image=a").stderr
     assert "at least 3" in helm("image=a,secret=b,servers=2").stderr
@@ -96,7 +105,7 @@ class Pods:
             text = text.replace("$(POD)", f"db-{number}")
             peer = r"db-(\d)\.db-peers\.shop\.svc:7700"
             text = re.sub(peer, lambda found: self.addresses[int(found[1])], text)
-            return re.sub("/(etc|run|var/lib|mnt)/trellis", rf"{self.folder}/{number}\g<0>", text)
+            return re.sub(r"/(etc|run|var/\w+|mnt)/trellis", rf"{self.folder}/{number}\g<0>", text)
 
         for mount in container["volumeMounts"]:
             at, volume = self.path(number, mount["mountPath"]), volumes.get(mount["name"], {})

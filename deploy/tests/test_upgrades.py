@@ -106,6 +106,15 @@ def test_a_recovery_or_an_upgrade_beside_a_dead_pod_stops_no_pod(kubernetes):
     eventually(lambda: len(kubernetes.pods() - pods) == 1)
 
 
+def test_a_release_without_claims_for_markers_can_be_upgraded(kubernetes: Kubernetes) -> None:
+    assert not kubernetes.kubectl("delete", "statefulset/db", "--cascade=orphan").returncode
+    kubernetes.upgrade("markerDisk=")
+    kubernetes.upgrade("markerDisk=1Gi,image=trellis:2")
+    servers = kubernetes.get("statefulset/db")["spec"]
+    assert [claim["metadata"]["name"] for claim in servers["volumeClaimTemplates"]] == ["data"]
+    assert servers["template"]["spec"]["containers"][0]["image"] == "trellis:2"
+
+
 def test_the_guide_grows_the_disks_and_stops_no_pod(kubernetes):
     pods = kubernetes.pods()
     with pytest.raises(AssertionError, match="how to grow the disks"):
@@ -113,6 +122,6 @@ def test_the_guide_grows_the_disks_and_stops_no_pod(kubernetes):
     assert not kubernetes.kubectl("delete", "statefulset/db", "--cascade=orphan").returncode
     kubernetes.upgrade("disk=200Gi")
     eventually(lambda: kubernetes.status().get("readyReplicas") == 3)
-    [claim] = kubernetes.get("statefulset/db")["spec"]["volumeClaimTemplates"]
+    [claim, _marker] = kubernetes.get("statefulset/db")["spec"]["volumeClaimTemplates"]
     assert claim["spec"]["resources"]["requests"]["storage"] == "200Gi"
     assert kubernetes.pods() == pods

@@ -15,8 +15,8 @@ def home(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
 
 
-def up(lab, count=3):
-    lab.marker_dir = None
+def up(lab, count=3, marker_dir: str | None = None):
+    lab.marker_dir = marker_dir
     for server in range(count):
         lab.add_volume(server, mib=384)
     lab.up(count)
@@ -142,6 +142,38 @@ def test_an_operator_can_go_on_from_snapshots_of_all_volumes(lab):
         assert [point["id"] for point in lab.ask("get", ids=[1, 2])["points"]] == [1]
         for server in range(3):
             lab.restart(server)
+
+
+def test_a_marker_counts_though_its_device_stalls_at_the_start(lab: Lab) -> None:
+    lab.add_volume("markers", mib=64)
+    up(lab, marker_dir=str(lab.volume("markers")))
+    save_a_point_and_roll_server_0_back(lab)
+    lab.wipe(1)
+    with lab.hung("markers"):
+        for server in range(3):
+            lab.start(server)
+        assert not within(8, lambda: found(lab) == [])
+        eventually(lambda: "older than its marker" in str(lab.status(via=2)["warnings"]))
+        assert "does not answer" in lab.status()["servers"][0]["no_marker"]
+    eventually(lambda: lab.status()["servers"][0].get("no_marker") is None)
+
+
+def test_status_names_each_server_that_has_no_marker(lab: Lab) -> None:
+    up(lab)
+    lab.add_volume("markers", mib=64)
+    for server, place in enumerate([lab.volume("markers"), lab.volume(1) / "markers", "off"]):
+        lab.restart(server, f"--marker-dir={place}")
+
+    def lines() -> list[str]:
+        report = run(lab.program, "status", "--url", lab.url())
+        return [line for line in report.splitlines() if "no marker" in line]
+
+    lab.await_whole()
+    expected = [
+        f"Server 1 has no marker to rely on: {lab.volume(1)}/markers is on the data's own disk.",
+        "Server 2 has no marker to rely on: it is turned off.",
+    ]
+    eventually(lambda: lines() == expected)
 
 
 def test_a_hung_marker_device_stops_no_server(lab):

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -252,14 +253,20 @@ def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
     assert_no_old_answer(lab)
 
 
-@pytest.mark.parametrize("is_clone", [False, True])
-def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone):
+@pytest.mark.parametrize(("is_clone", "has_name"), [(False, True), (True, True), (True, False)])
+def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name):
+    def hide_the_devices_name() -> None:
+        if not has_name:
+            number = run("mountpoint", "--fs-devno", lab.volume(1)).strip()
+            run("mount", "-t", "tmpfs", "none", f"/sys/dev/block/{number}/loop")
+
     lab.add_volume(0)
     lab.add_volume(1)
     own, twin = lab.volume(1).with_suffix(".img"), lab.directory / "twin.img"
     lab.unmount(1)
     run("cp", "--sparse=always", own, twin)
     lab.mount(1)
+    hide_the_devices_name()
     lab.up(3)
     lab.create()
     roll_one_back_and_unmount_another(lab)
@@ -269,10 +276,30 @@ def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone):
         own.rename(own.with_suffix(".own"))
         twin = twin.rename(own)
     run("mount", "-o", "loop", twin, lab.volume(1))
+    hide_the_devices_name()
     for server in range(3):
         lab.start(server)
     assert not within(15, lambda: lab.post("get", {"ids": [2]})[1].get("points") == [])
     assert "has its own volume mounted" in str(lab.status()["warnings"])
+
+
+@pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="FUSE stands in for NFS")
+def test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks(lab: Lab) -> None:
+    share = lab.directory / "share"
+    share.mkdir()
+    for server in range(2):
+        lab.volume(server).mkdir()
+        run("bindfs", share, lab.volume(server))
+        lab.cleanup.callback(run, "umount", "--lazy", lab.volume(server))
+    lab.up(1)
+    lab.create()
+    lab.save("upsert", points([1]))
+    lab.start(1, "--alone", join=[])
+    assert lab.processes[1].wait(30) != 0
+    assert "another server is using" in lab.log(1).read_text()
+    lab.kill(0)
+    lab.start(0, "--alone")
+    assert len(lab.ask("get", ids=[1])["points"]) == 1
 
 
 def roll_one_back_and_unmount_another(lab):

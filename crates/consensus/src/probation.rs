@@ -39,6 +39,8 @@ pub struct RequiredWitnesses {
     pub is_incomplete: bool,
     /// A peer may know of servers that the host has not listed, so a wait for all cannot end.
     pub may_lack_servers: bool,
+    /// The host has yet to read its own evidence, so only witnesses that know at first hand can end the wait.
+    pub needs_firsthand: bool,
     /// These are being drained, and so make poor notaries.
     pub draining: BTreeSet<ServerId>,
     /// The cluster is to go on without most of these, so few of them should be notaries.
@@ -153,6 +155,10 @@ impl Probation {
         self.vouched.get(&notary)?.filter(|claim| claim.incarnation == logged)
     }
 
+    fn counts(&self, notary: ServerId, committee: &Committee, jury: &Jury) -> bool {
+        self.word_of(notary, committee).is_some() && !(jury.is_removed)(notary)
+    }
+
     pub fn is_stand_in(&self, server: ServerId, jury: &Jury) -> bool {
         let Some(boot) = self.boots.get(&server) else { return false };
         let lives = self.known.range((server, Incarnation(0))..=(server, Incarnation(u64::MAX)));
@@ -185,11 +191,7 @@ impl Probation {
         assumed: impl Fn(ServerId) -> bool,
     ) -> Vec<ServerId> {
         let lacking_in = |committee: &Committee| {
-            let counts = |id| {
-                Some(id) != doubted
-                    && self.word_of(id, committee).is_some()
-                    && !(jury.is_removed)(id)
-            };
+            let counts = |id| Some(id) != doubted && self.counts(id, committee, jury);
             committee
                 .lacking(|id| counts(id) || assumed(id), |id| jury.required.waived.contains(&id))
         };
@@ -216,6 +218,15 @@ impl Probation {
     pub fn is_proven(&self, jury: Jury) -> bool {
         let jury = Jury { required: &RequiredWitnesses::default(), ..jury };
         jury.committees.is_some() && self.lacking(&jury, None, |_| false).is_empty()
+    }
+
+    /// Whether it is, whatever has happened to any other disk.
+    fn is_proven_at_first_hand(&self, jury: &Jury) -> bool {
+        let is_proven = |of: &Committee| {
+            let counts = |id| self.counts(id, of, jury) && !self.secondhand.contains(&id);
+            of.lacking(counts, |_| false).is_empty()
+        };
+        jury.committees.is_some_and(|committees| committees.both().all(is_proven))
     }
 
     fn waits_for_all(&self, jury: &Jury) -> bool {
@@ -252,6 +263,7 @@ impl Probation {
         let unanimous = !self.vouched.is_empty()
             && jury.peers.servers().all(|peer| self.vouched.contains_key(&peer));
         let is_incomplete = jury.required.is_incomplete
+            || jury.required.needs_firsthand && !self.is_proven_at_first_hand(jury)
             || jury.required.may_lack_servers && self.waits_for_all(jury);
         (unanimous || self.waited_ticks > SILENCE_TICKS)
             && !is_incomplete

@@ -132,6 +132,7 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     trellis_node::init(&(Arc::new(disk) as _)).expect("a new directory");
     let config = Config {
         data: Some(data.path().into()),
+        marker_dir: Some("off".into()),
         listen: Some(address.to_string()),
         threads: 1.try_into().ok(),
         memory: "4GiB".parse().ok(),

@@ -142,15 +142,16 @@ pub(crate) fn host_of(endpoint: &str) -> &str {
 
 impl Config {
     /// The keeper is this very program, which must have the command `keep-marker`.
-    pub(crate) fn marker(&self, data_dir: &Path) -> Arc<Marker> {
+    pub(crate) fn marker(&self, data_dir: &Path, volume: u64) -> Arc<Marker> {
         if self.marker_dir.as_ref().is_some_and(|folder| folder == "off") {
             return Arc::default();
         }
         let mut keeper = Command::new("/proc/self/exe");
-        keeper.arg0("trellis").args(["keep-marker", "--"]).arg(data_dir).args(&self.marker_dir);
+        keeper.arg0("trellis").args(["keep-marker", "--"]).arg(data_dir).arg(volume.to_string());
+        keeper.args(&self.marker_dir);
         Marker::kept_by(keeper).unwrap_or_else(|error| {
-            tracing::warn!("there is no marker, since its thread cannot start: {error}");
-            Arc::default()
+            tracing::warn!("the marker stays unread, since its thread cannot start: {error}");
+            Arc::new(Marker::unread())
         })
     }
 

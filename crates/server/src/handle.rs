@@ -14,7 +14,7 @@ use trellis_node::{
 };
 use trellis_replica::Chore;
 use trellis_search::View;
-use trellis_store::Disk;
+use trellis_store::{Disk, Marker};
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, FieldType, Fields, ServerId};
@@ -46,6 +46,7 @@ pub struct Handle {
     pub disk: Arc<dyn Disk>,
     /// See [`trellis_node::Config::reserved_disk_bytes`].
     pub reserved_disk_bytes: u64,
+    pub marker: Arc<Marker>,
     pub transport: Transport,
     pub memory: Arc<Memory>,
     pub inbox: ControlInbox,
@@ -78,6 +79,7 @@ impl Handle {
         server: ServerMetadata,
         reach: f32,
         (disk, reserved_disk_bytes): (Arc<dyn Disk>, u64),
+        marker: Arc<Marker>,
         transport: Transport,
         inbox: ControlInbox,
     ) -> Self {
@@ -96,6 +98,7 @@ impl Handle {
             reach,
             disk,
             reserved_disk_bytes,
+            marker,
             transport,
             inbox,
         }

@@ -126,11 +126,11 @@ fn start(
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
-    let volume = trellis_store::VolumeIdentity::of(data_dir, &disk)?;
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+    let volume = trellis_store::VolumeIdentity::of(data_dir, &disk, seed)?;
     let node_config = trellis_node::Config {
         gate: gate.clone(),
-        marker: config.marker(data_dir),
+        marker: config.marker(data_dir, volume.whole),
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),
         clock: clock::identity(seed),
@@ -140,6 +140,7 @@ fn start(
     };
     let (server, reach) = (node_config.server.clone(), node_config.reach);
     cores::set_own(&config.cores, drivers_among(server.threads as usize))?;
+    let marker = node_config.marker.clone();
     let disk_and_reserve = (disk.clone(), node_config.reserved_disk_bytes);
     memory::tune_for(server.memory_bytes, server.threads);
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
@@ -156,6 +157,7 @@ fn start(
         server,
         reach,
         disk_and_reserve,
+        marker,
         transport,
         ControlInbox::new(poll.registry())?,
     ));

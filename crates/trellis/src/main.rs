@@ -85,7 +85,7 @@ enum Command {
     Salvage(salvage::Args),
     /// Read and write a server's marker, for the server that starts this
     #[command(hide = true)]
-    KeepMarker { data: PathBuf, folder: Option<PathBuf> },
+    KeepMarker { data: PathBuf, volume: u64, folder: Option<PathBuf> },
     /// Generate data, drive load and check the answers
     Bench(Box<trellis_bench::Args>),
 }
@@ -112,8 +112,8 @@ fn main() -> ExitCode {
         Command::EndWait(args) => block_on(waivers::end_wait(args)),
         Command::Revive(args) => block_on(waivers::revive(args)),
         Command::Salvage(args) => salvage::run(args),
-        Command::KeepMarker { data, folder } => {
-            trellis_server::keep_marker(&data, folder.as_deref(), stdin(), stdout())
+        Command::KeepMarker { data, volume, folder } => {
+            trellis_server::keep_marker(&data, volume, folder.as_deref(), stdin(), stdout())
                 .map_err(Into::into)
         }
         Command::Bench(args) => trellis_bench::run(*args),

@@ -48,6 +48,7 @@ fn describe(status: &ClusterStatus) -> String {
         sections.push("require_witness is on: a restarted server waits for all others.".to_owned());
     }
     sections.push(versions(status));
+    sections.extend(missing_markers(status));
     sections.extend(recalls(status));
     let read_only = status.partitions.iter().filter(|partition| partition.read_only);
     for name in BTreeSet::from_iter(read_only.map(|partition| &partition.collection)) {
@@ -81,6 +82,18 @@ fn versions(status: &ClusterStatus) -> String {
         ));
     }
     lines.join("\n")
+}
+
+/// The servers that have no marker to rely on, by reason.
+fn missing_markers(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let mut by_reason = BTreeMap::<&str, Vec<String>>::new();
+    for ServerStatus { id, no_marker, .. } in &status.servers {
+        no_marker.iter().for_each(|why| by_reason.entry(why).or_default().push(id.to_string()));
+    }
+    by_reason.into_iter().map(|(why, ids)| match &ids[..] {
+        [id] => format!("Server {id} has no marker to rely on: {why}."),
+        _ => format!("Servers {} have no marker to rely on: {why}.", ids.join(", ")),
+    })
 }
 
 /// Each collection's measured recall. Servers share their measurements, and one that has just started has fewer.

@@ -25,6 +25,9 @@ cores: 4
 memoryGiB: 16
 # To raise it later, see docs/kubernetes.md.
 disk: 100Gi
+# A second volume for the marker, by which a server knows that its data has gone back to a snapshot.
+# With "", the marker goes with the pod. To add it to a release that has none, see docs/kubernetes.md.
+markerDisk: 1Gi
 # It should be an SSD, bound with WaitForFirstConsumer.
 storageClass: ""
 

@@ -4,6 +4,8 @@
 //! Until one answers, the server waits. It does not discard its replicas by itself, since they may be the best
 //! that are left, as when an operator has restored every disk.
 //!
+//! A marker that is still unread may be ahead. Until it is read, only witnesses that have run without a break can let the server in.
+//!
 //! The marker's key comes from the disk: it is its incarnation, and the *branch* of that incarnation's history. A copy has
 //! the same key at any path, until it is known to have parted from its original and draws a new branch. From then on neither
 //! holds the other back.
@@ -41,12 +43,16 @@ pub fn is_ahead(cx: &MemberContext) -> bool {
     !cx.groups.is_admitted() && cx.config.marker.position(key(cx)) > cx.groups.position()
 }
 
+fn is_awaited(cx: &MemberContext) -> bool {
+    !cx.groups.is_admitted() && cx.config.marker.is_unread()
+}
+
 pub fn advance(cx: &mut MemberContext) {
     if cx.groups.is_admitted() && cx.config.marker.is_in_use(key(cx)) {
         tracing::warn!("going on from a copy of a disk that another server of this host is using");
         branch_off(cx);
     }
-    if !cx.config.marker.is_in_use(key(cx)) && !is_ahead(cx) {
+    if !is_awaited(cx) && !cx.config.marker.is_in_use(key(cx)) && !is_ahead(cx) {
         cx.config.marker.raise(key(cx), cx.groups.notarised_position());
     }
 }
@@ -68,6 +74,14 @@ fn branch_off(cx: &mut MemberContext) {
 }
 
 pub fn warning(cx: &MemberContext) -> Option<String> {
+    if is_awaited(cx) && !is_ahead(cx) {
+        return Some(format!(
+            "server {} takes no part until it has read its marker, which may show that its disk is \
+             old; mend the marker's device; only if this server's volume has not been restored, \
+             restart it with another --marker-dir",
+            cx.me
+        ));
+    }
     is_ahead(cx).then(|| {
         format!(
             "server {} takes no part, because its disk is older than its marker and may lack saved \

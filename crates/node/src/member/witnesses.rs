@@ -25,7 +25,7 @@ pub struct Witnesses {
     versions: BTreeMap<ServerId, (u64, bool)>,
     waivers: Waivers,
     /// As of the last tick.
-    is_marker_ahead: bool,
+    marker_warning: Option<String>,
 }
 
 impl Witnesses {
@@ -35,9 +35,11 @@ impl Witnesses {
 
     pub fn tick(&mut self, cx: &mut MemberContext, gossip: &Gossip) {
         let warning = marker::warning(cx);
-        let was_marker_ahead = std::mem::replace(&mut self.is_marker_ahead, warning.is_some());
-        warning.iter().filter(|_| !was_marker_ahead).for_each(|text| tracing::warn!("{text}"));
-        if self.waivers.tick(cx, gossip) || was_marker_ahead != self.is_marker_ahead {
+        let has_changed = warning != self.marker_warning;
+        warning.iter().filter(|_| has_changed).for_each(|text| tracing::warn!("{text}"));
+        self.marker_warning = warning;
+        // The marker is read by another thread, so it may have changed since `require` last looked.
+        if self.waivers.tick(cx, gossip) || has_changed || !cx.groups.is_admitted() {
             self.require(cx);
         }
     }
@@ -55,6 +57,8 @@ impl Witnesses {
 
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
+        // In this order, a marker that is read meanwhile is seen as unread or as ahead.
+        let is_marker_unread = cx.config.marker.is_unread();
         let is_marker_ahead = marker::is_ahead(cx);
         let MemberContext { me, metadata, groups, lone_wait, .. } = cx;
         if metadata.servers.len() > 1 {
@@ -68,6 +72,7 @@ impl Witnesses {
                 || !lone_wait.is_over()
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
+            needs_firsthand: is_marker_unread,
             draining: metadata.draining.clone(),
             dispensable: metadata.voters.iter().copied().collect(),
             waived: self.waivers.servers(),

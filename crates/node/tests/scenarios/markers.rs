@@ -80,6 +80,26 @@ fn an_old_disk_waits_beside_an_emptied_witness_and_after_a_false_waiver() {
     }
 }
 
+#[test]
+fn an_unread_marker_gives_way_only_to_witnesses_that_kept_running() {
+    let (mut run, collection) = Marked::of(&ALL);
+    run.markers.insert("a", Arc::new(Marker::unread()));
+    let disk = run.cluster.kill("a");
+    run.start("a", disk);
+    run.cluster.until_ready("a");
+
+    run.markers.insert("a", Arc::new(Marker::unread()));
+    let intact = run.roll_a_back(collection);
+    run.start("b", Arc::default());
+    run.cluster.run_for(15);
+    assert_ne!(run.cluster.write("a", collection, upsert(3)), WriteOutcome::Saved);
+    let warnings = run.cluster.warnings("a").concat();
+    assert!(warnings.contains("server 0 takes no part until it has read its"), "{warnings}");
+    run.start("b", intact);
+    ALL.iter().for_each(|at| run.cluster.until_ready(at));
+    assert_eq!(run.cluster.stored("a", collection), [1, 2]);
+}
+
 /// The only servers that know of the later writes joined after the old disk's time, and are down.
 #[test]
 fn an_old_disk_waits_beside_a_stale_server_and_an_emptied_one() {

@@ -65,6 +65,7 @@ impl Service {
                 handoffs: usage.handoffs,
                 latency_counts: usage.latency_counts,
                 saved_writes: usage.saved_writes,
+                no_marker: usage.no_marker,
                 ..server
             };
             (server, warning)
@@ -75,10 +76,10 @@ impl Service {
         if let Some(key) = crate::gateway::Call::current_key().filter(|key| !key.is_for_all()) {
             cluster.warnings.clear();
             cluster.partitions.retain(|partition| key.is_for(&partition.collection));
-            for ServerStatus { measured_recall, measured_recall_error, .. } in &mut cluster.servers
-            {
-                measured_recall.retain(|name, _| key.is_for(name));
-                measured_recall_error.retain(|name, _| key.is_for(name));
+            for server in &mut cluster.servers {
+                server.measured_recall.retain(|name, _| key.is_for(name));
+                server.measured_recall_error.retain(|name, _| key.is_for(name));
+                server.no_marker = None;
             }
         }
         Ok(cluster)

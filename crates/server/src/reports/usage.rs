@@ -47,6 +47,7 @@ impl Service {
             measured_recall,
             measured_recall_error,
             certificate_expires_at_s: self.handle.transport.expires_at_s(),
+            no_marker: self.handle.marker.lack(),
             ..self.metrics.usage()
         }
     }

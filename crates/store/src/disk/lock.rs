@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-/// An empty file. [`Disk::list`](super::Disk::list) leaves it out.
+use super::beacon::{Beacon, is_on_network};
+
+/// It is empty, but for a [`Beacon`]'s text. [`Disk::list`](super::Disk::list) leaves it out.
 pub const LOCK_FILE: &str = "trellis.lock";
 
 /// Locks on a directory and on a file in it. Network file systems pass on only the file's lock to other hosts.
@@ -15,6 +17,7 @@ pub struct DirectoryLock {
     locked: Vec<fs::File>,
     /// The file, if it was made for this lock. It goes again, so a start that is refused changes nothing.
     created: Option<PathBuf>,
+    beacon: Option<Beacon>,
 }
 
 impl DirectoryLock {
@@ -36,6 +39,13 @@ impl DirectoryLock {
                 let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
                 if inode(lock.locked[1].metadata()) != inode(name.metadata()) {
                     return Err(TryLockError::WouldBlock);
+                }
+                match is_on_network(path).then(|| Beacon::take(&name)).transpose() {
+                    Err(TryLockError::Error(error)) if is_full(&error) => tracing::warn!(
+                        "{} has no room for the text of `{LOCK_FILE}`, so only locks keep other servers out",
+                        path.display()
+                    ),
+                    beacon => lock.beacon = beacon?,
                 }
                 lock.created = is_new.then_some(name);
             }
@@ -71,6 +81,7 @@ pub fn is_full(error: &io::Error) -> bool {
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
+        self.beacon = None;
         self.created.iter().for_each(|name| _ = fs::remove_file(name));
         // Closing is not enough. A process that another thread is just starting has a copy of the
         // descriptors, which would hold the locks a little longer.

@@ -4,6 +4,8 @@
 //! [`File::sync`], and a file's name only after [`Disk::sync_names`].
 
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
+mod beacon;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
 mod freeing;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
 mod lock;

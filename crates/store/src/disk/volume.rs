@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
-use rustix::fs::{major, minor, statfs, statvfs};
+use rustix::fs::{XattrFlags, getxattr, major, minor, setxattr, statfs, statvfs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Disk, read_small_file, write_small_file};
@@ -21,6 +21,9 @@ const HAVE_LASTING_IDS: [u32; 3] = [0xef53, 0x9123_683e, 0x2fc1_2fc1];
 /// Where the kernel shows what names a block device for good: for NVMe, SCSI, virtio, LVM, RAID and a loop device.
 const DEVICE_NAMES: [&str; 6] =
     ["wwid", "device/wwid", "serial", "dm/uuid", "md/uuid", "loop/backing_file"];
+
+/// The extended attribute of a volume's root that stands in for the name of a device that has none.
+const GIVEN_NAME: &str = "user.trellis.volume";
 
 /// What tells one volume from another. It stays when the data directory is emptied, or the volume is rolled
 /// back. It differs on a bare mount point or another volume.
@@ -38,11 +41,17 @@ pub struct VolumeIdentity {
 impl VolumeIdentity {
     /// A snapshot is often restored to a new device. For one start it keeps the identity in the directory's [note](Self::save_note),
     /// so that its peers take it for the same volume gone back. Otherwise they would wait for the original.
-    pub fn of(directory: &Path, disk: &Arc<dyn Disk>) -> io::Result<Self> {
+    ///
+    /// `seed` must be random.
+    pub fn of(directory: &Path, disk: &Arc<dyn Disk>, seed: u64) -> io::Result<Self> {
         let path = directory.canonicalize()?;
         let has_lasting_id = HAVE_LASTING_IDS.contains(&(statfs(&path)?.f_type as u32));
         let uuid = if has_lasting_id { statvfs(&path)?.f_fsid } else { 0 };
-        let device = device_name(&block_device(path.metadata()?.dev()));
+        let (block, root) = (block_device(path.metadata()?.dev()), mount_point(&path)?);
+        let mut device = device_name(&block);
+        if device.is_empty() && Path::new(&block).exists() && root.parent().is_some() {
+            device = given_name(root, disk, seed);
+        }
         Ok(Self::noted(root_identity(&path)?, uuid, &device, disk))
     }
 
@@ -64,7 +73,7 @@ impl VolumeIdentity {
     }
 }
 
-fn block_device(device: u64) -> String {
+pub(super) fn block_device(device: u64) -> String {
     format!("/sys/dev/block/{}:{}", major(device), minor(device))
 }
 
@@ -74,6 +83,20 @@ fn device_name(block: &str) -> Vec<u8> {
     let up = if Path::new(block).join("partition").exists() { ".." } else { "." };
     let mut names = DEVICE_NAMES.iter().flat_map(|name| fs::read(format!("{block}/{up}/{name}")));
     names.next().unwrap_or_default()
+}
+
+/// Names a volume at its first use, outside the data directory, so that the name outlasts emptying that and a clone of the
+/// unused image has another. A volume that is already in use gets the empty name, by which its peers know it. So does one
+/// whose root this user may not change.
+fn given_name(root: &Path, disk: &Arc<dyn Disk>, seed: u64) -> Vec<u8> {
+    let is_in_use = !matches!(read_small_file(disk, NOTE), Ok(None));
+    let new = if is_in_use { &[][..] } else { &seed.to_le_bytes() };
+    if setxattr(root, GIVEN_NAME, new, XattrFlags::CREATE).is_ok() {
+        _ = fs::File::open(root).and_then(|root| root.sync_all());
+    }
+    let mut name = [0; 8];
+    let length = getxattr(root, GIVEN_NAME, &mut name).unwrap_or(0);
+    name[..length].to_vec()
 }
 
 /// A hash of the kernel's boot id, and of the numbers that it gave the block device on attaching it and the
@@ -132,6 +155,16 @@ mod tests {
         assert_eq!(names(), [b""; 2]);
         fs::write(disk.path().join("serial"), "vol-7").unwrap();
         assert_eq!(names(), [b"vol-7"; 2]);
+    }
+
+    #[test]
+    fn a_volume_keeps_the_name_that_it_was_given_or_went_without() {
+        let empty = || Arc::new(MemoryDisk::new()) as Arc<dyn Disk>;
+        let (used, [new, old]) = (empty(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        VolumeIdentity::noted(7, 1, b"", &used).save_note(&used);
+        let name = given_name(new.path(), &empty(), 1);
+        assert_eq!(given_name(new.path(), &empty(), 2), name);
+        assert_eq!([used, empty()].map(|disk| given_name(old.path(), &disk, 3)), [b""; 2]);
     }
 
     #[test]

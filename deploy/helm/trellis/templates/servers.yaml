@@ -13,7 +13,13 @@
 {{- if ne (empty .Values.backupsClaim) (or (empty .Values.backups) (hasPrefix "s3://" .Values.backups)) }}
   {{- fail "set `backups` to s3://BUCKET/PREFIX, or to a directory together with `backupsClaim`" }}
 {{- end }}
+{{- $markerDisk := .Values.markerDisk }}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+  {{- /* A set's claims cannot change, so an upgrade keeps the marker's as it is, or goes on without one. */}}
+  {{- $markerDisk = "" }}
+  {{- range rest .spec.volumeClaimTemplates }}
+    {{- $markerDisk = .spec.resources.requests.storage }}
+  {{- end }}
   {{- $disk := (first .spec.volumeClaimTemplates).spec.resources.requests.storage }}
   {{- /* Kubernetes respells 1024Gi as 1Ti, so only sizes in one unit are compared. */}}
   {{- $wanted := toString $.Values.disk }}
@@ -113,7 +119,7 @@ spec:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: TRELLIS_DATA, value: /var/lib/trellis/data}
-            - {name: TRELLIS_MARKER_DIR, value: /run/trellis}
+            - {name: TRELLIS_MARKER_DIR, value: {{ if $markerDisk }}/var/cache/trellis{{ else }}/run/trellis{{ end }}}
             - {name: TRELLIS_ADVERTISE, value: "$(POD).{{ $domain }}:7700"}
             # A revival must know of every server.
             - name: TRELLIS_JOIN
@@ -165,6 +171,9 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/trellis}
             - {name: run, mountPath: /run/trellis}
+            {{- if $markerDisk }}
+            - {name: marker, mountPath: /var/cache/trellis}
+            {{- end }}
             {{- if .Values.secret }}
             - {name: secret, mountPath: /etc/trellis, readOnly: true}
             # A pod sees no other's key, which would outlast the revocation of its own.
@@ -185,12 +194,16 @@ spec:
         - {name: secret, secret: {secretName: {{ . }}}}
         {{- end }}
   volumeClaimTemplates:
+    {{- range $name, $size := dict "data" .Values.disk "marker" $markerDisk }}
+    {{- if $size }}
     - metadata:
-        name: data
+        name: {{ $name }}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.storageClass }}
+        {{- with $.Values.storageClass }}
         storageClassName: {{ . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.disk }}}
+          requests: {storage: {{ $size }}}
+    {{- end }}
+    {{- end }}

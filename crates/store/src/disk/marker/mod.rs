@@ -1,8 +1,8 @@
 //! The *marker*: a small file on another device than the data, which says how far the log has been notarised.
 //!
 //! A volume that goes back to a snapshot leaves the marker ahead of it, so a server can tell by itself that
-//! its disk is old. The marker only adds evidence. Nothing waits for it, and if it is lost or damaged, only
-//! the witnesses judge the disk.
+//! its disk is old. The marker only adds evidence. No write waits for it, and if it is lost or damaged, only
+//! the witnesses judge the disk. One that is [unread](Marker::is_unread) is not lost: it may yet show the disk to be old.
 //!
 //! A position is filed under a key that the disk itself supplies, so it is found wherever the disk is mounted. Keys are
 //! random, and the highest position in any of the host's files counts.
@@ -11,9 +11,10 @@
 //! keep the server from exiting, and so from restarting.
 
 mod keeper;
+mod places;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Arc, Mutex, Weak};
@@ -26,8 +27,10 @@ pub use self::keeper::keep_marker;
 
 /// How many of a directory's keys are remembered. With their checksum they fit in one sector.
 const KEYS: usize = 16;
-/// A start goes on without a marker that takes longer than this to read.
+/// A start goes on with its marker unread if that takes longer than this.
 const READ_WITHIN: Duration = Duration::from_secs(1);
+/// A keeper that has not reported for this long is held up by its device.
+const REPORTS_WITHIN: Duration = Duration::from_secs(5);
 /// How often a keeper with nothing to save is checked, so that a new one is ready before it is needed.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A keeper that keeps failing is started no more often than this.
@@ -44,6 +47,8 @@ enum Owner {
     This,
     Running,
     Stopped,
+    /// The file or its folder could not be read.
+    Unreadable,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +59,9 @@ struct Known {
     found: BTreeMap<u64, u64>,
     /// The keys that other servers were using then.
     in_use: BTreeSet<u64>,
+    is_unread: bool,
+    /// The keeper's last word on why the marker cannot be relied on, which is empty if it can, and when that came.
+    report: Option<(String, Instant)>,
 }
 
 /// The default one has no file, and so lasts only as long as the process.
@@ -64,32 +72,56 @@ pub struct Marker {
 }
 
 impl Marker {
+    /// One whose file has yet to be read, and has no keeper to read it.
+    pub fn unread() -> Self {
+        Self { known: Mutex::new(Known { is_unread: true, ..Known::default() }), wake_sender: None }
+    }
+
     /// Starts a command that runs [`keep_marker`] on its standard streams, and waits a moment for what it reads.
     /// The command is started again whenever it ends or fails to start, for as long as the marker lives.
     pub fn kept_by(mut keeper: Command) -> io::Result<Arc<Self>> {
         keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let (wake_sender, woken) = mpsc::sync_channel(1);
-        let marker = Arc::new(Self { wake_sender: Some(wake_sender), ..Self::default() });
+        let marker = Arc::new(Self { wake_sender: Some(wake_sender), ..Self::unread() });
         let (own, (is_reading, read)) = (Arc::downgrade(&marker), mpsc::channel());
         marker_thread().spawn(move || {
             let mut is_reading = Some(is_reading);
             loop {
                 let started_at = Instant::now();
                 let end = run_keeper(&mut keeper, &own, is_reading.take(), &woken);
-                if own.strong_count() == 0 {
-                    return;
+                let Some(marker) = own.upgrade() else { return };
+                // A host that can never run a keeper has no marker to wait for.
+                if let Err(ErrorKind::NotFound | ErrorKind::PermissionDenied) =
+                    end.as_ref().map_err(io::Error::kind)
+                {
+                    marker.known.lock().unwrap().is_unread = false;
                 }
+                drop(marker);
                 let reason = end.map_or_else(|error| error.to_string(), |exit| exit.to_string());
                 tracing::warn!("the marker's process is gone, and will be started again: {reason}");
                 thread::sleep(STARTS_APART.saturating_sub(started_at.elapsed()));
             }
         })?;
         if read.recv_timeout(READ_WITHIN) == Err(RecvTimeoutError::Timeout) {
-            tracing::warn!(
-                "the marker's device is slow, so the server starts without waiting for it"
-            );
+            tracing::warn!("the marker's device is slow, so the server starts with it unread");
         }
         Ok(marker)
+    }
+
+    /// Whether some file has yet to be read, so that a position may be higher than it seems.
+    pub fn is_unread(&self) -> bool {
+        self.known.lock().unwrap().is_unread
+    }
+
+    /// Why the server has no marker to rely on, if it has none.
+    pub fn lack(&self) -> Option<String> {
+        match &self.known.lock().unwrap().report {
+            _ if self.wake_sender.is_none() => Some("it is turned off".into()),
+            Some((lack, at)) if at.elapsed() < REPORTS_WITHIN => {
+                Some(lack.clone()).filter(|lack| !lack.is_empty())
+            }
+            _ => Some("its device or its process does not answer".into()),
+        }
     }
 
     /// How far the disk with this key is known to have got. It is zero for an unknown one.
@@ -161,12 +193,17 @@ fn talk(
 ) -> Option<()> {
     let (mut output, mut files) = (BufReader::new(keeper.stdout.take()?), [0; 4]);
     output.read_exact(&mut files).ok()?;
+    let mut is_unread = false;
     for _ in 0..u32::from_le_bytes(files) {
         let (mut owner, mut saved) = ([0], [0; _]);
         output.read_exact(&mut owner).and_then(|()| output.read_exact(&mut saved)).ok()?;
         marker.upgrade()?.known.lock().unwrap().take_in(owner[0], &decode(&saved));
+        is_unread |= owner[0] == Owner::Unreadable as u8;
     }
+    marker.upgrade()?.known.lock().unwrap().is_unread &= is_unread;
     drop(is_reading);
+    let listener = marker.clone();
+    marker_thread().spawn(move || hear_reports(output, &listener)).ok()?;
     let mut input = keeper.stdin.take()?;
     let mut sent = Positions::new();
     while keeper.try_wait().ok()?.is_none() {
@@ -176,6 +213,17 @@ fn talk(
             sent = own;
         }
         _ = woken.recv_timeout(CHECK_EVERY);
+    }
+    Some(())
+}
+
+fn hear_reports(from_keeper: impl BufRead, marker: &Weak<Marker>) -> Option<()> {
+    for lack in from_keeper.lines() {
+        let (lack, marker) = (lack.ok()?, marker.upgrade()?);
+        let former = marker.known.lock().unwrap().report.replace((lack.clone(), Instant::now()));
+        if !lack.is_empty() && former.is_none_or(|(former, _)| former != lack) {
+            tracing::warn!("this server has no marker to rely on, since {lack}; see --marker-dir");
+        }
     }
     Some(())
 }
@@ -213,6 +261,7 @@ mod tests {
             let marker = Marker::kept_by(Command::new(program)).unwrap();
             (0..100_000).for_each(|position| marker.raise(7, position));
             assert_eq!(marker.position(7), 99_999);
+            assert!(marker.is_unread() && marker.lack().is_some());
         }
     }
 

@@ -19,7 +19,8 @@ use crate::topology::TopologyCache;
 use crate::upkeep::{Booking, Chore, UpkeepBudget};
 use crate::window::ServerWindows;
 use crate::{
-    DeclaredFields, Error, Operation, ReplicaJob, ReplicaPacket, RequestId, WritePathReply,
+    DeclaredFields, Error, Operation, ReplicaJob, ReplicaPacket, RequestId, WriteLayout,
+    WritePathReply,
 };
 
 /// Messages for one server are packed into packets of about this size.
@@ -59,6 +60,7 @@ pub(crate) struct WriteContext {
     pub format: FormatVersion,
     pub declared_fields: DeclaredFields,
     pub topology: TopologyCache,
+    pub layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     pub gate: Arc<dyn Gate>,
     /// Messages from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<ReplicaMessage>,
@@ -112,6 +114,7 @@ impl WriteContext {
             format: FormatVersion::FLOOR,
             declared_fields: DeclaredFields::default(),
             topology: TopologyCache::default(),
+            layouts: BTreeMap::new(),
             gate,
             loopback: VecDeque::new(),
             outbox_windows: ServerWindows::default(),

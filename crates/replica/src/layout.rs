@@ -5,7 +5,9 @@ use std::sync::Arc;
 use trellis_graph::Router;
 use trellis_search::FormerLayout;
 use trellis_store::directory_share;
-use trellis_types::{CellId, CollectionId, Fields, LayoutVersion, PartitionId, Phase, PointKey};
+use trellis_types::{
+    CellId, CollectionId, Fields, LayoutVersion, PartitionId, Phase, PointKey, vectors,
+};
 use trellis_vector::Space;
 
 /// How a collection is divided into cells and partitions, at one layout version. Later versions
@@ -56,6 +58,12 @@ impl WriteLayout {
     /// The partition that stores `cell`. Panics if the cell is not in this layout.
     pub fn owner(&self, cell: CellId) -> PartitionId {
         self.owners[cell.0 as usize]
+    }
+
+    /// In the sibling for `name`: the partition for a point with this stored payload, if it has that vector.
+    pub(crate) fn owner_of_named(&self, stored: &[u8], name: &str) -> Option<PartitionId> {
+        let data = vectors::section(stored)?.get(name)?.data;
+        (data.len() == self.space.schema().vector_bytes()).then(|| self.owner(self.home(data)))
     }
 
     /// The partition whose directory lists `id`, and which orders its writes. While ids are being

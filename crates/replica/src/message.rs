@@ -171,9 +171,22 @@ pub(crate) enum Action {
     Versioned(Versioned),
     /// At a sibling: make the id match what its head has now. Since format 9.
     Sync,
+    /// As `Locate`, for a sibling's read of the write that is waiting for it. Since format 10.
+    Follow,
 }
 
 impl Action {
+    pub fn is_get(&self) -> bool {
+        matches!(self, Self::Locate | Self::Follow)
+    }
+
+    pub fn is_delete(&self) -> bool {
+        matches!(
+            self,
+            Self::Delete | Self::Edit(Edit::Delete, _) | Self::Versioned(Versioned::Delete(_))
+        )
+    }
+
     /// The vector to be written, if there is one.
     pub fn upsert(&self) -> Option<&Upsert> {
         if let Self::Upsert(upsert)

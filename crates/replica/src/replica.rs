@@ -77,6 +77,7 @@ impl Replica {
             index.set_provisional(id, Some(mark));
         }
         protocol.intents.keys().for_each(|&id| index.directory_writes.begin(id));
+        protocol.unsynced.keys().for_each(|&id| index.directory_writes.set_unsynced(id, true));
         let events = Vec::new();
         let mut state = PartitionState {
             partition,

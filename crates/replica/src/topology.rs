@@ -295,6 +295,11 @@ impl TopologyCache {
         !self.topology.memory_full.is_empty()
     }
 
+    /// Whether no partition lacks a leader, disk space or memory.
+    pub fn takes_every_write(&self) -> bool {
+        self.untroubled.len() == self.topology.partitions.len() && !self.is_any_memory_full()
+    }
+
     /// Whether `partition` looks able to commit a write.
     pub fn writable(&self, partition: PartitionId) -> Result<(), Refusal> {
         self.accepts(partition, false)

@@ -7,6 +7,7 @@ mod damaged_logs;
 mod dead_servers;
 mod drains;
 mod erasure;
+mod families;
 mod far_groups;
 mod freshness;
 mod generations;

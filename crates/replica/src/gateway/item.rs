@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_search::KeyTag;
-use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId, vectors};
+use trellis_types::format::FormatVersion;
+use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemTicket, Reader, ReplicaMessage, Upsert};
@@ -182,7 +183,7 @@ impl PendingItem {
     }
 
     /// What to send to the leader of the partition that the item is queued for.
-    pub fn message(&mut self, ticket: ItemTicket, now: Moment) -> ReplicaMessage {
+    pub fn message(&mut self, ticket: ItemTicket, cx: &WriteContext) -> ReplicaMessage {
         let (id, partition) = (self.id, self.directory_owner);
         let action = match &mut self.task {
             ItemTask::Upsert { vector, payload, home, from, mode } => {
@@ -204,6 +205,11 @@ impl PendingItem {
             ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,
             ItemTask::Sync => Action::Sync,
+            ItemTask::Get
+                if self.request.key() == OWN_KEY && cx.format >= FormatVersion::WHOLE_WRITES =>
+            {
+                Action::Follow
+            }
             ItemTask::Get => Action::Locate,
             ItemTask::Peek => Action::Peek,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
@@ -213,7 +219,7 @@ impl PendingItem {
             }
         };
         let request = ItemRequest { ticket, id, action };
-        ReplicaMessage::Request { partition, request, patience: self.take_by - now }
+        ReplicaMessage::Request { partition, request, patience: self.take_by - cx.now }
     }
 
     /// Asks for the vector that a get has located.
@@ -239,11 +245,8 @@ impl PendingItem {
         let mut needed = Vec::new();
         for (layout, name) in siblings {
             needed.push(layout.directory_owner(self.id));
-            if let ItemTask::Upsert { payload, .. } = &self.task
-                && let Some(entry) = vectors::section(payload).and_then(|section| section.get(name))
-                && entry.data.len() == layout.space.schema().vector_bytes()
-            {
-                needed.push(layout.owner(layout.home(entry.data)));
+            if let ItemTask::Upsert { payload, .. } = &self.task {
+                needed.extend(layout.owner_of_named(payload, name));
             }
         }
         needed

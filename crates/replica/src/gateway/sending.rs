@@ -225,7 +225,7 @@ impl Gateway {
         let charge =
             self.windows.charge(leader, item.flow().key(), item.traffic_bytes(payload_bytes));
         queue.window.insert(number, (item.flow(), charge));
-        cx.send(leader, item.message(ItemTicket { gateway: cx.me, number }, cx.now));
+        cx.send(leader, item.message(ItemTicket { gateway: cx.me, number }, cx));
     }
 
     /// Takes an item back from a server that has not acted on it, to be sent again.

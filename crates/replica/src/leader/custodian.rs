@@ -180,7 +180,7 @@ impl Custodian {
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
             // Nothing changes any more, but the collection may have been dropped. The lease does not
             // rule that out, since this machine may have been paused with its clock.
-            Action::Locate | Action::Peek => {
+            Action::Locate | Action::Follow | Action::Peek => {
                 return self.confirm(cx, item.ticket, self.relisting.locate(state, item.id));
             }
             Action::List { from, shares } => {

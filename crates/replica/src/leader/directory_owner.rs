@@ -9,6 +9,7 @@
 //! once, and they share its outcome. The partitions that would have stored the coalesced vectors
 //! get a forwarding pointer to the id's new place.
 
+mod admission;
 mod following;
 mod payloads;
 mod rewrites;
@@ -21,9 +22,11 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::{Result, WholeRecord};
+use trellis_types::format::FormatVersion;
 use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
+use self::admission::{has_memory, has_room, siblings_have_room};
 use self::rewrites::Rewrites;
 use self::versions::Resolved;
 use super::table_cache::TableCache;
@@ -38,9 +41,6 @@ use crate::state::{
 use crate::{Edit, Refusal, RequestId};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
-/// How many unfinished writes may wait for any one other partition. The bound is per partition, so
-/// that one that is down holds up only the writes that need it.
-const MAX_OWED_WRITES: usize = 2048;
 /// The most upserts that a frame is chosen from. That is done on the control thread.
 const FRAME_ROWS: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,6 +50,12 @@ struct Waiting {
     deadline: Moment,
     /// Whether this is a write that has been coalesced into a later write of the same id.
     is_coalesced: bool,
+}
+
+impl Waiting {
+    fn is_plain_write(&self) -> bool {
+        matches!(self.request.action, Action::Upsert(_) | Action::Delete)
+    }
 }
 
 /// The requests for one id.
@@ -80,7 +86,7 @@ impl IdQueue {
     /// If a client's write is first in the queue, brings the last such write to the front, and
     /// marks the others as coalesced.
     fn coalesce(&mut self) {
-        let is_write = |w: &Waiting| matches!(w.request.action, Action::Upsert(_) | Action::Delete);
+        let is_write = Waiting::is_plain_write;
         if !is_write(&self.waiting[0]) {
             return;
         }
@@ -93,6 +99,9 @@ impl IdQueue {
 
     /// Puts the write that [`Self::coalesce`] brought to the front behind the others again.
     fn undo_coalescing(&mut self) {
+        if !self.waiting[0].is_plain_write() {
+            return self.clear_marks();
+        }
         let last = self.waiting.iter().rposition(|waiting| waiting.is_coalesced).unwrap_or(0);
         self.waiting.make_contiguous()[..=last].rotate_left(1);
         self.clear_marks();
@@ -105,9 +114,32 @@ impl IdQueue {
 
     /// Puts the gets ahead of the other requests, and returns whether there are any.
     fn bring_gets_forward(&mut self) -> bool {
-        let is_get = |waiting: &Waiting| matches!(waiting.request.action, Action::Locate);
-        self.waiting.make_contiguous().sort_by_key(|waiting| !is_get(waiting));
-        is_get(&self.waiting[0])
+        self.bring_forward(Action::is_get)
+    }
+
+    fn bring_forward(&mut self, is_such: impl Fn(&Action) -> bool) -> bool {
+        self.waiting.make_contiguous().sort_by_key(|waiting| !is_such(&waiting.request.action));
+        self.waiting.front().is_some_and(|first| is_such(&first.request.action))
+    }
+
+    /// Refuses the waiting requests for which `why` has a reason, and returns how many those were. It is
+    /// also told whether the request has begun, as a coalesced write has once the surviving write does.
+    fn refuse(
+        &mut self,
+        cx: &mut WriteContext,
+        why: impl Fn(&Waiting, bool) -> Option<Refusal>,
+    ) -> usize {
+        let before = self.waiting.len();
+        self.waiting.retain(|waiting| {
+            let has_begun = waiting.is_coalesced && self.coalesced_to.is_some();
+            let Some(why) = why(waiting, has_begun) else { return true };
+            let is_stalled = has_begun && matches!(why, Refusal::NoMajority(_));
+            let response =
+                if is_stalled { ItemResponse::Stalled } else { ItemResponse::Refused(why) };
+            cx.respond(waiting.request.ticket, response);
+            false
+        });
+        before - self.waiting.len()
     }
 
     fn take_coalesced(&mut self) -> Vec<ItemTicket> {
@@ -153,11 +185,16 @@ pub(super) struct DirectoryOwner {
     grave_tick: Option<Moment>,
     /// In a sibling: the id that each read of the head is for.
     head_reads: BTreeMap<RequestId, PointKey>,
+    /// In a head: the unsynced ids that some sibling cannot take for now, and why.
+    stuck: BTreeMap<PointKey, Refusal>,
 }
 
 impl DirectoryOwner {
     pub fn enqueue(&mut self, cx: &mut WriteContext, request: ItemRequest, patience: Duration) {
-        if self.waiting_requests + self.confirming.len() >= MAX_WAITING_REQUESTS {
+        // The requests that fill the queues may all be waiting for siblings, whose own windows bound their reads.
+        if self.waiting_requests + self.confirming.len() >= MAX_WAITING_REQUESTS
+            && !matches!(request.action, Action::Follow)
+        {
             return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
         self.waiting_requests += 1;
@@ -204,6 +241,23 @@ impl DirectoryOwner {
 
     pub fn handle_finished(&mut self, id: PointKey) {
         self.ready.push(id);
+    }
+
+    /// Notes why a sibling cannot take `id`'s write, or with `None` that all have it.
+    pub fn set_stuck(&mut self, id: PointKey, why: Option<Refusal>) {
+        match why {
+            Some(why) => self.stuck.insert(id, why),
+            None => self.stuck.remove(&id),
+        };
+    }
+
+    /// Whether an id in this range that is leaving has a write that cannot end for now.
+    pub fn is_stuck(&self, state: &PartitionState, ids: &RangeInclusive<PointKey>) -> bool {
+        self.stuck.range(ids.clone()).any(|(&id, _)| state.is_leaving(id))
+    }
+
+    pub fn stuck_count(&self) -> usize {
+        self.stuck.len()
     }
 
     pub fn handle_looked_up(
@@ -313,9 +367,18 @@ impl DirectoryOwner {
                 turn.proposals.hurry();
                 return None;
             }
-            // Until the siblings have a write, only gets go ahead. Theirs are among them.
-            let is_unsynced = state.protocol.unsynced.contains_key(&id);
-            if is_unsynced && !queue.bring_gets_forward() {
+            // A write ends once the siblings have it. Until then only their own reads go ahead.
+            let (is_unsynced, format) = (state.protocol.unsynced.contains_key(&id), turn.cx.format);
+            let may_go = |action: &Action| !is_unsynced || passes_unsynced(action, format);
+            if is_unsynced && !queue.bring_forward(may_go) {
+                // These would keep their places in their gateways' windows, which other ids need.
+                if let Some(&why) = self.stuck.get(&id) {
+                    let if_write = |w: &Waiting, _| (!w.request.action.is_get()).then_some(why);
+                    self.waiting_requests -= queue.refuse(turn.cx, if_write);
+                    if queue.is_empty() {
+                        continue;
+                    }
+                }
                 turn.proposals.hurry();
                 return None;
             }
@@ -359,7 +422,8 @@ impl DirectoryOwner {
                     self.decide(turn, request, dir_entry);
                 }
                 DirectoryLookup::OnDisk(table) => {
-                    let is_get = |w: &&Waiting| matches!(w.request.action, Action::Locate);
+                    let is_get =
+                        |w: &&Waiting| w.request.action.is_get() && may_go(&w.request.action);
                     queue.gets_looked_up = queue.waiting.iter().take_while(is_get).count();
                     queue.step = QueueStep::LookingUp;
                     return Some(table);
@@ -390,7 +454,7 @@ impl DirectoryOwner {
         old: Option<DirectoryEntry>,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let is_write = !matches!(queue.waiting[0].request.action, Action::Locate);
+        let is_write = !queue.waiting[0].request.action.is_get();
         let holder =
             old.and_then(|old| turn.state.layout.owners.get(old.address.cell.0 as usize).copied());
         queue.hung = holder.filter(|&of| is_write && turn.cx.topology.awaits_hung_disk(of));
@@ -425,6 +489,9 @@ impl DirectoryOwner {
             }
         }
         let is_reassignment = matches!(action, Action::Reassign { .. });
+        let record = self.queues.get(&id).and_then(|queue| queue.record.as_ref());
+        let record = record.filter(|record| old.is_some_and(|old| old.version == record.revision));
+        let old_payload = record.map(|record| record.payload.clone()).unwrap_or_default();
         let mut grave = None;
         let mut new = match (action, old) {
             (action @ (Action::Guarded(..) | Action::Versioned(_)), _) => {
@@ -437,7 +504,7 @@ impl DirectoryOwner {
                     None => return,
                 }
             }
-            (Action::Locate, _) => {
+            (Action::Locate | Action::Follow, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
             (Action::List { .. } | Action::Peek, _) => unreachable!("these wait in no queue"),
@@ -502,10 +569,14 @@ impl DirectoryOwner {
         {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
-        if let Some(new) = new.as_ref().filter(|_| !is_reassignment)
-            && let from = old.map(|old| state.owner(old.address.cell))
-            && let Err(why) = turn.cx.topology.has_memory_to_move(from, state.owner(new.cell))
-        {
+        let from = old.map(|old| state.owner(old.address.cell));
+        let admitted = match &new {
+            _ if is_reassignment => Ok(()),
+            Some(new) => has_memory(turn, from, state.owner(new.cell))
+                .and_then(|()| siblings_have_room(turn, id, [&old_payload, &new.payload])),
+            None => siblings_have_room(turn, id, [&old_payload, &[]]),
+        };
+        if let Err(why) = admitted {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         // An id keeps its queue until its intent is applied. So this bounds the intents that wait
@@ -577,6 +648,7 @@ impl DirectoryOwner {
                 queue.step = QueueStep::Free;
                 self.ready.push(id);
             }
+            let stuck = self.stuck.get(&id).copied();
             let ahead = state.protocol.intents.get(&id).into_iter();
             let needed = || ahead.clone().flat_map(|intent| intent.needs());
             let obstacle =
@@ -586,20 +658,14 @@ impl DirectoryOwner {
             let unnotarised =
                 needed().chain([state.partition]).find(|&of| cx.topology.awaits_notaries(of));
             let if_late = hung.or(unnotarised).map_or(Refusal::Overloaded, Refusal::NoMajority);
-            queue.waiting.retain(|waiting| {
-                // A coalesced write begins when the surviving write does. From then on it cannot
-                // be refused as late, and it is stalled if the surviving write is.
-                let has_begun = waiting.is_coalesced && queue.coalesced_to.is_some();
-                let late = (waiting.deadline < cx.now && !has_begun).then_some(if_late);
-                let Some(why) = obstacle.or(late) else { return true };
-                self.waiting_requests -= 1;
-                self.ready.push(id);
-                let is_stalled = has_begun && matches!(why, Refusal::NoMajority(_));
-                let response =
-                    if is_stalled { ItemResponse::Stalled } else { ItemResponse::Refused(why) };
-                cx.respond(waiting.request.ticket, response);
-                false
+            let (now, format) = (cx.now, cx.format);
+            let refused = queue.refuse(cx, |waiting, has_begun| {
+                let stuck = stuck.filter(|_| !passes_unsynced(&waiting.request.action, format));
+                // A write that has begun cannot be refused as late.
+                obstacle.or(stuck).or((waiting.deadline < now && !has_begun).then_some(if_late))
             });
+            self.waiting_requests -= refused;
+            self.ready.extend((refused > 0).then_some(id));
         }
     }
 }
@@ -611,10 +677,7 @@ fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
     if is_current { upsert.cell } else { state.layout.home(&upsert.vector) }
 }
 
-/// Whether a write that needs `partition` may begin.
-fn has_room(turn: &LeaderTurn, partition: PartitionId, is_delete: bool) -> Result<(), Refusal> {
-    turn.cx.topology.accepts(partition, is_delete)?;
-    let outbox = turn.state.protocol.mailboxes.outboxes.get(&partition);
-    let owed = outbox.map_or(0, |outbox| outbox.urgent_count());
-    if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
+/// Whether a request goes ahead of a write that only the siblings lack. Before format 10, their reads look like gets.
+fn passes_unsynced(action: &Action, format: FormatVersion) -> bool {
+    matches!(action, Action::Follow) || action.is_get() && format < FormatVersion::WHOLE_WRITES
 }

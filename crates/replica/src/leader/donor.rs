@@ -80,8 +80,9 @@ impl Donor {
         let next = || {
             state.next_to_hand_over().filter(|_| state.layout_version().phase == Phase::Switched)
         };
-        // The hand-over pauses while any partition is unwritable. A write in the range might never
-        // finish, or the range might never reach its new owner, and its ids would be blocked.
+        // The hand-over pauses while any partition is unwritable, or a sibling cannot take a write in the
+        // range. That write might never finish, or the range might never reach its new owner, and its ids
+        // would be blocked.
         let are_all_up =
             |cx: &WriteContext| state.partitions().iter().all(|&p| cx.topology.writable(p).is_ok());
         match &self.step {
@@ -95,11 +96,15 @@ impl Donor {
                     let last = *state.directory.id_range_from(first).end();
                     let of_graves = state.protocol.graves.end_of_range(first, GRAVES_PER_PERIOD);
                     let ids = first..=of_graves.map_or(last, |end| end.min(last));
-                    directory_owner.hold(ids.clone());
-                    self.go(turn.cx, HandoverStep::Draining(ids));
+                    if !directory_owner.is_stuck(state, &ids) {
+                        directory_owner.hold(ids.clone());
+                        self.go(turn.cx, HandoverStep::Draining(ids));
+                    }
                 }
             }
-            HandoverStep::Draining(_) if !are_all_up(turn.cx) => {
+            HandoverStep::Draining(ids)
+                if !are_all_up(turn.cx) || directory_owner.is_stuck(state, ids) =>
+            {
                 self.go(turn.cx, HandoverStep::Idle)
             }
             // The write may lack only the recording of its ack, so propose that now.

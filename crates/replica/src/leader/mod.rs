@@ -202,7 +202,10 @@ impl Leader {
                     self.directory_owner.handle_finished(id);
                     self.siblings.handle_finished(state, id);
                 }
-                StateEvent::Synced { id } => self.directory_owner.handle_finished(id),
+                StateEvent::Synced { id } => {
+                    self.directory_owner.handle_finished(id);
+                    self.siblings.handle_synced(id);
+                }
                 StateEvent::Enqueued { to } => self.outbox_sender.handle_enqueued(to),
                 StateEvent::Delivered { from } => self.outbox_sender.owe_ack(state, from),
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
@@ -252,7 +255,9 @@ impl Leader {
         let owner = &mut self.directory_owner;
         match event {
             LeaderEvent::Request(request, patience) => match request.action {
-                Action::List { from, shares } => list(turn, request.ticket, from, shares),
+                Action::List { from, shares } => {
+                    list(turn, &self.siblings, request.ticket, from, shares)
+                }
                 Action::Peek => match self.peeks.peek(turn, request.ticket, request.id) {
                     Peeked::Now(response) => owner.respond_if_leading(request.ticket, response),
                     Peeked::Reading => {}
@@ -270,8 +275,10 @@ impl Leader {
                     turn.cx.respond(request.ticket, objection)
                 }
                 ref action
-                    if state.protocol.unsynced.len() >= MAX_UNSYNCED
-                        && !matches!(action, Action::Locate) =>
+                    if state.protocol.unsynced.len()
+                        >= MAX_UNSYNCED + owner.stuck_count().min(MAX_UNSYNCED)
+                        && !action.is_get()
+                        && !action.is_delete() =>
                 {
                     turn.cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded))
                 }
@@ -311,7 +318,7 @@ impl Leader {
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
             LeaderEvent::Replied(request, reply) => {
                 owner.handle_head_read(turn, request, &reply);
-                self.siblings.handle_reply(turn, request, &reply);
+                self.siblings.handle_reply(turn, owner, request, &reply);
             }
             LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),
         }
@@ -361,13 +368,21 @@ impl Leader {
 }
 
 /// Starts the job that reads a page of the directory's ids.
-fn list(turn: &mut LeaderTurn, ticket: ItemTicket, from: PointKey, shares: usize) {
+fn list(
+    turn: &mut LeaderTurn,
+    siblings: &Siblings,
+    ticket: ItemTicket,
+    from: PointKey,
+    shares: usize,
+) {
     let LeaderTurn { state, epoch, .. } = *turn;
     if !state.has_whole_share(shares) {
         return turn.cx.respond(ticket, ItemResponse::NotTaken);
     }
     let writing = state.protocol.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
-    let page = state.directory.page(from, writing);
+    // A point that a sibling may still have is listed, so that whoever reads it waits for its write.
+    let unended = siblings.unended(turn, from).map(|id| (id, true));
+    let page = state.directory.page(from, writing.chain(unended));
     turn.cx.spawn(state.partition, Lane::Quick, move || match page.read() {
         Ok(page) => Product::ForLeader(epoch, LeaderEvent::Listed(ticket, page)),
         Err(error) => Product::Damaged(error),

@@ -7,25 +7,36 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PointKey};
 
-use super::LeaderTurn;
+use super::{DirectoryOwner, LeaderTurn};
 use crate::message::ItemResponse;
 use crate::state::{PartitionCommand, PartitionState};
-use crate::{Error, Operation, RequestId, Write, WriteOutcome, WritePathReply};
+use crate::{Error, Operation, Refusal, RequestId, Write, WriteOutcome, WritePathReply, Written};
 
-/// With this many ids unsynced, a directory refuses further writes.
+/// With this many ids unsynced, and at most as many more that are stuck, a directory takes only deletes.
 pub(super) const MAX_UNSYNCED: usize = 8192;
-/// The most ids that are being synced at once, which bounds the memory of the siblings' reads.
+/// The most ids that are being synced for the first time, which bounds the memory of the siblings' reads.
 const MAX_UNDER_WAY: usize = 512;
+/// The same for those that are being tried again. They have rounds of their own, so that they hold up no others.
+const MAX_RETRIES_UNDER_WAY: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// One attempt to sync some ids in every sibling.
 struct Round {
     ids: Vec<PointKey>,
+    is_retry: bool,
     unanswered: Vec<RequestId>,
-    failed: BTreeSet<PointKey>,
+    failed: BTreeMap<PointKey, Failure>,
+}
+
+#[derive(Clone, Copy)]
+struct Failure {
+    why: Refusal,
+    /// Whether a sibling has said so. Otherwise it may only have been slow.
+    is_definite: bool,
 }
 
 #[derive(Default)]
@@ -36,13 +47,31 @@ pub(super) struct Siblings {
     /// When each of those first failed.
     failing_since: BTreeMap<PointKey, Moment>,
     rounds: Vec<Round>,
+    /// The unsynced ids whose clients may have been told that their writes are saved, by this leader or an earlier one.
+    may_be_saved: BTreeSet<PointKey>,
+}
+
+impl Failure {
+    const SLOW: Self = Self { why: Refusal::Overloaded, is_definite: false };
+
+    fn of(written: &Written) -> Option<Self> {
+        match written.outcome {
+            WriteOutcome::Saved => None,
+            WriteOutcome::Refused(Refusal::Overloaded) => Some(Self::SLOW),
+            WriteOutcome::Refused(why) => Some(Self { why, is_definite: true }),
+            WriteOutcome::Unknown => {
+                Some(Self { why: Refusal::NoMajority(written.partition), is_definite: false })
+            }
+        }
+    }
 }
 
 impl Siblings {
     pub fn new(state: &PartitionState) -> Self {
         let protocol = &state.protocol;
         let finished = protocol.unsynced.keys().filter(|id| !protocol.intents.contains_key(id));
-        Self { due: finished.copied().collect(), ..Self::default() }
+        let may_be_saved = finished.clone().copied().collect();
+        Self { due: finished.copied().collect(), may_be_saved, ..Self::default() }
     }
 
     /// The head has finished a write of `id`.
@@ -50,24 +79,50 @@ impl Siblings {
         self.due.extend(state.protocol.unsynced.contains_key(&id).then_some(id));
     }
 
+    pub fn handle_synced(&mut self, id: PointKey) {
+        self.may_be_saved.remove(&id);
+    }
+
+    /// The ids from `first` on with a write that no client has heard to be saved, and that no get has shown.
+    pub fn unended<'a>(
+        &'a self,
+        turn: &LeaderTurn<'a>,
+        first: PointKey,
+    ) -> impl Iterator<Item = PointKey> + use<'a> {
+        let gets_wait = turn.cx.format >= FormatVersion::WHOLE_WRITES;
+        let unsynced = turn.state.protocol.unsynced.range(first..).map(|(&id, _)| id);
+        unsynced.filter(move |id| gets_wait && !self.may_be_saved.contains(id))
+    }
+
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
-        while let Some((_, id)) = self.paused.pop_front_if(|&mut (until, _)| turn.cx.due(until)) {
-            self.due.push_back(id);
-        }
-        let under_way: usize = self.rounds.iter().map(|round| round.ids.len()).sum();
-        let ids = Vec::from_iter(self.due.drain(..self.due.len().min(MAX_UNDER_WAY - under_way)));
+        let room = MAX_UNDER_WAY - self.under_way(false);
+        let ids = Vec::from_iter(self.due.drain(..self.due.len().min(room)));
+        self.begin(turn, ids, false);
+        let room = MAX_RETRIES_UNDER_WAY - self.under_way(true);
+        let next = || Some(self.paused.pop_front_if(|&mut (until, _)| turn.cx.due(until))?.1);
+        let ids = Vec::from_iter(std::iter::from_fn(next).take(room));
+        self.begin(turn, ids, true);
+    }
+
+    fn under_way(&self, is_retry: bool) -> usize {
+        let rounds = self.rounds.iter().filter(|round| round.is_retry == is_retry);
+        rounds.map(|round| round.ids.len()).sum()
+    }
+
+    fn begin(&mut self, turn: &mut LeaderTurn, ids: Vec<PointKey>, is_retry: bool) {
         if ids.is_empty() {
             return;
         }
         let syncs = || Operation::Write(ids.iter().map(|&id| Write::Sync { id }).collect());
         let siblings = turn.state.layout.family.siblings().iter();
         let unanswered = siblings.map(|&(sibling, _)| turn.ask(sibling, syncs())).collect();
-        self.rounds.push(Round { ids, unanswered, failed: BTreeSet::new() });
+        self.rounds.push(Round { ids, is_retry, unanswered, failed: BTreeMap::new() });
     }
 
     pub fn handle_reply(
         &mut self,
         turn: &mut LeaderTurn,
+        owner: &mut DirectoryOwner,
         request: RequestId,
         reply: &Result<WritePathReply, Error>,
     ) {
@@ -79,37 +134,42 @@ impl Siblings {
         round.unanswered.retain(|&other| other != request);
         match reply {
             Ok(WritePathReply::Written(all)) => {
-                let unsaved = all.iter().filter(|one| one.outcome != WriteOutcome::Saved);
-                round.failed.extend(unsaved.map(|one| one.id));
+                round.failed.extend(all.iter().filter_map(|one| Some((one.id, Failure::of(one)?))));
             }
-            _ => round.failed.extend(&round.ids),
+            _ => round.failed.extend(round.ids.iter().map(|&id| (id, Failure::SLOW))),
         }
         if round.unanswered.is_empty() {
             let round = self.rounds.swap_remove(at);
-            self.end(turn, round);
+            self.end(turn, owner, round);
         }
     }
 
-    fn end(&mut self, turn: &mut LeaderTurn, Round { mut ids, failed, .. }: Round) {
-        let now = turn.cx.now;
+    fn end(&mut self, turn: &mut LeaderTurn, owner: &mut DirectoryOwner, round: Round) {
+        let (Round { mut ids, failed, .. }, now) = (round, turn.cx.now);
         for &id in &ids {
             let write = &turn.state.protocol.unsynced[&id];
-            let response = if failed.contains(&id) {
+            let response = if let Some(failure) = failed.get(&id) {
                 self.paused.push_back((now + RETRY_PAUSE, id));
-                // Its client would otherwise keep a place in its gateway's window.
                 let since = self.failing_since.entry(id).or_insert(now);
-                if now - *since < LONGEST_ELECTION {
+                let has_lasted = now - *since >= LONGEST_ELECTION;
+                if failure.is_definite || has_lasted {
+                    owner.set_stuck(id, Some(failure.why));
+                }
+                if !has_lasted {
                     continue;
                 }
+                // Its client would otherwise keep a place in its gateway's window.
                 *since = now;
                 ItemResponse::Stalled
             } else {
                 self.failing_since.remove(&id);
+                self.may_be_saved.insert(id);
+                owner.set_stuck(id, None);
                 ItemResponse::Saved(write.owner)
             };
             write.tickets.iter().for_each(|&ticket| turn.cx.respond(ticket, response.clone()));
         }
-        ids.retain(|id| !failed.contains(id));
+        ids.retain(|id| !failed.contains_key(id));
         if !ids.is_empty() {
             turn.proposals.push(PartitionCommand::Synced(ids));
         }

@@ -4,7 +4,6 @@ mod messages;
 mod replicas;
 mod requests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +38,6 @@ const SAVING_GAP: Duration = Duration::from_millis(300);
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
 pub struct Partitions {
     cx: WriteContext,
-    layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     replicas: Replicas,
     gateway: Gateway,
     linker: Linker,
@@ -59,7 +57,6 @@ impl Partitions {
     pub fn new(me: ServerId, seed: u64, gate: Arc<dyn Gate>) -> Self {
         Self {
             cx: WriteContext::new(me, seed, gate),
-            layouts: BTreeMap::new(),
             replicas: Replicas::default(),
             gateway: Gateway::default(),
             linker: Linker::default(),
@@ -165,12 +162,12 @@ impl Partitions {
         self.linker.set_layout(&layout);
         self.gateway.set_layout(&mut self.cx, &layout);
         self.cx.resume_soon();
-        self.layouts.insert(layout.collection, layout);
+        self.cx.layouts.insert(layout.collection, layout);
     }
 
     /// Drops the collection's replicas, and ends the requests that wait for it.
     pub fn remove_collection(&mut self, collection: CollectionId) {
-        let Some(layout) = self.layouts.remove(&collection) else { return };
+        let Some(layout) = self.cx.layouts.remove(&collection) else { return };
         let own = self.replicas.iter().filter(|(_, r)| r.state.layout.collection == collection);
         for partition in own.map(|(&partition, _)| partition).collect::<Vec<_>>() {
             self.remove(partition);
@@ -205,8 +202,8 @@ impl Partitions {
     /// Starts or replaces a replica, from a checkpoint of the log up to `index`.
     pub fn start(&mut self, of: CollectionId, partition: PartitionId, index: u64, stored: Stored) {
         self.remove(partition);
-        if let Some(layout) = self.layouts.get(&of) {
-            let replica = Replica::new(&mut self.cx, partition, layout.clone(), index, stored);
+        if let Some(layout) = self.cx.layouts.get(&of).cloned() {
+            let replica = Replica::new(&mut self.cx, partition, layout, index, stored);
             self.replicas.insert(partition, replica);
         }
     }

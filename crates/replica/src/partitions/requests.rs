@@ -27,13 +27,12 @@ impl Partitions {
     ) {
         let cx = &mut self.cx;
         cx.note_event(now);
-        let Some(layout) = self.layouts.get(&collection).cloned() else {
+        let Some(layout) = cx.layouts.get(&collection).cloned() else {
             return cx.reply(id, Err(Error::not_served()));
         };
         let siblings =
             layout.family.siblings().iter().filter(|_| matches!(operation, Operation::Write(_)));
-        let siblings =
-            siblings.map(|(id, name)| Some((self.layouts.get(id)?.clone(), name.clone())));
+        let siblings = siblings.map(|(id, name)| Some((cx.layouts.get(id)?.clone(), name.clone())));
         let Some(siblings) = siblings.collect() else {
             return cx.reply(id, Err(Error::not_served()));
         };

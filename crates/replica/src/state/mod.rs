@@ -233,6 +233,7 @@ impl PartitionState {
             PartitionCommand::Synced(ids) => {
                 for id in ids {
                     self.protocol.unsynced.remove(&id);
+                    self.index.directory_writes.set_unsynced(id, false);
                     self.events.push(StateEvent::Synced { id });
                 }
             }

@@ -185,10 +185,11 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<Option<Read>> {
         let (target, pay_by) = (&self.plan.target, self.ends_at);
-        // Only the head has whole points.
+        // Only the head has whole points. A read that waits for no write must not run ahead of the searched graph.
         let (collection, bytes_per_point) = match wanted {
             Wanted::Payloads(_) => (target.graph, BYTES_PER_ID),
-            _ => (target.id, bytes_to_read(target.space.schema().dim)),
+            Wanted::PointsWithin(..) => (target.graph, bytes_to_read(target.space.schema().dim)),
+            Wanted::Points(_) => (target.id, bytes_to_read(target.space.schema().dim)),
         };
         let (service, call) = (&*self.searches.service, &self.searches.call);
         let reads = PaidReads { service, call, collection, bytes_per_point, pay_by };

@@ -60,7 +60,7 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<(Answer, bool)> {
         let (handle, ends_at) = (&self.searches.service.handle, self.ends_at);
-        let (space, collection) = (&self.plan.target.space, self.plan.target.id);
+        let (space, collection) = (&self.plan.target.space, self.plan.target.graph);
         let metadata = handle.metadata()?;
         let lost = metadata.partitions_of(collection).filter(|&id| metadata.losses(id) > 0);
         let mut missing = BTreeSet::from_iter(lost);

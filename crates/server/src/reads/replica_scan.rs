@@ -176,7 +176,10 @@ impl ReplicaScan {
         await_intents(&self.replicas).await?;
         for (replica, watch) in self.replicas.iter().zip(&self.watches) {
             let unfinished = replica.directory_writes.await_unfinished(watch);
-            ids.extend(unfinished.into_iter().filter(|_| !self.is_count));
+            if !self.is_count {
+                // These may no longer match here, and still match in the graph of another vector.
+                ids.extend(unfinished.into_iter().chain(replica.directory_writes.unsynced()));
+            }
             let index = replica.read();
             if index.generation > self.generation {
                 return Err(Error::unavailable("the collection has new partitions"));

@@ -9,6 +9,7 @@ use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
 use trellis_types::{PointKey, payload};
 
+use super::admission::{doubts_siblings, siblings_have_room};
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
@@ -82,10 +83,7 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let action = &queue.waiting[0].request.action;
-        let is_delete = matches!(
-            action,
-            Action::Edit(Edit::Delete, _) | Action::Versioned(Versioned::Delete(_))
-        );
+        let is_delete = action.is_delete();
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
             Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
@@ -96,6 +94,8 @@ impl DirectoryOwner {
             }
             _ => false,
         };
+        let is_by_client = !action.is_get() && !matches!(action, Action::Reassign { .. });
+        let is_needed = is_needed || is_by_client && doubts_siblings(turn);
         if !is_needed || queue.record.as_ref().is_some_and(|record| record.revision == old.version)
         {
             return false;
@@ -107,6 +107,8 @@ impl DirectoryOwner {
             turn.cx.resume_soon();
             return true;
         }
+        // More writes may queue up meanwhile, or the fetch may have to be repeated.
+        queue.undo_coalescing();
         queue.step = QueueStep::Fetching(old);
         if let Some(server) = turn.cx.topology.leader(partition) {
             let reader = Reader::Directory(turn.state.partition);
@@ -123,6 +125,7 @@ impl DirectoryOwner {
             && old.version == revision
         {
             queue.gets_looked_up = 0;
+            queue.coalesce();
             self.handle_looked_up(turn, id, Ok(Some(old)));
         }
     }
@@ -189,7 +192,9 @@ impl DirectoryOwner {
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();
         let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
-        if let Some(why) = obstacles.next().or(is_crowded.then_some(Refusal::Overloaded)) {
+        let of_siblings = || siblings_have_room(turn, id, [&record.payload, &payload]).err();
+        let obstacle = obstacles.next().or_else(of_siblings);
+        if let Some(why) = obstacle.or(is_crowded.then_some(Refusal::Overloaded)) {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         // The merged changes are the first that wait, so one pass finds them.

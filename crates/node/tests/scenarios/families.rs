@@ -75,7 +75,7 @@ pub fn write(
 
 pub fn save(cluster: &mut Cluster, to: CollectionId, writes: impl IntoIterator<Item = Write>) {
     let outcomes = write(cluster, to, writes);
-    assert!(outcomes.iter().all(|&outcome| outcome == WriteOutcome::Saved), "{outcomes:?}");
+    assert_eq!(outcomes.into_iter().find(|&outcome| outcome != WriteOutcome::Saved), None);
 }
 
 /// Those of the ids that exist, unless the get fails.
@@ -185,12 +185,19 @@ fn a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room(
     cluster.start("a", config, Arc::default());
     cluster.until_ready("a");
     let [head, _] = create(&mut cluster, 512);
-    save(&mut cluster, head, (0..3000).map(|id| upsert(id, 0)));
-    let mut outcomes = Vec::new();
-    for first in (0..3000).step_by(200) {
-        outcomes.extend(write(&mut cluster, head, (first..first + 200).map(|id| upsert(id, 512))));
+    save(&mut cluster, head, (0..200).map(|id| upsert(id, 0)));
+    let (mut end, is_full) =
+        (200, |it: &_| matches!(it, WriteOutcome::Refused(Refusal::MemoryFull(_))));
+    while !write(&mut cluster, head, (end..end + 100).map(|id| upsert(id, 512))).iter().all(is_full)
+    {
+        end += 100;
+        cluster.run_for(1);
     }
-    assert!(!outcomes.contains(&WriteOutcome::Unknown));
-    assert!(matches!(outcomes.last(), Some(WriteOutcome::Refused(Refusal::MemoryFull(_)))));
-    save(&mut cluster, head, (0..3000).map(delete));
+    let outcomes = write(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
+    assert!(outcomes.iter().all(is_full), "{outcomes:?}");
+    for first in (0..end).step_by(100) {
+        save(&mut cluster, head, (first..first + 100).map(delete));
+    }
+    cluster.run_for(20);
+    save(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
 }

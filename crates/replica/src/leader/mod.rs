@@ -24,6 +24,7 @@ mod directory_owner;
 mod donor;
 mod held_records;
 mod linking;
+mod listing;
 mod orphans;
 mod outbox_flow;
 mod outbox_sender;
@@ -65,7 +66,7 @@ use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
 use crate::state::{
     BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
 };
-use crate::{IdPage, Operation, Output, Refusal, RequestId, WritePathReply};
+use crate::{Operation, Output, Refusal, RequestId, WritePathReply};
 
 /// The memory for a server's background work is shared out as if it led this many partitions.
 const LEADERS: usize = 12;
@@ -104,9 +105,9 @@ pub(crate) enum LeaderEvent {
     /// The whole of that table, unless it is damaged.
     TableRead(BlobId, Option<Vec<u8>>),
     Fetched(WholeRecord),
-    Listed(ItemTicket, IdPage),
     /// A gateway wants the record that this entry of an id names, if it is still in place.
     Vouch(ItemTicket, PointKey, DirectoryEntry),
+    /// The answer to a peek or a list, if there is one.
     Peeked(ItemTicket, Option<ItemResponse>),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
@@ -256,7 +257,7 @@ impl Leader {
         match event {
             LeaderEvent::Request(request, patience) => match request.action {
                 Action::List { from, shares } => {
-                    list(turn, &self.siblings, request.ticket, from, shares)
+                    listing::list(turn, (&self.peeks, &self.siblings), request.ticket, from, shares)
                 }
                 Action::Peek => match self.peeks.peek(turn, request.ticket, request.id) {
                     Peeked::Now(response) => owner.respond_if_leading(request.ticket, response),
@@ -301,9 +302,6 @@ impl Leader {
             LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
             LeaderEvent::TableRead(table, contents) => owner.table.handle_read(table, contents),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
-            LeaderEvent::Listed(ticket, page) => {
-                owner.respond_if_leading(ticket, ItemResponse::Listed(page))
-            }
             LeaderEvent::Vouch(ticket, id, dir_entry) => {
                 if let Some(response) = peeks::vouch(turn, ticket, id, dir_entry) {
                     owner.respond_if_leading(ticket, response);
@@ -365,26 +363,4 @@ impl Leader {
         self.reassigner.poll(turn);
         self.proposals.flush(cx, groups, state.partition)
     }
-}
-
-/// Starts the job that reads a page of the directory's ids.
-fn list(
-    turn: &mut LeaderTurn,
-    siblings: &Siblings,
-    ticket: ItemTicket,
-    from: PointKey,
-    shares: usize,
-) {
-    let LeaderTurn { state, epoch, .. } = *turn;
-    if !state.has_whole_share(shares) {
-        return turn.cx.respond(ticket, ItemResponse::NotTaken);
-    }
-    let writing = state.protocol.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
-    // A point that a sibling may still have is listed, so that whoever reads it waits for its write.
-    let unended = siblings.unended(turn, from).map(|id| (id, true));
-    let page = state.directory.page(from, writing.chain(unended));
-    turn.cx.spawn(state.partition, Lane::Quick, move || match page.read() {
-        Ok(page) => Product::ForLeader(epoch, LeaderEvent::Listed(ticket, page)),
-        Err(error) => Product::Damaged(error),
-    });
 }

@@ -11,6 +11,7 @@ use trellis_store::Located;
 use trellis_types::{Address, PointKey};
 
 use super::directory_owner::DirectoryOwner;
+use super::listing::Ending;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
 use crate::job::Product;
@@ -60,6 +61,15 @@ impl Peeks {
         // These are left only if an earlier leader had the ack.
         for ticket in self.take_contested(id) {
             cx.respond(ticket, ItemResponse::NotTaken);
+        }
+    }
+
+    /// For an id whose delete is under way.
+    pub fn ending(&self, id: PointKey) -> Ending {
+        match self.stages.get(&id) {
+            Some(Stage::Begun) => Ending::NotYet,
+            Some(Stage::InEffect(_)) => Ending::Ended,
+            None => Ending::InDoubt,
         }
     }
 

@@ -4,13 +4,13 @@
 //! each sibling to sync the id, until all have. Only then is the write saved, and the id's next may begin. The mark is
 //! replicated, so any later leader finishes the job.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PointKey};
 
+use super::listing::Ending;
 use super::{DirectoryOwner, LeaderTurn};
 use crate::message::ItemResponse;
 use crate::state::{PartitionCommand, PartitionState};
@@ -48,7 +48,7 @@ pub(super) struct Siblings {
     failing_since: BTreeMap<PointKey, Moment>,
     rounds: Vec<Round>,
     /// The unsynced ids whose clients may have been told that their writes are saved, by this leader or an earlier one.
-    may_be_saved: BTreeSet<PointKey>,
+    endings: BTreeMap<PointKey, Ending>,
 }
 
 impl Failure {
@@ -70,8 +70,8 @@ impl Siblings {
     pub fn new(state: &PartitionState) -> Self {
         let protocol = &state.protocol;
         let finished = protocol.unsynced.keys().filter(|id| !protocol.intents.contains_key(id));
-        let may_be_saved = finished.clone().copied().collect();
-        Self { due: finished.copied().collect(), may_be_saved, ..Self::default() }
+        let endings = finished.clone().map(|&id| (id, Ending::InDoubt)).collect();
+        Self { due: finished.copied().collect(), endings, ..Self::default() }
     }
 
     /// The head has finished a write of `id`.
@@ -80,18 +80,12 @@ impl Siblings {
     }
 
     pub fn handle_synced(&mut self, id: PointKey) {
-        self.may_be_saved.remove(&id);
+        self.endings.remove(&id);
     }
 
-    /// The ids from `first` on with a write that no client has heard to be saved, and that no get has shown.
-    pub fn unended<'a>(
-        &'a self,
-        turn: &LeaderTurn<'a>,
-        first: PointKey,
-    ) -> impl Iterator<Item = PointKey> + use<'a> {
-        let gets_wait = turn.cx.format >= FormatVersion::WHOLE_WRITES;
-        let unsynced = turn.state.protocol.unsynced.range(first..).map(|(&id, _)| id);
-        unsynced.filter(move |id| gets_wait && !self.may_be_saved.contains(id))
+    /// For an id that is unsynced.
+    pub fn ending(&self, id: PointKey) -> Ending {
+        self.endings.get(&id).copied().unwrap_or(Ending::NotYet)
     }
 
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
@@ -163,7 +157,7 @@ impl Siblings {
                 ItemResponse::Stalled
             } else {
                 self.failing_since.remove(&id);
-                self.may_be_saved.insert(id);
+                self.endings.insert(id, Ending::Ended);
                 owner.set_stuck(id, None);
                 ItemResponse::Saved(write.owner)
             };

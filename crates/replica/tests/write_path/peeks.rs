@@ -119,3 +119,17 @@ fn a_peek_is_not_repeated_at_whichever_step_of_a_write_it_comes() {
         cluster.wait(write).unwrap();
     }
 }
+
+#[test]
+fn an_id_is_listed_for_as_long_as_a_search_may_return_it() {
+    let mut cluster = cluster();
+    for id in 0..20 {
+        crate::insert(&mut cluster, [id]);
+        let delete = cluster.begin_write(ServerId(3), crate::deletes([id]));
+        (0..id).for_each(|_| cluster.step());
+        let is_listed = cluster.list().unwrap().contains(&id);
+        assert!(is_listed || copies(&cluster, id).is_empty(), "id {id}");
+        cluster.wait(delete).unwrap();
+        assert_eq!(cluster.list(), Some([].into()));
+    }
+}

@@ -59,7 +59,7 @@ pub fn serve(
         let Some(ScanStep { step }) = steps.next().await else { return Ok(None) };
         let reply = match (step, &mut scan) {
             (Some(Step::Begin(begin)), None) => {
-                scan = Some(ReplicaScan::begin(&handle, begin)?);
+                scan = Some(ReplicaScan::begin(&handle, begin).await?);
                 ScanReply::default()
             }
             (Some(Step::Select(_)), Some(scan)) => scan.select(&handle, &call).await?,
@@ -76,7 +76,7 @@ pub fn serve(
 }
 
 impl ReplicaScan {
-    fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
+    async fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
         let Begin {
             collection,
             generation,
@@ -98,7 +98,6 @@ impl ReplicaScan {
         if replicas.iter().any(|replica| replica.applied() == u64::MAX) {
             return Err(Error::unavailable("a sealed collection may have two vectors of an id"));
         }
-        let watches = replicas.iter().map(|replica| replica.directory_writes.watch()).collect();
         let by_field = FieldKeys::ending(&filter).filter(|_| by_field).map(|field| FieldScan {
             filter: filter.clone(),
             field: field.into(),
@@ -107,18 +106,22 @@ impl ReplicaScan {
             threads: is_for_terms.then(|| handle.scan_threads.clone()),
         });
         let (slabs, claim) = (VecDeque::new(), handle.memory.empty_claim());
-        Ok(Self {
+        let mut scan = Self {
             filter,
             generation,
             is_count,
             is_facet,
             replicas,
-            watches,
+            watches: Vec::new(),
             slabs,
             partitions,
             by_field,
             claim,
-        })
+        };
+        // A replica that lags would report old writes, whose slots other points may have by now.
+        scan.catch_up(handle).await?;
+        scan.watches = scan.replicas.iter().map(|it| it.directory_writes.watch()).collect();
+        Ok(scan)
     }
 
     /// Asks for the leases at once, which would otherwise wait for the next heartbeat.

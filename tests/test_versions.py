@@ -61,10 +61,47 @@ def test_a_stale_write_is_reported_and_changes_nothing(client: trellis.Client, t
     assert shop.upsert([1, 2], rows[:2], versions=[8, 9]).tolist() == [1, 2]
     assert shop.set_payload([1], [{"a": 7}], versions=[7]).tolist() == [1]
     with pytest.raises(trellis.WriteRefused, match="no point with this id"):
-        shop.set_payload([1], [{"a": 10}], versions=[10])
+        shop.set_payload([3], [{"a": 10}], versions=[10])
+    assert shop.set_payload([1], [{"a": 10}], versions=[10]).tolist() == []
     assert shop.count() == 0 and shop.scroll().ids.tolist() == []
     with pytest.raises(ValueError, match="2 ids and 1 versions"):
         shop.delete([1, 2], versions=[1])
+
+
+def test_a_late_delete_takes_the_point_and_keeps_newer_changes_for_its_upsert(
+    client: trellis.Client, target: Any
+) -> None:
+    shop = client.create(target.name, 2)
+    shop.upsert([1], [[1, 0]], [{"title": "coat", "price": 20}], versions=[1])
+    shop.set_payload([1], [{"price": 15}], versions=[7])
+    assert shop.delete([1], versions=[5]).tolist() == []
+    assert state(shop, [1]) == {} and shop.count() == 0
+    shop.upsert([1], [[6, 0]], [{"price": 18, "new": True}], versions=[6])
+    assert state(shop, [1]) == {1: (6, {"price": 15, "new": True}, 7)}
+
+
+def test_writes_without_versions_make_an_id_forget_its_own(
+    client: trellis.Client, target: Any, load: Any, tmp_path: Path
+) -> None:
+    shop = client.create(target.name, 2)
+    shop.upsert([1, 2], [[9, 0], [9, 0]], [{"a": 9}, {"a": 9}], versions=[900, 900])
+    shop.delete([1], versions=[900])
+    shop.delete([1])
+    pq.write_table(pa.table({"id": [2], "vector": [[8.0, 0.0]]}), tmp_path / "rows.parquet")
+    load(tmp_path / "rows.parquet", "--append", "--keep-payloads")
+    assert state(shop, [2]) == {2: (8, {"a": 9}, None)}
+    assert shop.upsert([1, 2], [[1, 0], [1, 0]], versions=[1, 1]).tolist() == []
+    assert state(shop, [1, 2]) == {1: (1, None, 1), 2: (1, None, 1)}
+
+
+def test_a_place_is_checked_once_it_has_been_changed(client: trellis.Client, target: Any) -> None:
+    shop = client.create(target.name, 2, fields={"place": "geo"})
+    shop.upsert([1, 2], [[1, 0], [2, 0]], [{"place": {"lat": 1, "lon": 2}}, {}])
+    shop.set_payload([1], [{"place.lat": 3, "place.name": "Oslo"}])
+    for id, change in [(1, {"place.lat": None}), (2, {"place.lat": 3})]:
+        with pytest.raises(trellis.WriteRefused, match="another type"):
+            shop.set_payload([id], [change])
+    assert shop.get([1, 2]).payloads == [{"place": {"lat": 3, "lon": 2, "name": "Oslo"}}, {}]
 
 
 def test_a_large_version_is_spelt_as_an_id_is(

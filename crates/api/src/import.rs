@@ -2,6 +2,7 @@
 //! TCP's checksum of 16 bits is too weak for so many bytes.
 
 use bytes::Bytes;
+use trellis_types::stamps::Form;
 use trellis_types::{IdType, PointKey, PointSchema};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,6 +25,17 @@ impl RowBatch {
 
     pub fn has_versions(&self) -> bool {
         self.text_lengths.len() > 2 * self.ids.len()
+    }
+
+    /// Whether any row's stamps need format 10.
+    pub fn has_hashed_stamps(&self) -> bool {
+        let mut start = 0;
+        self.has_versions()
+            && self.text_lengths.iter().enumerate().any(|(at, &len)| {
+                let text = self.texts.get(start..start + len as usize).filter(|_| at % 3 == 2);
+                start += len as usize;
+                text.is_some_and(|it| Form::of(str::from_utf8(it).unwrap_or("")) == Form::Hashed)
+            })
     }
 
     /// Each row's key and stored payload, once they are found valid. Plain rows give none.

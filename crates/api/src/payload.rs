@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::Value;
-use trellis_filter::{Json, first_misfit, loose_path};
+use trellis_filter::{Json, first_misfit, first_misfit_in_part, loose_path};
 use trellis_types::payload::Payload;
 use trellis_types::stamps::Stamps;
 use trellis_types::{FieldType, Fields, PointKey, PointSchema};
@@ -31,6 +31,12 @@ pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointK
     encode(id, json, of)
 }
 
+/// The same for a point that is merged into any stored one.
+pub fn to_merge(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
+    json.iter().try_for_each(|json| validate_part(json, &of.fields))?;
+    encode(id, json, of)
+}
+
 /// The same for a row of an import, whose sender has refused repeated names unless it restores them.
 pub fn to_import(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
     json.iter().try_for_each(|json| validate_imported(json, &of.fields))?;
@@ -43,7 +49,9 @@ pub fn with_stamps(stored: Bytes, text: &str) -> Result<Bytes> {
         return Ok(stored);
     }
     let stamps = Stamps::parse(text).ok_or_else(|| Error::invalid("its version is malformed"))?;
-    let stamped = Payload::decode(&stored).and_then(|it| it.encode_with(&stamps.to_string()));
+    let digits = stamps.sole().map(|version| version.to_string());
+    let text = digits.as_deref().unwrap_or(text);
+    let stamped = Payload::decode(&stored).and_then(|it| it.encode_with(text));
     Ok(stamped.ok_or_else(|| Error::invalid("its payload and versions are over 64 KiB"))?.into())
 }
 
@@ -56,10 +64,20 @@ fn encode(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, By
     Ok((key, Payload { id_text, json: json.unwrap_or_default() }.encode().into()))
 }
 
-/// Checks a payload, or a change to one. A change replaces whole members, so a valid change to a valid
-/// payload gives a valid one, unless that is too long.
+/// Checks a payload, or a change that replaces whole members.
 pub fn validate(json: &str, fields: &Fields) -> Result<()> {
-    let Json { value, repeated } = checked(json, fields)?;
+    validate_with(json, fields, first_misfit)
+}
+
+/// Checks what a write lays over a payload at any depth. It may have half of a place, so the directory checks the result.
+pub fn validate_part(json: &str, fields: &Fields) -> Result<()> {
+    validate_with(json, fields, first_misfit_in_part)
+}
+
+type FindMisfit = for<'a> fn(&'a Value, &'a Fields) -> Option<(&'a str, &'a Value)>;
+
+fn validate_with(json: &str, fields: &Fields, first_misfit: FindMisfit) -> Result<()> {
+    let Json { value, repeated } = checked(json, fields, first_misfit)?;
     if let Some(name) = repeated {
         return Err(Error::invalid(format!("its payload has `{name:.40}` twice in one object")));
     }
@@ -74,10 +92,10 @@ pub fn validate(json: &str, fields: &Fields) -> Result<()> {
 /// Checks a payload that may come from a backup or an export. Those may have a name twice in an object,
 /// since servers once stored that. Only the last counts, here as in filters and changes.
 fn validate_imported(json: &str, fields: &Fields) -> Result<()> {
-    checked(json, fields).map(drop)
+    checked(json, fields, first_misfit).map(drop)
 }
 
-fn checked(json: &str, fields: &Fields) -> Result<Json> {
+fn checked(json: &str, fields: &Fields, first_misfit: FindMisfit) -> Result<Json> {
     check_length(json)?;
     let malformed = |error| Error::invalid(format!("its payload is not valid JSON: {error}"));
     let json = Json::parse(json).map_err(malformed)?;

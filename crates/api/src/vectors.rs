@@ -7,7 +7,7 @@ use std::fmt::{self, Formatter};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use trellis_types::payload::MAX_STORED_BYTES;
+use trellis_types::payload;
 use trellis_types::vectors::{self, Entry, Kind};
 use trellis_types::{Datatype, Metric, PointKey, PointSchema, Schema};
 use utoipa::ToSchema;
@@ -141,7 +141,7 @@ pub fn to_store<'a>(
     }
     let entries = entries.iter().map(|&(name, kind, ref data)| Entry { name, kind, data });
     let whole =
-        Some(vectors::with_entries(stored, entries)).filter(|it| it.len() <= MAX_STORED_BYTES);
+        Some(vectors::with_entries(stored, entries)).filter(|it| payload::fits(it));
     whole.map(Cow::from).ok_or_else(|| {
         Error::invalid("its payload, with all of its vectors but the first, is over 64 KiB")
     })

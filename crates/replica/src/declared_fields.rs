@@ -1,4 +1,5 @@
-//! Holds writes to the fields that were declared after their collection was created.
+//! Holds writes to the declared fields where a gateway cannot: to those that were declared after their collection
+//! was created, and to [places](Places).
 //!
 //! A gateway checks payloads against its own copy of the metadata, which may be arbitrarily stale. So the
 //! directory's leader checks them again. A declaration succeeds only once every partition has raised its
@@ -7,21 +8,30 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use trellis_filter::{Json, first_misfit};
+use serde_json::Value;
+use trellis_filter::{Json, first_misfit, first_misfit_in_part, sample_places, spoilt_fields};
+use trellis_types::patch::PatchError;
 use trellis_types::payload::Payload;
-use trellis_types::{CollectionId, Fields, patch, stamps};
+use trellis_types::stamps::{Draft, Form};
+use trellis_types::{CollectionId, Fields, patch};
 
 use crate::message::{Action, ItemResponse};
-use crate::{Edit, Refusal, Versioned};
+use crate::{Edit, Guard, Precondition, Refusal, Versioned};
 
 /// The fields of the collections that have declared some since they were created.
 #[derive(Default)]
 pub struct DeclaredFields {
     pub metadata_version: u64,
     pub by_collection: BTreeMap<CollectionId, Fields>,
+    /// The `geo` fields of every collection that has any.
+    pub places: BTreeMap<CollectionId, Fields>,
 }
 
 impl DeclaredFields {
+    pub(crate) fn places(&self, collection: CollectionId) -> Places<'_> {
+        Places(self.places.get(&collection))
+    }
+
     /// The answer to a request that may not go ahead, in a partition with this `fence`.
     pub(crate) fn objection(
         &self,
@@ -38,24 +48,84 @@ impl DeclaredFields {
         if is_stale {
             return Some(ItemResponse::NotTaken);
         }
-        first_misfit(&Json::parse(&json).ok()?.value, fields?)?;
+        let misfit = if may_be_part(action) { first_misfit_in_part } else { first_misfit };
+        misfit(&Json::parse(&json).ok()?.value, fields?)?;
         Some(ItemResponse::Refused(Refusal::WrongFieldType))
+    }
+}
+
+/// Whether a write can set one coordinate of a place, and keep the other.
+fn may_be_part(action: &Action) -> bool {
+    match action {
+        Action::Guarded(_, guard) => matches!(**guard, Guard::MergeVersion(_)),
+        _ => matches!(action, Action::Merge(_) | Action::Edit(Edit::Patch(_), _) | Action::Versioned(_)),
     }
 }
 
 /// The JSON that a client's write puts into a payload.
 fn new_json(action: &Action) -> Option<Cow<'_, str>> {
+    let json = |stored| Some(Payload::decode(stored)?.json);
     match action {
+        // A change of vectors writes back the JSON that the point has.
+        Action::Guarded(upsert, guard)
+            if let Guard::Holds(Precondition::HasPayload(old)) = &**guard
+                && json(old) == json(&upsert.payload) =>
+        {
+            None
+        }
         Action::Upsert(upsert) | Action::Merge(upsert) | Action::Guarded(upsert, _) => {
-            Some(Payload::decode(&upsert.payload)?.json.into())
+            json(&upsert.payload).map(Cow::from)
         }
         Action::SetPayload(json) | Action::Edit(Edit::Merge(json) | Edit::Replace(json), _) => {
             str::from_utf8(json).ok().map(Cow::from)
         }
         Action::Edit(Edit::Patch(changes), _) => patch::contents(changes).ok().map(Cow::from),
         Action::Versioned(Versioned::Change(changes)) => {
-            stamps::contents(changes).ok().map(Cow::from)
+            let mut draft = Draft::of(&[]).ok()?;
+            let stored = draft.change(changes).and_then(|()| draft.finish(Form::Hashed)).ok()?;
+            Some(Payload::decode(&stored)?.json.to_owned().into())
         }
         _ => None,
     }
+}
+
+/// A collection's `geo` fields. A place has two members, so it is the one type of which a write may give or remove a part.
+/// Whether that suits the field shows only in the result.
+#[derive(Clone, Copy)]
+pub(crate) struct Places<'a>(pub Option<&'a Fields>);
+
+/// Makes a write to a stored payload, and gives the result.
+pub(crate) trait Trial: Fn(&[u8]) -> Result<Vec<u8>, PatchError> {}
+
+impl<F: Fn(&[u8]) -> Result<Vec<u8>, PatchError>> Trial for F {}
+
+impl<'a> Places<'a> {
+    /// Refuses a write that has changed a field to what is no place.
+    pub fn check_result(self, old: &[u8], new: &[u8]) -> Result<(), Refusal> {
+        self.spoilt(old, new).is_empty().then_some(()).ok_or(Refusal::WrongFieldType)
+    }
+
+    /// Refuses a versioned write that would spoil a sound place. What its point has now may yet be replaced, and so has no say.
+    pub fn check_alone(self, write: impl Trial) -> Result<(), Refusal> {
+        let Some(fields) = self.0 else { return Ok(()) };
+        let sound = Payload { id_text: "", json: &sample_places(fields).to_string() }.encode();
+        write(&sound).map_or(Ok(()), |new| self.check_result(&sound, &new))
+    }
+
+    /// Whether a versioned write gives only part of a place, and `new` lacks the rest.
+    pub fn is_early(self, old: &[u8], new: &[u8], write: impl Trial) -> bool {
+        let spoilt = self.spoilt(old, new);
+        !spoilt.is_empty()
+            && write(&[]).is_ok_and(|own| self.spoilt(&[], &own).iter().any(|it| spoilt.contains(it)))
+    }
+
+    fn spoilt(self, old: &[u8], new: &[u8]) -> Vec<&'a str> {
+        self.0.map(|fields| spoilt_fields(&json_of(old), &json_of(new), fields)).unwrap_or_default()
+    }
+}
+
+/// The JSON of a stored payload, which is `null` if it has none.
+pub(crate) fn json_of(stored: &[u8]) -> Value {
+    let json = Payload::decode(stored).and_then(|payload| Json::parse(payload.json).ok());
+    json.map(|json| json.value).unwrap_or_default()
 }

@@ -3,13 +3,12 @@
 //! The id's directory checks the precondition while it holds the id's queue, so no other write can come
 //! between the check and the commit. The log gets an ordinary delete or change of payload.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
-use trellis_types::json_text;
+use trellis_types::patch;
 use trellis_types::payload::{self, Payload};
 
 /// What is to become of a point that exists.
@@ -104,32 +103,15 @@ impl Edit {
 
 /// A stored payload with other JSON, unless that is too long or either is malformed.
 pub(crate) fn replaced(stored: &[u8], json: &[u8]) -> Option<Vec<u8>> {
-    let json = str::from_utf8(json).ok().filter(|json| json.len() <= payload::MAX_JSON_BYTES)?;
-    Some(Payload { json, ..Payload::decode(stored)? }.encode())
+    patch::replace(stored, str::from_utf8(json).ok()?).ok()
 }
 
-/// A stored payload with another laid over it, unless the result is too long or either is malformed.
+/// A stored payload with another laid over it, unless the result is too long or either is malformed. As after any upsert
+/// without a version, it has no stamps.
 pub(crate) fn overlaid(stored: &[u8], given: &[u8]) -> Option<Vec<u8>> {
     let merged = match Payload::decode(given)?.json {
-        "" => stored.to_vec(),
-        json => {
-            let new = replaced(stored, overlay(Payload::decode(stored)?.json, json).as_bytes())?;
-            payload::keep_beside(stored, new)?
-        }
+        "" => Payload::decode(stored)?.encode(),
+        json => patch::overlay(stored, json).ok()?,
     };
     payload::with_vectors_of(given, merged)
-}
-
-/// Two objects are joined member by member, at any depth. Of any other two values, `new` stands.
-fn overlay(old: &str, new: &str) -> String {
-    let Some((old, new)) = json_text::members(old).zip(json_text::members(new)) else {
-        return new.to_owned();
-    };
-    let mut members: BTreeMap<_, _> =
-        old.into_iter().map(|(name, value)| (name, value.to_owned())).collect();
-    for (name, value) in new {
-        let member = members.entry(name).or_default();
-        *member = overlay(member, value);
-    }
-    json_text::object(&members)
 }

@@ -197,13 +197,12 @@ pub enum Refusal {
     #[error("there is no point with this id; upsert it first")]
     NoSuchPoint,
     #[error(
-        "the merged payload would be larger than 64 KiB; remove members by setting them to null, \
-         or upsert the point, which also frees the room that its changes' versions take"
+        "the merged payload would be larger than 64 KiB; remove members by setting them to null"
     )]
     PayloadTooLarge,
     #[error("the point has changed since it was chosen")]
     PreconditionFailed,
-    #[error("its payload gives a newly declared field a value of another type")]
+    #[error("it would give a declared field a value of another type")]
     WrongFieldType,
     /// Since format 9.
     #[error("a path leads through a member that is not an object; set that member as a whole")]
@@ -213,6 +212,9 @@ pub enum Refusal {
     /// Only a gateway gives this, so no server is sent it.
     #[error("it was not sent, since an earlier write of its id was not confirmed in time")]
     AfterUnknown,
+    /// Since format 10.
+    #[error("it gives one coordinate of a place that has no other; send it again once that is set")]
+    NoSuchPlace,
 }
 
 impl Refusal {
@@ -221,6 +223,7 @@ impl Refusal {
         matches!(
             self,
             Self::NoSuchPoint
+                | Self::NoSuchPlace
                 | Self::PayloadTooLarge
                 | Self::PreconditionFailed
                 | Self::WrongFieldType
@@ -235,6 +238,7 @@ impl Refusal {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
             Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale | Self::AfterUnknown => None,
+            Self::NoSuchPlace => None,
             Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
         }
     }

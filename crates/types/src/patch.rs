@@ -1,7 +1,7 @@
-//! Changes of payload whose names may be paths, such as `seller.banned`.
+//! Edits of a payload's JSON. Every kind is made on one tree of its parts.
 //!
 //! A *patch* is a JSON list of objects, which are applied in order. Each of their members replaces the one
-//! that its name leads to, or removes it if it is `null`. Whatever a patch does not touch keeps its spelling.
+//! that its name leads to, such as `seller.banned`, or removes it if it is `null`. Whatever a patch does not touch keeps its spelling.
 
 use std::collections::BTreeMap;
 
@@ -32,36 +32,73 @@ pub fn steps(name: &str) -> Option<Vec<&str>> {
 
 /// Applies a patch to a payload in its stored form.
 pub fn apply(stored: &[u8], patch: &[u8]) -> Result<Vec<u8>, PatchError> {
-    let Payload { id_text, json } = Payload::decode(stored).ok_or(PatchError::TooLarge)?;
-    Ok(Payload { id_text, json: &patched(json, patch)? }.encode())
-}
-
-/// All that a patch puts into a payload, as a payload of its own. Its types are those that any result has.
-pub fn contents(patch: &[u8]) -> Result<String, PatchError> {
-    patched("", patch)
-}
-
-fn patched(json: &str, patch: &[u8]) -> Result<String, PatchError> {
-    let mut payload = Part::Text(if json.is_empty() { "{}" } else { json.trim_ascii() });
     let changes = str::from_utf8(patch).ok().and_then(json_text::items);
-    for change in changes.ok_or(PatchError::TooLarge)? {
-        for (name, value) in json_text::members(change).ok_or(PatchError::TooLarge)? {
-            payload.set(&steps(&name).ok_or(PatchError::TooLarge)?, value)?;
-        }
-    }
-    Some(payload.into_text())
-        .filter(|json| json.len() <= MAX_JSON_BYTES)
-        .ok_or(PatchError::TooLarge)
+    let changes = changes.ok_or(PatchError::TooLarge)?;
+    edit(stored, |payload| changes.iter().try_for_each(|change| payload.change(change, steps)))
+}
+
+/// All that a patch puts into a payload, as a payload of its own.
+pub fn contents(patch: &[u8]) -> Result<String, PatchError> {
+    Ok(Payload::decode(&apply(&[], patch)?).unwrap_or_default().json.to_owned())
+}
+
+/// Lays a JSON object over a stored payload. Two objects are joined member by member, at any depth. Of any other two
+/// values, the new one stands.
+pub fn overlay(stored: &[u8], json: &str) -> Result<Vec<u8>, PatchError> {
+    edit(stored, |payload| payload.overlay(json))
+}
+
+/// Gives a stored payload other JSON.
+pub fn replace(stored: &[u8], json: &str) -> Result<Vec<u8>, PatchError> {
+    edit(stored, |payload| payload.set(&[], json))
+}
+
+/// The result has the id of `stored`, but neither its stamps nor its vectors.
+pub(crate) fn edit<'a>(
+    stored: &'a [u8],
+    make: impl FnOnce(&mut Part<'a>) -> Result<(), PatchError>,
+) -> Result<Vec<u8>, PatchError> {
+    let Payload { id_text, json } = Payload::decode(stored).ok_or(PatchError::TooLarge)?;
+    let mut payload = Part::Text(if json.is_empty() { "{}" } else { json.trim_ascii() });
+    make(&mut payload)?;
+    let json = &payload.into_text();
+    let fits = json.len() <= MAX_JSON_BYTES;
+    fits.then(|| Payload { id_text, json }.encode()).ok_or(PatchError::TooLarge)
 }
 
 /// A JSON value, which is taken apart only where a path enters it, and only once however many do.
-#[derive(Clone)]
 pub(crate) enum Part<'a> {
     Text(&'a str),
     Object(BTreeMap<String, Part<'a>>),
 }
 
 impl<'a> Part<'a> {
+    /// Sets or removes what each member of an object names.
+    pub(crate) fn change(
+        &mut self,
+        change: &'a str,
+        steps: fn(&str) -> Option<Vec<&str>>,
+    ) -> Result<(), PatchError> {
+        let members = json_text::members(change).ok_or(PatchError::TooLarge)?;
+        members.into_iter().try_for_each(|(name, value)| {
+            self.set(&steps(&name).ok_or(PatchError::TooLarge)?, value)
+        })
+    }
+
+    fn overlay(&mut self, value: &'a str) -> Result<(), PatchError> {
+        let Some(given) = json_text::members(value).filter(|_| self.is_object()) else {
+            return self.set(&[], value);
+        };
+        let members = self.open()?;
+        given.into_iter().try_for_each(|(name, value)| {
+            members.entry(name).or_insert(Self::Text("null")).overlay(value)
+        })
+    }
+
+    pub(crate) fn is_object(&self) -> bool {
+        !matches!(self, Self::Text(text) if !text.trim_ascii().starts_with('{'))
+    }
+
     fn set(&mut self, steps: &[&str], value: &'a str) -> Result<(), PatchError> {
         let Some((&name, rest)) = steps.split_first() else {
             *self = Self::Text(value);
@@ -107,7 +144,9 @@ mod tests {
     use super::*;
 
     fn after(json: &str, changes: &str) -> Result<String, PatchError> {
-        patched(json, format!("[{changes}]").as_bytes())
+        let stored = Payload { id_text: "", json }.encode();
+        let patched = apply(&stored, format!("[{changes}]").as_bytes())?;
+        Ok(Payload::decode(&patched).unwrap().json.to_owned())
     }
 
     #[test]

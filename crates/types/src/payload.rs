@@ -2,13 +2,15 @@
 //!
 //! The stored form is the length of the id's text in two bytes, that text, and then a JSON object as
 //! its writer spelled it. A point that has neither stores no bytes at all. If the length's top bit is set, the
-//! point's [stamps](crate::stamps) come straight after it, behind two bytes with their own length.
+//! point's [stamps](crate::stamps) come straight after it, behind two bytes with their own length. Hashed stamps have
+//! zero there, and then their length in four bytes.
 //! Before all of that there may be a section of [vectors](crate::vectors).
 
 use serde::{Deserialize, Serialize};
 
 use crate::json_text::{self, Members};
-use crate::{Address, vectors};
+use crate::stamps::Form;
+use crate::{Address, patch, vectors};
 
 /// The longest JSON text of a payload.
 pub const MAX_JSON_BYTES: usize = 64 << 10;
@@ -16,9 +18,14 @@ pub const MAX_JSON_BYTES: usize = 64 << 10;
 pub const MAX_JSON_DEPTH: usize = 32;
 /// The longest string id.
 pub const MAX_ID_BYTES: usize = 512;
-/// One version always fits. The stamps of changes, and a section of vectors, take their room from the JSON.
-pub const MAX_STORED_BYTES: usize =
+/// The most that is stored without [hashed](Form::Hashed) stamps. One version always fits. Spelt stamps, and a section of
+/// vectors, take their room from the JSON.
+pub const MAX_CONTENT_BYTES: usize =
     2 * size_of::<u16>() + VERSION_BYTES + MAX_ID_BYTES + MAX_JSON_BYTES;
+/// Hashed stamps have room of their own, for about 12,000 paths.
+pub const MAX_STAMPS_BYTES: usize = 192 << 10;
+pub const MAX_STORED_BYTES: usize = MAX_CONTENT_BYTES + HASHED_HEADER_BYTES + MAX_STAMPS_BYTES;
+const HASHED_HEADER_BYTES: usize = size_of::<u16>() + size_of::<u32>();
 const VERSION_BYTES: usize = 20;
 const HAS_STAMPS: u16 = 1 << 15;
 /// The most bytes of stored payloads in one reply.
@@ -54,11 +61,15 @@ impl<'a> Payload<'a> {
         if stamps.is_empty() {
             return Some(self.encode());
         }
-        let lengths = [self.id_text.len() as u16 | HAS_STAMPS, stamps.len().try_into().ok()?];
-        let texts = [stamps, self.id_text, self.json].map(str::as_bytes);
-        let stored =
-            [&[lengths.map(u16::to_le_bytes).as_flattened()], &texts[..]].concat().concat();
-        (stored.len() <= MAX_STORED_BYTES).then_some(stored)
+        let mut stored = Vec::from((self.id_text.len() as u16 | HAS_STAMPS).to_le_bytes());
+        match Form::of(stamps) {
+            Form::Spelt => stored.extend(u16::try_from(stamps.len()).ok()?.to_le_bytes()),
+            Form::Hashed => {
+                stored.extend([0, 0].into_iter().chain((stamps.len() as u32).to_le_bytes()))
+            }
+        }
+        [stamps, self.id_text, self.json].iter().for_each(|text| stored.extend(text.as_bytes()));
+        Some(stored).filter(|stored| fits(stored))
     }
 
     pub fn decode(stored: &'a [u8]) -> Option<Self> {
@@ -75,9 +86,17 @@ impl<'a> Payload<'a> {
             bytes.split_first_chunk().map(|(length, rest)| (u16::from_le_bytes(*length), rest))
         };
         let (id_len, rest) = take_length(stored)?;
-        let (stamps_len, text) =
-            if id_len & HAS_STAMPS == 0 { (0, rest) } else { take_length(rest)? };
-        let (stamps, text) = str::from_utf8(text).ok()?.split_at_checked(stamps_len.into())?;
+        let (stamps_len, text) = match id_len & HAS_STAMPS {
+            0 => (0, rest),
+            _ => match take_length(rest)? {
+                (0, rest) => {
+                    let (length, text) = rest.split_first_chunk()?;
+                    (u32::from_le_bytes(*length) as usize, text)
+                }
+                (length, text) => (length.into(), text),
+            },
+        };
+        let (stamps, text) = str::from_utf8(text).ok()?.split_at_checked(stamps_len)?;
         let (id_text, json) = text.split_at_checked((id_len & !HAS_STAMPS).into())?;
         Some((Self { id_text, json }, stamps))
     }
@@ -85,6 +104,16 @@ impl<'a> Payload<'a> {
     pub fn members(self) -> Option<Members<'a>> {
         if self.json.is_empty() { Some(Members::new()) } else { json_text::members(self.json) }
     }
+}
+
+/// Whether a stored payload is within its limits.
+pub fn fits(stored: &[u8]) -> bool {
+    stored.len() <= MAX_CONTENT_BYTES
+        || Payload::decode_with_stamps(stored).is_some_and(|(_, stamps)| {
+            Form::of(stamps) == Form::Hashed
+                && stamps.len() <= MAX_STAMPS_BYTES
+                && stored.len() - stamps.len() - HASHED_HEADER_BYTES <= MAX_CONTENT_BYTES
+        })
 }
 
 /// Gives a payload that was made from `old` the vectors of that, and its stamps unless it has its own. `None` if it
@@ -102,7 +131,7 @@ pub fn with_vectors_of(other: &[u8], stored: Vec<u8>) -> Option<Vec<u8>> {
     match (vectors::section(other), vectors::section(&stored)) {
         (own, present) if own == present => Some(stored),
         (own, _) => {
-            Some(vectors::with_section(&stored, own)).filter(|it| it.len() <= MAX_STORED_BYTES)
+            Some(vectors::with_section(&stored, own)).filter(|it| fits(it))
         }
     }
 }
@@ -111,18 +140,13 @@ pub fn with_vectors_of(other: &[u8], stored: Vec<u8>) -> Option<Vec<u8>> {
 /// of the same name, or remove them if they are `null`. Returns `None` if the result would be too
 /// long, or if any part is malformed.
 pub fn merge<'a>(stored: &'a [u8], changes: impl IntoIterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
-    let payload @ Payload { id_text, .. } = Payload::decode(stored)?;
-    let mut members = payload.members()?;
-    for change in changes {
-        for (name, value) in json_text::members(str::from_utf8(change).ok()?)? {
-            match value {
-                "null" => members.remove(&name),
-                _ => members.insert(name, value),
-            };
-        }
-    }
-    let json = &json_text::object(&members);
-    (json.len() <= MAX_JSON_BYTES).then(|| Payload { id_text, json }.encode())
+    let merged = patch::edit(stored, |payload| {
+        changes.into_iter().try_for_each(|change| {
+            let change = str::from_utf8(change).map_err(|_| patch::PatchError::TooLarge)?;
+            payload.change(change, |name| Some(vec![name]))
+        })
+    });
+    merged.ok()
 }
 
 #[cfg(test)]

@@ -74,6 +74,13 @@ pub struct Sparse {
 }
 
 impl PointSchema {
+    /// Its `geo` fields, if it has any.
+    pub fn places(&self) -> Option<Fields> {
+        let mut places = self.fields.clone();
+        places.retain(|_, &mut kind| kind == FieldType::Geo);
+        Some(places).filter(|places| !places.is_empty())
+    }
+
     /// The name of the vector in the collection's own graph, if it has a dense one.
     pub fn head_name(&self) -> Option<&str> {
         self.named.as_ref().map_or(Some(""), |named| named.dense.keys().next().map(String::as_str))

@@ -451,6 +451,9 @@ impl Member {
             by_collection: redeclared
                 .map(|(&id, one)| (id, one.point_schema.fields.clone()))
                 .collect(),
+            places: (metadata.collections.iter())
+                .filter_map(|(&id, one)| Some((id, one.point_schema.places()?)))
+                .collect(),
         });
         metadata.groups().for_each(|group| cx.follow_placement(group));
         introductions::follow_metadata(cx, &former);

@@ -492,13 +492,13 @@ impl DirectoryOwner {
         let record = self.queues.get(&id).and_then(|queue| queue.record.as_ref());
         let record = record.filter(|record| old.is_some_and(|old| old.version == record.revision));
         let old_payload = record.map(|record| record.payload.clone()).unwrap_or_default();
-        let mut grave = None;
+        let (mut grave, mut remains) = Default::default();
         let mut new = match (action, old) {
             (action @ (Action::Guarded(..) | Action::Versioned(_)), _) => {
                 match self.resolve(turn, (ticket, id), action, old) {
                     Some(Resolved::Upsert(upsert)) => Some(upsert),
-                    Some(Resolved::Delete(version)) => {
-                        grave = Some(version);
+                    Some(Resolved::Delete(left)) => {
+                        (grave, remains) = (Some(left.version), left.remains);
                         None
                     }
                     None => return,
@@ -509,6 +509,7 @@ impl DirectoryOwner {
             }
             (Action::List { .. } | Action::Peek, _) => unreachable!("these wait in no queue"),
             (Action::Sync, _) => unreachable!("the write that it needs has taken its place"),
+            (Action::Delete, None) if self.unbury(turn, ticket, id) => return,
             (Action::Delete, None) => {
                 let coalesced = self.queues.entry(id).or_default().take_coalesced();
                 self.waiting_requests -= coalesced.len();
@@ -547,7 +548,7 @@ impl DirectoryOwner {
                 }
             },
             (Action::Upsert(upsert), _) => Some(upsert),
-            (Action::Merge(upsert), _) => match self.payload_to_merge(id, old, &upsert.payload) {
+            (Action::Merge(upsert), _) => match self.payload_to_merge(turn, id, old, &upsert.payload) {
                 Ok(payload) => Some(Upsert { payload, ..upsert }),
                 // A refusal is a read of the id, so it waits for the leadership to be confirmed.
                 Err(response) => return self.unconfirmed.push((ticket, response)),
@@ -600,6 +601,7 @@ impl DirectoryOwner {
             is_reassignment,
             coalesced_in,
             grave,
+            remains,
         });
     }
 

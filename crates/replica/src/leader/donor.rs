@@ -64,6 +64,7 @@ impl Donor {
                     dir_entries,
                     first,
                     graves: graves.unwrap_or_default(),
+                    remains: Vec::new(),
                 }));
                 self.step = HandoverStep::Proposed { last };
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, AnchoredCode, LinkCandidate, Radius, Splice};
 use trellis_store::WholeRecord;
@@ -28,6 +29,9 @@ pub(crate) enum PartitionCommand {
         /// The version of a delete that has one.
         #[serde(with = "Since::<9>")]
         grave: Option<u64>,
+        /// The members that are newer than that delete.
+        #[serde(with = "Since::<10>")]
+        remains: Bytes,
     },
     /// Apply a batch of outbox messages from the partition `from`.
     Deliver { from: PartitionId, batch: OutboxBatch },
@@ -98,11 +102,19 @@ pub(crate) enum PartitionCommand {
     /// Note some vertices' codes for those anchors, and change the slab if no live vertex lacks one.
     Recode(Vec<(Address, AnchoredCode)>),
     /// Remember the version of a delete whose id is absent. This and the next are since format 9.
-    Bury { ticket: ItemTicket, id: PointKey, version: u64 },
+    Bury {
+        ticket: ItemTicket,
+        id: PointKey,
+        version: u64,
+        #[serde(with = "Since::<10>")]
+        remains: Bytes,
+    },
     /// Count one tick against every grave.
     AgeGraves,
     /// Record that every sibling has these ids' latest writes. Since format 9.
     Synced(Vec<PointKey>),
+    /// Forget the grave of an absent id. Since format 10.
+    Unbury { ticket: ItemTicket, id: PointKey },
 }
 
 impl Format for PartitionCommand {
@@ -138,6 +150,7 @@ impl PartitionCommand {
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Connect { .. } | Self::AddBackEdges(_) => "link",
             Self::Amend { .. } | Self::Bury { .. } | Self::AgeGraves | Self::Synced(_) => "write",
+            Self::Unbury { .. } => "write",
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",
@@ -152,7 +165,7 @@ impl PartitionCommand {
     /// The tickets of the write that the command begins, if it begins one.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
         let (first, merged) = match self {
-            Self::Intend { ticket, .. } | Self::Bury { ticket, .. } => (Some(ticket), &[][..]),
+            Self::Intend { ticket, .. } | Self::Bury { ticket, .. } | Self::Unbury { ticket, .. } => (Some(ticket), &[][..]),
             Self::Amend { ticket, merged, .. } => (Some(ticket), &merged[..]),
             _ => (None, &[][..]),
         };

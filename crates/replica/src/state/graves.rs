@@ -8,8 +8,10 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_types::PointKey;
+use trellis_types::format::Since;
 
 pub(crate) const GRAVE_TICK: Duration = Duration::from_secs(60);
 /// A day, with an hour to spare for clocks that run fast.
@@ -18,6 +20,10 @@ const KEPT_TICKS: u64 = 25 * 60;
 const PERIOD_TICKS: u64 = 3 * 60;
 /// What a grave takes, with its share of the B-tree's half-empty nodes.
 const GRAVE_BYTES: usize = 48;
+/// What remains take beside their own bytes.
+const REMAINS_BYTES: usize = 128;
+/// A range's remains end with the one that passes this.
+const RANGE_REMAINS_BYTES: usize = 256 << 10;
 
 /// A copy is cheap, since it shares the periods until they change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +31,37 @@ pub struct Graves {
     ticks: u64,
     /// Oldest first, each with the tick at which it began. None is empty, and no id is in two.
     periods: VecDeque<(u64, Arc<BTreeMap<PointKey, u64>>)>,
+    #[serde(with = "Since::<10>")]
+    remains: Remains,
+}
+
+/// What an absent id's directory remembers of it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Grave {
+    pub version: u64,
+    /// [What was written after the delete](trellis_types::stamps::Draft::remains), if anything was.
+    pub remains: Bytes,
+}
+
+/// The remains of the few graves that have any.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Remains {
+    by_id: Arc<BTreeMap<PointKey, Bytes>>,
+    bytes: u64,
+    were_ever_kept: bool,
+}
+
+impl Remains {
+    fn set(&mut self, id: PointKey, new: Bytes) {
+        if self.by_id.contains_key(&id) {
+            self.bytes -= Arc::make_mut(&mut self.by_id).remove(&id).map_or(0, |it| it.len() as u64);
+        }
+        if !new.is_empty() {
+            (self.bytes, self.were_ever_kept) = (self.bytes + new.len() as u64, true);
+            // A slice would keep its whole message in memory.
+            Arc::make_mut(&mut self.by_id).insert(id, Bytes::copy_from_slice(&new));
+        }
+    }
 }
 
 impl Graves {
@@ -36,6 +73,19 @@ impl Graves {
         self.periods.iter().find_map(|(_, graves)| graves.get(&id).copied())
     }
 
+    pub(crate) fn get(&self, id: PointKey) -> Option<Grave> {
+        Some(Grave { version: self.version_of(id)?, remains: self.remains_of(id) })
+    }
+
+    pub fn remains_of(&self, id: PointKey) -> Bytes {
+        self.remains.by_id.get(&id).cloned().unwrap_or_default()
+    }
+
+    /// Whether files may hold members of a payload on their account.
+    pub(crate) fn have_kept_remains(&self) -> bool {
+        self.remains.were_ever_kept
+    }
+
     /// The graves of these ids, in no one order.
     pub fn within(
         &self,
@@ -45,12 +95,19 @@ impl Graves {
         graves.map(|(&id, &version)| (id, version))
     }
 
-    /// The last id of a range from `first` in which no period has more than `most` graves, if any has more.
+    /// The last id of a range from `first` in which no period has more than `most` graves, and the remains are few enough to
+    /// send at once, if that is not so of all the rest.
     pub(crate) fn end_of_range(&self, first: PointKey, most: usize) -> Option<PointKey> {
         let beyond = self.periods.iter().filter_map(|(_, graves)| graves.range(first..).nth(most));
-        beyond.map(|(id, _)| id.previous()).min()
+        let mut bytes = 0;
+        let heavy = self.remains.by_id.range(first..).find(|(_, remains)| {
+            bytes += remains.len();
+            bytes > RANGE_REMAINS_BYTES
+        });
+        beyond.map(|(id, _)| id.previous()).chain(heavy.map(|(&id, _)| id)).min()
     }
 
+    /// Any remains that the id had are dropped.
     pub(crate) fn add(&mut self, id: PointKey, version: u64) {
         let version = self.version_of(id).map_or(version, |known| known.max(version));
         self.remove(id);
@@ -61,7 +118,13 @@ impl Graves {
         Arc::make_mut(present).insert(id, version);
     }
 
+    /// The id must have a grave, unless `remains` is empty.
+    pub(crate) fn set_remains(&mut self, id: PointKey, remains: Bytes) {
+        self.remains.set(id, remains);
+    }
+
     pub(crate) fn remove(&mut self, id: PointKey) {
+        self.remains.set(id, Bytes::new());
         self.periods.retain_mut(|(_, graves)| {
             if graves.contains_key(&id) {
                 Arc::make_mut(graves).remove(&id);
@@ -72,11 +135,20 @@ impl Graves {
 
     pub(crate) fn tick(&mut self) {
         self.ticks += 1;
-        self.periods.retain(|(began, _)| self.ticks - began <= PERIOD_TICKS + KEPT_TICKS);
+        let is_over = |(began, _): &mut (u64, _)| self.ticks - *began > PERIOD_TICKS + KEPT_TICKS;
+        while let Some((_, graves)) = self.periods.pop_front_if(is_over) {
+            let ids = Vec::from_iter(self.remains.by_id.keys().copied());
+            for id in ids.into_iter().filter(|id| graves.contains_key(id)) {
+                self.remains.set(id, Bytes::new());
+            }
+        }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.periods.iter().map(|(_, graves)| GRAVE_BYTES * graves.len()).sum()
+        let count: usize = self.periods.iter().map(|(_, graves)| graves.len()).sum();
+        // A checkpoint encodes a second copy of the remains.
+        let remains = REMAINS_BYTES * self.remains.by_id.len() + self.remains.bytes as usize;
+        GRAVE_BYTES * count + 2 * remains
     }
 }
 

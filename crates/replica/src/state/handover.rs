@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::directory_share;
 use trellis_types::format::Since;
@@ -40,6 +41,9 @@ pub(crate) struct IdRange {
     /// has them even while they are on their way.
     #[serde(with = "Since::<9>")]
     pub graves: Vec<(PointKey, u64)>,
+    /// The remains of those graves. The donor fills them in as it applies the command.
+    #[serde(with = "Since::<10>")]
+    pub remains: Vec<(PointKey, Bytes)>,
 }
 
 /// A range that a donor has sent, and that its recipient may not have.
@@ -142,7 +146,7 @@ impl PartitionState {
         ranges
     }
 
-    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries, first, graves }: IdRange) {
+    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries, first, graves, .. }: IdRange) {
         let recipients = self.donors_and_recipients().1.iter();
         let mut shares: BTreeMap<_, _> =
             recipients.map(|&recipient| (recipient, Vec::new())).collect();
@@ -155,12 +159,14 @@ impl PartitionState {
         self.protocol.handover.handed = Some(last);
         self.protocol.handover.unacked += shares.len();
         for (recipient, dir_entries) in shares {
-            let graves = graves
+            let graves: Vec<_> = graves
                 .iter()
                 .filter(|&&(id, _)| self.recipient(id) == recipient)
                 .copied()
                 .collect();
-            let id_range = IdRange { last, dir_entries, first, graves };
+            let remains = graves.iter().map(|&(id, _)| (id, self.protocol.graves.remains_of(id)));
+            let remains = remains.filter(|(_, remains)| !remains.is_empty()).collect();
+            let id_range = IdRange { last, dir_entries, first, graves, remains };
             let last_version = self.protocol.last_version;
             self.enqueue(recipient, OutboxMessage::TakeOver { id_range, last_version });
         }
@@ -171,6 +177,7 @@ impl PartitionState {
             self.directory.replace(id, None, Some(dir_entry));
         }
         id_range.graves.into_iter().for_each(|(id, version)| self.protocol.graves.add(id, version));
+        id_range.remains.into_iter().for_each(|(id, it)| self.protocol.graves.set_remains(id, it));
         self.protocol.last_version = self.protocol.last_version.max(last_version);
         self.protocol.handover.received.insert(donor, id_range.last);
     }

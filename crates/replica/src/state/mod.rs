@@ -44,7 +44,7 @@ use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
 pub(crate) use self::graves::GRAVE_TICK;
-pub use self::graves::Graves;
+pub use self::graves::{Grave, Graves};
 use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};
 pub(crate) use self::outbox::Mailboxes;
@@ -139,7 +139,7 @@ pub(crate) enum StateEvent {
     Relisted { id: PointKey, old: Option<DirectoryEntry>, new: Option<DirectoryEntry> },
     /// A write of the id has begun, so it is certain to finish.
     Intended { ticket: ItemTicket, id: PointKey },
-    /// An absent id has been given a grave, which is all that its write does.
+    /// An absent id's grave has been changed, which is all that its write does.
     Buried { ticket: ItemTicket, id: PointKey },
     /// The id's write has finished, so its next write may begin.
     Finished { id: PointKey },
@@ -211,12 +211,14 @@ impl PartitionState {
                 is_reassignment,
                 coalesced_in,
                 grave,
+                remains,
             } => {
                 match (grave, old) {
                     (Some(version), _) => self.protocol.graves.add(id, version),
                     (None, None) => self.protocol.graves.remove(id),
                     (None, Some(_)) => {}
                 }
+                self.protocol.graves.set_remains(id, remains);
                 self.protocol.writes_in_generation += u64::from(!is_reassignment);
                 self.protocol.totals.writes += u64::from(!is_reassignment);
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
@@ -237,8 +239,13 @@ impl PartitionState {
                     self.events.push(StateEvent::Synced { id });
                 }
             }
-            PartitionCommand::Bury { ticket, id, version } => {
+            PartitionCommand::Bury { ticket, id, version, remains } => {
                 self.protocol.graves.add(id, version);
+                self.protocol.graves.set_remains(id, remains);
+                self.events.push(StateEvent::Buried { ticket, id });
+            }
+            PartitionCommand::Unbury { ticket, id } => {
+                self.protocol.graves.remove(id);
                 self.events.push(StateEvent::Buried { ticket, id });
             }
             PartitionCommand::AgeGraves => self.protocol.graves.tick(),

@@ -250,7 +250,8 @@ impl OwnCalls<'_> {
             false => (None, json),
         };
         let check = |stored: &CollectionMetadata| {
-            ready(payload::validate(&json, &stored.point_schema.fields).map(drop))
+            let validate = if has_paths { payload::validate_part } else { payload::validate };
+            ready(validate(&json, &stored.point_schema.fields))
         };
         self.service.resolve(&target.name, 1, check).await?;
         Ok(patch.unwrap_or_else(|| {

@@ -82,6 +82,9 @@ impl Import for Imports {
         if rows.has_versions() {
             self.handle.require_format(FormatVersion::EVIDENCE, "rows can have versions")?;
         }
+        if rows.has_hashed_stamps() {
+            self.handle.require_format(FormatVersion::WHOLE_WRITES, "these `stamps` can be stored")?;
+        }
         let (worker, disk) = self.worker(CollectionId(import))?;
         disk.unless_hung(worker.route(round, rows)).await?;
         Ok(Response::new(Empty {}))

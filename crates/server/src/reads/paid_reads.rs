@@ -12,7 +12,7 @@ use std::time::Instant;
 use trellis_api::{ErrorCode, Result};
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{StoredVector, Wanted};
-use trellis_types::payload::{MAX_REPLY_BYTES, MAX_STORED_BYTES};
+use trellis_types::payload::{MAX_CONTENT_BYTES, MAX_REPLY_BYTES, MAX_STORED_BYTES};
 use trellis_types::{CollectionId, PartitionId};
 
 use super::PAYLOAD_COPIES;
@@ -129,7 +129,9 @@ impl PaidReads<'_> {
             Err(error)
                 if error.code == ErrorCode::TooLarge && *allowed_bytes < most_bytes(wanted) =>
             {
-                *allowed_bytes = most_bytes(wanted);
+                // Few payloads have so many stamps that they need the rest.
+                let unstamped = MAX_REPLY_BYTES.min(wanted.count() * MAX_CONTENT_BYTES);
+                *allowed_bytes = if *allowed_bytes < unstamped { unstamped } else { most_bytes(wanted) };
                 return Ok(None);
             }
             Err(error) => return Err(error),

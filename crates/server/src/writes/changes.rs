@@ -63,7 +63,7 @@ impl<'a> Change<'a> {
         }
         if has_paths {
             payload::validate(json, &Fields::new())?;
-            payload::validate(&contents(&format!("[{json}]"))?, fields)?;
+            payload::validate_part(&contents(&format!("[{json}]"))?, fields)?;
         } else {
             payload::validate(json, fields)?;
         }

@@ -285,7 +285,7 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         }
     };
     result.code = match outcome {
-        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::PreconditionFailed) => {
+        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::NoSuchPlace | Refusal::PreconditionFailed) => {
             Some(ErrorCode::NotFound.name().into())
         }
         WriteOutcome::Refused(Refusal::Stale) => Some(STALE.into()),

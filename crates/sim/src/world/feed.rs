@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 use trellis_node::{Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_replica::{Guard, Refusal, Versioned};
-use trellis_types::PointKey;
 use trellis_types::payload::Payload;
+use trellis_types::{PointKey, patch};
 
 use super::World;
 use super::event_queue::WorldEvent;
@@ -23,7 +23,19 @@ const GAP: Duration = Duration::from_millis(12);
 /// One is shorter than an election. The consumer gives up on a reply after twice the other.
 const DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
 
-type Point = (Vec<f32>, Map<String, Value>);
+type Point = (Vec<f32>, Value);
+
+/// An id in the feed's source. Its payload is changed by the code for writes without versions, and even while it is deleted.
+#[derive(Default)]
+struct Source {
+    vector: Option<Vec<f32>>,
+    stored: Vec<u8>,
+}
+
+fn json_of(stored: &[u8]) -> Value {
+    let json = Payload::decode(stored).map_or("", |payload| payload.json);
+    serde_json::from_str(json).unwrap_or_default()
+}
 
 #[derive(Default)]
 pub struct Feed {
@@ -37,22 +49,24 @@ pub struct Feed {
 impl World {
     pub fn start_feed(&mut self) {
         for id in (FIRST_ID..).take(IDS).map(PointKey::integer) {
-            let mut point = None;
+            let mut source = Source::default();
             for version in 0..WRITES_PER_ID as u64 {
-                let write = self.next_in_feed(id, version, &mut point);
+                let write = self.next_in_feed(id, version, &mut source);
                 self.feed.queue.extend(vec![write; self.rng.between(1..=3)]);
             }
-            self.feed.expected.insert(id, point);
+            self.feed.expected.insert(id, source.vector.map(|it| (it, json_of(&source.stored))));
         }
         self.rng.shuffle(&mut self.feed.queue);
         self.consume_feed();
     }
 
     /// Changes the source's point, and returns the write that says so.
-    fn next_in_feed(&mut self, id: PointKey, version: u64, point: &mut Option<Point>) -> Write {
-        let name = self.rng.pick(&["a", "b", "c"]);
-        let member = Map::from_iter([(name.to_owned(), json!(version))]);
-        let json = &json!(member).to_string();
+    fn next_in_feed(&mut self, id: PointKey, version: u64, source: &mut Source) -> Write {
+        let (name, inner) = (self.rng.pick(&["a", "b", "c"]), self.rng.pick(&["x", "y"]));
+        let value = if self.rng.below(2) == 0 { json!(version) } else { json!({inner: version}) };
+        let json = &json!({name: value}).to_string();
+        let path = if self.rng.below(2) == 0 { name.to_owned() } else { format!("{name}.{inner}") };
+        let change = json!({path: (self.rng.below(3) > 0).then_some(value)});
         let vector =
             Vec::from_iter((0..self.scenario.schema.dim).map(|_| self.rng.between(1..=99) as f32));
         let upsert = |guard: Guard| Write::Guarded {
@@ -61,26 +75,25 @@ impl World {
             payload: Payload { id_text: "", json }.encode().into(),
             guard: guard.into(),
         };
-        match (self.rng.below(8), &mut *point) {
+        let changed = patch::apply(&source.stored, format!("[{change}]").as_bytes());
+        match (self.rng.below(8), changed) {
             (0 | 1, _) => {
-                *point = None;
+                *source = Source::default();
                 Write::Versioned { id, write: Versioned::Delete(version) }
             }
-            (2..=4, Some((_, members))) => {
-                members.extend(member);
-                Write::Versioned {
-                    id,
-                    write: Versioned::Change(format!("[{version},{json}]").into()),
-                }
+            (2..=4, Ok(changed)) if version > 0 => {
+                source.stored = changed;
+                let write = Versioned::Change(format!("[{version},{change}]").into());
+                Write::Versioned { id, write }
             }
             (5, _) => {
-                let (stored, members) = point.get_or_insert_default();
-                stored.clone_from(&vector);
-                members.extend(member);
+                let stored = patch::overlay(&source.stored, json).expect("it is small");
+                *source = Source { vector: Some(vector.clone()), stored };
                 upsert(Guard::MergeVersion(version))
             }
             _ => {
-                *point = Some((vector.clone(), member));
+                let stored = Payload { id_text: "", json }.encode();
+                *source = Source { vector: Some(vector.clone()), stored };
                 upsert(Guard::Version(version))
             }
         }
@@ -128,10 +141,8 @@ impl World {
             return Rule::Recovers.broken(format!("a get ended in {reply:?}"));
         };
         for (id, expected) in &self.feed.expected {
-            let point = found.iter().find(|point| point.id == *id).map(|point| {
-                let json = Payload::decode(&point.payload).map_or("", |payload| payload.json);
-                (point.vector.clone(), serde_json::from_str(json).unwrap_or_default())
-            });
+            let point = found.iter().find(|point| point.id == *id);
+            let point = point.map(|point| (point.vector.clone(), json_of(&point.payload)));
             if point != *expected {
                 return Rule::NewestVersionStands
                     .broken(format!("{id} is {point:?}, not {expected:?}"));

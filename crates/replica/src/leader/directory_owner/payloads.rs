@@ -7,15 +7,17 @@
 use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
+use trellis_types::stamps::{self, Form};
 use trellis_types::{PointKey, payload};
 
 use super::admission::{doubts_siblings, siblings_have_room};
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
+use crate::declared_fields::Places;
 use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
-use crate::{Edit, Family, Precondition, Refusal, Versioned};
+use crate::{Edit, Precondition, Refusal, Versioned};
 
 /// Further changes join a write until they have this many bytes, which bounds the time of one merge.
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
@@ -146,6 +148,7 @@ impl DirectoryOwner {
     /// The payload that a merge writes, which is `given` over any that the id has.
     pub(super) fn payload_to_merge(
         &mut self,
+        turn: &LeaderTurn,
         id: PointKey,
         old: Option<DirectoryEntry>,
         given: &Bytes,
@@ -153,10 +156,17 @@ impl DirectoryOwner {
         let queue = self.queues.entry(id).or_default();
         // A merge depends on the writes before it, so none is coalesced into it.
         queue.clear_marks();
-        let Some(old) = old else { return Ok(given.clone()) };
-        let stored = queue.take_record(old).payload;
-        let merged = contain_request(|| overlaid(&stored, given)).ok_or(ItemResponse::Stalled)?;
-        merged.map(Bytes::from).ok_or(ItemResponse::Refused(Refusal::PayloadTooLarge))
+        let stored = old.map(|old| queue.take_record(old).payload);
+        let merge = || {
+            let merged = match &stored {
+                Some(stored) => overlaid(stored, given).map(Bytes::from),
+                None => Some(given.clone()),
+            };
+            let merged = merged.ok_or(Refusal::PayloadTooLarge)?;
+            places(turn).check_result(stored.as_deref().unwrap_or_default(), &merged)?;
+            Ok(merged)
+        };
+        contain_request(merge).ok_or(ItemResponse::Stalled)?.map_err(ItemResponse::Refused)
     }
 
     /// Refuses a change of payload, or proposes it along with the others that wait for the same id.
@@ -173,22 +183,33 @@ impl DirectoryOwner {
         let Some(old) = old else {
             return self.unconfirmed.push((ticket, ItemResponse::Refused(Refusal::NoSuchPoint)));
         };
+        let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
+        let stored = &queue.record_of(old).payload;
+        let changed = contain_request(|| {
+            let (new, merged) = change(queue, stored)?;
+            let new = payload::keep_beside(&renewed(turn, stored), new);
+            let new = new.ok_or(Refusal::PayloadTooLarge)?;
+            places(turn).check_result(stored, &new).map(|()| (new, merged))
+        });
+        match changed {
+            Some(Ok(changed)) => return self.propose_amendment(turn, (ticket, id), old, changed),
+            Some(Err(why)) => self.unconfirmed.push((ticket, ItemResponse::Refused(why))),
+            None => turn.cx.respond(ticket, ItemResponse::Stalled),
+        }
+        queue.record = None;
+    }
+
+    /// Proposes a whole stored payload for an id, if there is room. The waiting changes in `merged` end as it does.
+    pub(super) fn propose_amendment(
+        &mut self,
+        turn: &mut LeaderTurn,
+        (ticket, id): (ItemTicket, PointKey),
+        old: DirectoryEntry,
+        (payload, merged): (Vec<u8>, Vec<ItemTicket>),
+    ) {
         let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
         let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
         let record = queue.take_record(old);
-        let Some(changed) = contain_request(|| change(queue, &record.payload)) else {
-            return turn.cx.respond(ticket, ItemResponse::Stalled);
-        };
-        let changed = changed.and_then(|(new, merged)| {
-            // A sibling's payload is a copy of its head's, with whatever that has beside it.
-            let is_copy = matches!(turn.state.layout.family, Family::Sibling(..));
-            let new = if is_copy { Some(new) } else { payload::keep_beside(&record.payload, new) };
-            Ok((new.ok_or(Refusal::PayloadTooLarge)?, merged))
-        });
-        let (payload, merged) = match changed {
-            Ok(changed) => changed,
-            Err(why) => return self.unconfirmed.push((ticket, ItemResponse::Refused(why))),
-        };
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();
         let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
@@ -206,6 +227,16 @@ impl DirectoryOwner {
         let record = WholeRecord { payload: payload.into(), ..record };
         turn.proposals.push(PartitionCommand::Amend { ticket, merged, old, record });
     }
+}
+
+pub(super) fn places<'t>(turn: &'t LeaderTurn) -> Places<'t> {
+    turn.cx.declared_fields.places(turn.state.layout.collection)
+}
+
+/// A stored payload whose stamps are in the cluster's form, so that they keep no name that a change removes.
+fn renewed(turn: &LeaderTurn, stored: &Bytes) -> Bytes {
+    let hashes = Form::in_format(turn.cx.format) == Form::Hashed;
+    hashes.then(|| stamps::with_hashes(stored)).flatten().map_or_else(|| stored.clone(), Bytes::from)
 }
 
 impl IdQueue {

@@ -28,7 +28,7 @@ impl Default for Rewrites {
             charges,
             charged_bytes: 0,
             release_at: 1,
-            estimate_bytes: payload::MAX_STORED_BYTES,
+            estimate_bytes: payload::MAX_CONTENT_BYTES,
             waiting,
         }
     }

@@ -2,34 +2,47 @@
 //! a precondition. Each is decided while the directory holds the id's queue, and is logged as an ordinary write.
 
 use bytes::Bytes;
-use trellis_filter::Json;
 use trellis_store::WholeRecord;
 use trellis_types::PointKey;
+use trellis_types::format::FormatVersion;
 use trellis_types::misfit::contain_request;
+use trellis_types::patch::PatchError;
 use trellis_types::payload::{Payload, with_vectors_of};
-use trellis_types::stamps::{Age, Draft, Stamps};
+use trellis_types::stamps::{self, Age, Draft, Form};
 use trellis_types::vectors::section;
 
+use super::payloads::places;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
+use crate::declared_fields::{Places, Trial, json_of};
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Upsert};
-use crate::state::{DirectoryEntry, GRAVE_TICK, PartitionCommand};
+use crate::state::{DirectoryEntry, GRAVE_TICK, Grave, PartitionCommand};
 use crate::{Guard, Refusal, Versioned};
 
 /// The intent that such a write comes to.
 pub(super) enum Resolved {
     Upsert(Upsert),
-    Delete(u64),
+    Delete(Grave),
 }
 
 enum Verdict {
     Intend(Resolved),
-    /// Only the payload changes, to this.
+    /// Only the stored payload changes, to this.
     Amend(Vec<u8>),
-    /// The id is absent already, but its grave is to have this version.
-    Bury(u64),
+    /// The id is absent already, but is to have this grave.
+    Bury(Grave),
     /// The write has been made before.
     Repeat,
+}
+
+/// What a versioned write is judged against.
+#[derive(Clone, Copy)]
+struct Facts<'a> {
+    record: Option<&'a WholeRecord>,
+    grave: Option<&'a Grave>,
+    /// The one that the cluster's format allows.
+    form: Form,
+    places: Places<'a>,
 }
 
 impl DirectoryOwner {
@@ -44,14 +57,17 @@ impl DirectoryOwner {
         let (queue, partition) = (self.queues.entry(id).or_default(), turn.state.partition);
         // It depends on the writes before it, so none is coalesced into it.
         queue.clear_marks();
-        let grave = turn.state.protocol.graves.version_of(id);
-        match contain_request(|| judge(queue, action, old, grave)) {
+        let grave = turn.state.protocol.graves.get(id);
+        let (form, places) = (Form::in_format(turn.cx.format), places(turn));
+        let facts = Facts { record: None, grave: grave.as_ref(), form, places };
+        match contain_request(|| judge(queue, action, old, facts)) {
             None => turn.cx.respond(ticket, ItemResponse::Stalled),
             Some(Ok(Verdict::Intend(resolved))) => return Some(resolved),
             Some(Ok(Verdict::Amend(payload))) => {
-                self.amend(turn, ticket, id, old, |_, _| Ok((payload, Vec::new())))
+                let old = old.expect("only a record is amended");
+                self.propose_amendment(turn, (ticket, id), old, (payload, Vec::new()))
             }
-            Some(Ok(Verdict::Bury(version))) => self.bury(turn, (ticket, id), version),
+            Some(Ok(Verdict::Bury(grave))) => self.bury(turn, (ticket, id), grave),
             // These answers are reads of the id, so they wait for the leadership to be confirmed.
             Some(Ok(Verdict::Repeat)) => {
                 let owner = old.map_or(partition, |old| turn.state.owner(old.address.cell));
@@ -62,16 +78,37 @@ impl DirectoryOwner {
         None
     }
 
-    fn bury(&mut self, turn: &mut LeaderTurn, (ticket, id): (ItemTicket, PointKey), version: u64) {
-        let partition = turn.state.partition;
-        let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
-        let room = has_room(turn, partition, false)
-            .and(turn.cx.topology.has_memory_to_move(None, partition));
-        if let Some(why) = room.err().or(is_crowded.then_some(Refusal::Overloaded)) {
+    fn bury(&mut self, turn: &mut LeaderTurn, (ticket, id): (ItemTicket, PointKey), grave: Grave) {
+        let (partition, Grave { version, remains }) = (turn.state.partition, grave);
+        let room = self.has_room_for_grave(turn, false);
+        if let Err(why) = room.and(turn.cx.topology.has_memory_to_move(None, partition)) {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         self.queues.entry(id).or_default().step = QueueStep::Proposed;
-        turn.proposals.push(PartitionCommand::Bury { ticket, id, version });
+        turn.proposals.push(PartitionCommand::Bury { ticket, id, version, remains });
+    }
+
+    /// For a delete without a version of an absent id. Proposes to forget its grave, if it has one, and returns whether it has.
+    pub(super) fn unbury(&mut self, turn: &mut LeaderTurn, ticket: ItemTicket, id: PointKey) -> bool {
+        if turn.cx.format < FormatVersion::WHOLE_WRITES
+            || turn.state.protocol.graves.version_of(id).is_none()
+        {
+            return false;
+        }
+        let partition = turn.state.partition;
+        if let Err(why) = self.has_room_for_grave(turn, true) {
+            turn.cx.respond(ticket, ItemResponse::Refused(why));
+            return true;
+        }
+        let queue = self.queues.entry(id).or_default();
+        (queue.step, queue.coalesced_to) = (QueueStep::Proposed, Some(partition));
+        turn.proposals.push(PartitionCommand::Unbury { ticket, id });
+        true
+    }
+
+    fn has_room_for_grave(&self, turn: &LeaderTurn, is_removed: bool) -> Result<(), Refusal> {
+        has_room(turn, turn.state.partition, is_removed)?;
+        (self.queues.len() <= MAX_WAITING_REQUESTS).then_some(()).ok_or(Refusal::Overloaded)
     }
 
     pub(super) fn age_graves(&mut self, turn: &mut LeaderTurn) {
@@ -84,14 +121,15 @@ impl DirectoryOwner {
     }
 }
 
-/// `old` is the id's entry, and `grave` the version with which it was deleted.
+/// `old` is the id's entry. Its record is added to the `facts` if the write needs it.
 fn judge(
     queue: &IdQueue,
     action: Action,
     old: Option<DirectoryEntry>,
-    grave: Option<u64>,
+    facts: Facts,
 ) -> Result<Verdict, Refusal> {
     let record = || old.map(|old| queue.record_of(old));
+    let facts = || Facts { record: record(), ..facts };
     match action {
         Action::Guarded(upsert, guard) => match *guard {
             Guard::Holds(only_if) => {
@@ -102,101 +140,173 @@ fn judge(
                 Some(_) => Verdict::Amend(upsert.payload.into()),
                 None => Verdict::Intend(Resolved::Upsert(upsert)),
             }),
-            Guard::Version(version) => judge_upsert(upsert, version, false, record(), grave),
-            Guard::MergeVersion(version) => judge_upsert(upsert, version, true, record(), grave),
+            Guard::Version(version) => facts().judge_upsert(upsert, version, false),
+            Guard::MergeVersion(version) => facts().judge_upsert(upsert, version, true),
         },
         Action::Versioned(Versioned::Deleted(_)) if old.is_some() => Err(Refusal::Stale),
         Action::Versioned(Versioned::Delete(version) | Versioned::Deleted(version)) => {
-            judge_delete(version, record(), grave)
+            facts().judge_delete(version)
         }
-        Action::Versioned(Versioned::Change(changes)) => judge_change(&changes, record(), grave),
+        Action::Versioned(Versioned::Change(changes)) => facts().judge_change(&changes),
         _ => unreachable!("no other action is resolved"),
     }
 }
 
-fn judge_upsert(
-    upsert: Upsert,
-    version: u64,
-    merges: bool,
-    record: Option<&WholeRecord>,
-    grave: Option<u64>,
-) -> Result<Verdict, Refusal> {
-    let mut draft = match record {
-        Some(record) => Draft::of(&record.payload)?,
-        None if grave >= Some(version) => return Err(Refusal::Stale),
-        None => Draft::absent(grave),
-    };
-    let (given, stamps) =
-        Payload::decode_with_stamps(&upsert.payload).ok_or(Refusal::PayloadTooLarge)?;
-    match stamps {
-        "" if merges => draft.merge(version, given)?,
-        "" => draft.upsert(version, given)?,
-        // A copy that meets nothing keeps its very bytes.
-        _ if record.is_none() && grave.is_none() => {
-            return Ok(Verdict::Intend(Resolved::Upsert(upsert)));
-        }
-        _ => {
-            draft.restore(&Stamps::parse(stamps).ok_or(Refusal::PayloadTooLarge)?, given, merges)?
-        }
+impl<'a> Facts<'a> {
+    fn draft(self) -> Result<Draft<'a>, Refusal> {
+        Ok(match (self.record, self.grave) {
+            (Some(record), _) => Draft::of(&record.payload)?,
+            (None, Some(grave)) => Draft::buried(grave.version, &grave.remains)?,
+            (None, None) => Draft::of(&[])?,
+        })
     }
-    match (draft.age, draft.takes_vector, record) {
-        (Age::Newer, true, _) => {
-            let payload = with_vectors_of(&upsert.payload, draft.finish()?);
-            let payload = Bytes::from(payload.ok_or(Refusal::PayloadTooLarge)?);
-            Ok(Verdict::Intend(Resolved::Upsert(Upsert { payload, ..upsert })))
-        }
-        (_, true, Some(record))
-            if record.vector != upsert.vector
-                || section(&record.payload) != section(&upsert.payload) =>
-        {
-            Err(Refusal::Stale)
-        }
-        (.., record) => amendment(draft, record.ok_or(Refusal::Stale)?),
-    }
-}
 
-/// Of a delete and another write with one version, the delete stands.
-fn judge_delete(
-    version: u64,
-    record: Option<&WholeRecord>,
-    grave: Option<u64>,
-) -> Result<Verdict, Refusal> {
-    let Some(record) = record else {
-        return match Some(version).cmp(&grave) {
-            std::cmp::Ordering::Less => Err(Refusal::Stale),
-            std::cmp::Ordering::Equal => Ok(Verdict::Repeat),
-            std::cmp::Ordering::Greater => Ok(Verdict::Bury(version)),
+    /// Makes a write, unless it is new in one part and contradicts its own version in another.
+    fn drafted(self, write: impl Fn(&mut Draft<'a>) -> Result<(), PatchError>) -> Result<Draft<'a>, Refusal> {
+        let written = |mut draft| write(&mut draft).map(|()| draft);
+        let draft = written(self.draft()?)?;
+        if draft.age() == Age::Newer && draft.has_tie() {
+            let result = |draft| Ok::<_, PatchError>(json_of(&written(draft)?.finish(Form::Hashed)?));
+            if result(self.draft()?)? != result(self.draft()?.yielding_ties())? {
+                return Err(Refusal::Stale);
+            }
+        }
+        Ok(draft)
+    }
+
+    /// Stamps that are hashed already show that the format has risen, even if this server has yet to hear so.
+    fn form_for(self, draft: &Draft) -> Form {
+        self.form.max(draft.form())
+    }
+
+    fn judge_upsert(self, upsert: Upsert, version: u64, merges: bool) -> Result<Verdict, Refusal> {
+        let (given, stamps) =
+            Payload::decode_with_stamps(&upsert.payload).ok_or(Refusal::PayloadTooLarge)?;
+        // Its lifetime is shortened to that of `given`.
+        let facts: Facts = self;
+        let mut draft = facts.draft()?;
+        let former_vector = draft.vector_version();
+        match stamps {
+            "" if merges => draft = facts.drafted(|draft| draft.merge(version, given))?,
+            "" => draft.upsert(version, given),
+            // A copy that meets nothing keeps its very bytes.
+            _ if self.record.is_none() && self.grave.is_none() => {
+                return Ok(Verdict::Intend(Resolved::Upsert(upsert)));
+            }
+            _ => draft.restore(&upsert.payload, merges)?,
+        }
+        let has_other_vector = |record: &WholeRecord| {
+            record.vector != upsert.vector || section(&record.payload) != section(&upsert.payload)
         };
-    };
-    let mut draft = Draft::of(&record.payload)?;
-    if draft.newest() <= Some(version) {
-        return Ok(Verdict::Intend(Resolved::Delete(version)));
+        let check = |result: &[u8]| match merges && stamps.is_empty() {
+            true => self.check_places(result, |stored| {
+                let mut trial = Draft::of(stored)?;
+                trial.merge(version, given).and_then(|()| trial.finish(Form::Hashed))
+            }),
+            false => Ok(()),
+        };
+        let (age, form) = (draft.age(), self.form_for(&draft));
+        match self.record {
+            _ if draft.deleted_at().is_some() && form == Form::Spelt => Err(Refusal::Stale),
+            _ if draft.deleted_at().is_some() => self.burial(draft),
+            // A copy's vector may have been changed without a version.
+            Some(record)
+                if draft.takes_vector
+                    && draft.vector_version() == former_vector
+                    && (stamps.is_empty() || age < Age::Newer)
+                    && has_other_vector(record) =>
+            {
+                Err(Refusal::Stale)
+            }
+            _ if draft.takes_vector && age == Age::Newer => {
+                let payload = with_vectors_of(&upsert.payload, draft.finish(form)?);
+                let payload = Bytes::from(payload.ok_or(Refusal::PayloadTooLarge)?);
+                check(&payload)?;
+                Ok(Verdict::Intend(Resolved::Upsert(Upsert { payload, ..upsert })))
+            }
+            Some(record) => self.amendment(draft, record, check),
+            None => Err(Refusal::Stale),
+        }
     }
-    draft.delete_late(version)?;
-    amendment(draft, record)
-}
 
-fn judge_change(
-    changes: &[u8],
-    record: Option<&WholeRecord>,
-    grave: Option<u64>,
-) -> Result<Verdict, Refusal> {
-    let mut draft = record.map_or(Ok(Draft::absent(grave)), |record| Draft::of(&record.payload))?;
-    draft.change(changes)?;
-    match record {
-        Some(record) => amendment(draft, record),
-        // Whatever is newer than the delete needs an upsert that has yet to come.
-        None if grave.is_some() && draft.newest() == grave => Err(Refusal::Stale),
-        None => Err(Refusal::NoSuchPoint),
+    fn judge_delete(self, version: u64) -> Result<Verdict, Refusal> {
+        let mut draft = self.draft()?;
+        draft.delete(version);
+        match self.record.filter(|_| draft.deleted_at().is_none()) {
+            Some(record) => self.amendment(draft, record, |_| Ok(())),
+            None => self.burial(draft),
+        }
+    }
+
+    fn judge_change(self, changes: &'a [u8]) -> Result<Verdict, Refusal> {
+        // A gateway of format 9 joins an id's changes, of which one must not make the rest stale.
+        let draft = match stamps::each_change(changes)?.len() {
+            1 => self.drafted(|draft| draft.change(changes))?,
+            _ => self.draft().and_then(|mut draft| Ok(draft.change(changes).map(|()| draft)?))?,
+        };
+        let write = |stored: &[u8]| {
+            let mut trial = Draft::of(stored)?;
+            trial.change(changes).and_then(|()| trial.finish(Form::Hashed))
+        };
+        self.places.check_alone(write)?;
+        let keeps_remains = self.form_for(&draft) == Form::Hashed;
+        match self.record {
+            _ if draft.deleted_at().is_some() && keeps_remains => self.burial(draft),
+            Some(record) => self.amendment(draft, record, |new| self.check_places(new, write)),
+            None if self.grave.is_some() && draft.age() < Age::Newer => Err(Refusal::Stale),
+            // It needs an upsert that has yet to come.
+            None => Err(Refusal::NoSuchPoint),
+        }
+    }
+
+    /// Holds a write back if it gives part of a place whose other part has yet to come.
+    fn check_places(self, result: &[u8], write: impl Trial) -> Result<(), Refusal> {
+        let stored = self.record.map_or(&[][..], |record| &record.payload);
+        match (self.places.is_early(stored, result, write), self.form) {
+            (false, _) => Ok(()),
+            (true, Form::Hashed) => Err(Refusal::NoSuchPlace),
+            (true, Form::Spelt) => Err(Refusal::NoSuchPoint),
+        }
+    }
+
+    /// For a draft of a point that exists.
+    fn amendment(
+        self,
+        draft: Draft,
+        record: &WholeRecord,
+        check: impl FnOnce(&[u8]) -> Result<(), Refusal>,
+    ) -> Result<Verdict, Refusal> {
+        let (age, form) = (draft.age(), self.form_for(&draft));
+        if age < Age::Newer {
+            return repeat(age, &record.payload, || draft.finish(form));
+        }
+        let new = with_vectors_of(&record.payload, draft.finish(form)?);
+        let new = new.ok_or(Refusal::PayloadTooLarge)?;
+        check(&new).map(|()| Verdict::Amend(new))
+    }
+
+    /// For a draft of a point that does not. Before format 10 a grave has no room for newer members, so they are lost.
+    fn burial(self, draft: Draft) -> Result<Verdict, Refusal> {
+        let version = draft.deleted_at().expect("it has been deleted");
+        let (age, form) = (draft.age(), self.form_for(&draft));
+        let remains = || if form == Form::Hashed { draft.remains() } else { Ok(Vec::new()) };
+        match (self.record, self.grave) {
+            (None, Some(grave)) if age < Age::Newer => repeat(age, &grave.remains, remains),
+            (None, _) => Ok(Verdict::Bury(Grave { version, remains: remains()?.into() })),
+            _ => Ok(Verdict::Intend(Resolved::Delete(Grave { version, remains: remains()?.into() }))),
+        }
     }
 }
 
 /// A write with a version that has been used is a repeat only if it would change nothing.
-fn amendment(draft: Draft, record: &WholeRecord) -> Result<Verdict, Refusal> {
-    let value = |stored: &[u8]| Some(Json::parse(Payload::decode(stored)?.json).ok()?.value);
-    match (draft.age, draft.finish()) {
-        (Age::Newer, new) => Ok(Verdict::Amend(new?)),
-        (Age::Same, Ok(new)) if value(&new) == value(&record.payload) => Ok(Verdict::Repeat),
-        _ => Err(Refusal::Stale),
-    }
+fn repeat(
+    age: Age,
+    stored: &[u8],
+    result: impl FnOnce() -> Result<Vec<u8>, PatchError>,
+) -> Result<Verdict, Refusal> {
+    let is_repeat = age == Age::Same && result().is_ok_and(|new| json_of(&new) == json_of(stored));
+    is_repeat.then_some(Verdict::Repeat).ok_or(Refusal::Stale)
 }
+
+#[cfg(test)]
+mod tests;

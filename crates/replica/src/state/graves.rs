@@ -3,6 +3,8 @@
 //! Servers share no clock, so a grave's age is counted in *ticks*, which the leader logs while there are any.
 //! An election or an outage loses time, and so only makes a grave last longer.
 
+mod runs;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -13,24 +15,26 @@ use serde::{Deserialize, Serialize};
 use trellis_types::PointKey;
 use trellis_types::format::Since;
 
+use self::runs::Runs;
+
 pub(crate) const GRAVE_TICK: Duration = Duration::from_secs(60);
 /// A day, with an hour to spare for clocks that run fast.
 const KEPT_TICKS: u64 = 25 * 60;
 /// The graves of so many ticks are kept and forgotten together.
 const PERIOD_TICKS: u64 = 3 * 60;
-/// What a grave takes, with its share of the B-tree's half-empty nodes.
-const GRAVE_BYTES: usize = 48;
+/// A grave takes 25 bytes. A checkpoint may hold as much again, and up to 29 for its encoding.
+const GRAVE_BYTES: usize = 80;
 /// What remains take beside their own bytes.
 const REMAINS_BYTES: usize = 128;
 /// A range's remains end with the one that passes this.
 const RANGE_REMAINS_BYTES: usize = 256 << 10;
 
-/// A copy is cheap, since it shares the periods until they change.
+/// A copy is cheap, since it shares the graves until they change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Graves {
     ticks: u64,
     /// Oldest first, each with the tick at which it began. None is empty, and no id is in two.
-    periods: VecDeque<(u64, Arc<BTreeMap<PointKey, u64>>)>,
+    periods: VecDeque<(u64, Runs)>,
     #[serde(with = "Since::<10>")]
     remains: Remains,
 }
@@ -70,7 +74,7 @@ impl Graves {
     }
 
     pub(crate) fn version_of(&self, id: PointKey) -> Option<u64> {
-        self.periods.iter().find_map(|(_, graves)| graves.get(&id).copied())
+        self.periods.iter().find_map(|(_, graves)| graves.get(id))
     }
 
     pub(crate) fn get(&self, id: PointKey) -> Option<Grave> {
@@ -91,8 +95,7 @@ impl Graves {
         &self,
         ids: impl RangeBounds<PointKey> + Clone,
     ) -> impl Iterator<Item = (PointKey, u64)> {
-        let graves = self.periods.iter().flat_map(move |(_, graves)| graves.range(ids.clone()));
-        graves.map(|(&id, &version)| (id, version))
+        self.periods.iter().flat_map(move |(_, graves)| graves.range(ids.clone()))
     }
 
     /// The last id of a range from `first` in which no period has more than `most` graves, and the remains are few enough to
@@ -112,10 +115,10 @@ impl Graves {
         let version = self.version_of(id).map_or(version, |known| known.max(version));
         self.remove(id);
         if self.periods.back().is_none_or(|(began, _)| self.ticks - began >= PERIOD_TICKS) {
-            self.periods.push_back((self.ticks, Arc::default()));
+            self.periods.push_back((self.ticks, Runs::default()));
         }
         let (_, present) = self.periods.back_mut().expect("one has just been added");
-        Arc::make_mut(present).insert(id, version);
+        present.insert(id, version);
     }
 
     /// The id must have a grave, unless `remains` is empty.
@@ -126,9 +129,7 @@ impl Graves {
     pub(crate) fn remove(&mut self, id: PointKey) {
         self.remains.set(id, Bytes::new());
         self.periods.retain_mut(|(_, graves)| {
-            if graves.contains_key(&id) {
-                Arc::make_mut(graves).remove(&id);
-            }
+            graves.remove(id);
             !graves.is_empty()
         });
     }
@@ -138,7 +139,7 @@ impl Graves {
         let is_over = |(began, _): &mut (u64, _)| self.ticks - *began > PERIOD_TICKS + KEPT_TICKS;
         while let Some((_, graves)) = self.periods.pop_front_if(is_over) {
             let ids = Vec::from_iter(self.remains.by_id.keys().copied());
-            for id in ids.into_iter().filter(|id| graves.contains_key(id)) {
+            for id in ids.into_iter().filter(|&id| graves.get(id).is_some()) {
                 self.remains.set(id, Bytes::new());
             }
         }
@@ -155,6 +156,21 @@ impl Graves {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn remains_are_charged_for_and_go_with_their_grave() {
+        let (mut graves, [kept, raised]) = (Graves::default(), [1, 2].map(PointKey::integer));
+        for id in [kept, raised] {
+            graves.add(id, 5);
+            graves.set_remains(id, vec![0; RANGE_REMAINS_BYTES + 1].into());
+        }
+        assert!(graves.memory_bytes() > 4 * RANGE_REMAINS_BYTES);
+        assert_eq!(graves.end_of_range(PointKey::default(), 1000), Some(kept));
+        graves.add(raised, 9);
+        assert_eq!(graves.get(raised), Some(Grave { version: 9, remains: Bytes::new() }));
+        (0..=PERIOD_TICKS + KEPT_TICKS).for_each(|_| graves.tick());
+        assert_eq!((graves.remains_of(kept).len(), graves.memory_bytes()), (0, 0));
+    }
 
     #[test]
     fn a_grave_lasts_over_25_hours_and_at_most_29() {

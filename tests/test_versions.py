@@ -166,6 +166,7 @@ def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path, named
         shop.upsert(ids[1:], [[1, 0]] * 3, [{"a": 1, "b": 1}] * 3, versions=[1] * 3)
         shop.set_payload([LONG_ID], [{"a": 5}], versions=[5])
         shop.delete(["deleted", LONG_ID + " either"], versions=[5, 5])
+        shop.set_payload(["deleted"], [{"a": 7}], versions=[7])
         expected = state(shop, ids)
         run("export", url, "--collection=shop", tmp_path / "shop.parquet")
         run("import", url, "--collection=imported", tmp_path / "shop.parquet")
@@ -180,6 +181,9 @@ def test_versions_outlast_an_export_a_backup_and_a_salvage(tmp_path: Path, named
             assert state(copy, ids) == expected
             assert copy.set_payload([LONG_ID], [{"a": 3, "b": 3}], versions=[3]).tolist() == []
             assert state(copy, [LONG_ID]) == {LONG_ID: (1, {"a": 5, "b": 3}, 5)}
+        restored = client.collection("restored")
+        restored.upsert(["deleted"], [[6, 0]], [{"a": 6, "b": 6}], versions=[6])
+        assert state(restored, ["deleted"]) == {"deleted": (6, {"a": 7, "b": 6}, 7)}
         cluster.command("down")
     [data] = cluster.directory.glob("server-*/")
     run("salvage", data, "--collection=shop", "--out", tmp_path / "saved")

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use trellis_store::Cut;
 use trellis_types::{PointKey, format};
 
-use crate::pack::{Deletes, Digest, Key, Keys, Pack, Part};
+use crate::pack::{Deletes, Digest, Key, Keys, Pack, Part, Remains};
 use crate::{Name, ObjectId, Repository};
 
 const PACK_BYTES: usize = 4 << 20;
@@ -40,13 +40,16 @@ pub struct Copied {
     pub new_bytes: u64,
 }
 
+/// A partition's records, the versions of its deletes, and the remains of those.
+type Contents = (Cut, Vec<(PointKey, u64)>, Vec<(PointKey, Vec<u8>)>);
+
 /// Any `earlier` part gives a whole backup. It only decides how much has to be written.
 ///
 /// This blocks on the disk, so it needs a thread of its own.
 pub async fn copy(
     repository: &Repository,
     backup: Name,
-    (cut, deletes): (Cut, Vec<(PointKey, u64)>),
+    (cut, deletes, remains): Contents,
     earlier: Option<ObjectId>,
     host: &mut impl Host,
 ) -> Result<Copied> {
@@ -74,6 +77,9 @@ pub async fn copy(
     let mut part = format::encode(&Part(packs));
     if !deletes.is_empty() {
         format::append(&Deletes(deletes), &mut part);
+    }
+    if !remains.is_empty() {
+        format::append(&Remains(remains.into_iter().collect()), &mut part);
     }
     let part = repository.put(backup, part).await?;
     Ok(Copied { part, new_bytes: pack_bytes + part.len })

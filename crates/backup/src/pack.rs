@@ -3,7 +3,7 @@
 //! A pack is two objects. Its *bodies* are the records' vectors and payloads, end to end. Its *keys* are
 //! a twentieth of that, and are all that the next backup compares.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -55,6 +55,16 @@ impl Format for Deletes {
     const WRITTEN_FROM: FormatVersion = FormatVersion::EVIDENCE;
 }
 
+/// What was written to some of those ids after their deletes. Any follow the [`Deletes`], where an older reader refuses them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Remains(pub BTreeMap<PointKey, Vec<u8>>);
+
+impl Format for Remains {
+    const NAME: &'static str = "backup remains";
+    const READ_FROM: FormatVersion = FormatVersion::WHOLE_WRITES;
+    const WRITTEN_FROM: FormatVersion = FormatVersion::WHOLE_WRITES;
+}
+
 impl Format for Keys {
     const NAME: &'static str = "backup keys";
     const READ_FROM: FormatVersion = FormatVersion(7);
@@ -98,16 +108,20 @@ impl Repository {
         Ok(self.read_part(part).await?.0.0)
     }
 
-    async fn read_part(&self, part: ObjectId) -> Result<(Part, Deletes)> {
+    async fn read_part(&self, part: ObjectId) -> Result<(Part, Deletes, Remains)> {
         let mut rest = &self.get(part).await?[..];
         let part = format::take(&mut rest)?;
-        Ok((part, if rest.is_empty() { Deletes::default() } else { format::decode(rest)? }))
+        let deletes = if rest.is_empty() { Deletes::default() } else { format::take(&mut rest)? };
+        Ok((part, deletes, if rest.is_empty() { Remains::default() } else { format::decode(rest)? }))
     }
 
-    /// Those of all partitions. An id may come more than once, and may have been written again.
-    pub fn deletes(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<(PointKey, u64)>>> {
-        let parts = stream::iter(manifest.parts.values().copied());
-        parts.then(async |part| Ok(self.read_part(part).await?.1.0))
+    /// Those of all partitions, each with its version and its remains. An id may come more than once, and may have been written again.
+    pub fn deletes(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<(PointKey, u64, Vec<u8>)>>> {
+        stream::iter(manifest.parts.values().copied()).then(async |part| {
+            let (_, Deletes(deletes), Remains(mut remains)) = self.read_part(part).await?;
+            let whole = |(id, version)| (id, version, remains.remove(&id).unwrap_or_default());
+            Ok(deletes.into_iter().map(whole).collect())
+        })
     }
 
     pub(crate) fn packs(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<Pack>>> {
@@ -153,6 +167,7 @@ mod tests {
     fn golden_bytes_are_unchanged() {
         trellis_golden::check::<super::Keys>();
         trellis_golden::check::<super::Deletes>();
+        trellis_golden::check::<super::Remains>();
         // An id is stored as text, but a sample's text names no object.
         trellis_golden::check::<super::Part<String>>();
     }

@@ -18,22 +18,27 @@ const PING_TIMEOUT: Duration = Duration::from_secs(60);
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// If this many fail, the fault is the place's.
 const MAX_SERVERS_ASKED: usize = 3;
+/// So many of the largest stored payloads are under gRPC's usual limit of 4 MiB.
+const REMAINS_PER_CALL: usize = 15;
 
 impl Client {
     /// Tells a restored collection of some of the deletes that its backup remembered. It may be repeated.
     pub async fn restore_deletes(
         &self,
         collection: &str,
-        deletes: &[(PointKey, u64)],
+        deletes: &[(PointKey, u64, Vec<u8>)],
     ) -> Result<()> {
-        let keys = deletes.iter().flat_map(|(key, _)| key.bits().to_le_bytes()).collect();
-        let versions = deletes.iter().map(|&(_, version)| version).collect();
         let server = self.routes.any_server(&[]);
         let url = server.map_or_else(|| self.routes.seed.1.clone(), |it| it.url.clone());
         let mut client = BackupClient::new(self.routes.dialer.channel(&url, PING_TIMEOUT)?);
-        client
-            .restore_deletes(Deletes { collection: collection.to_owned(), keys, versions })
-            .await?;
+        let (plain, with_remains): (Vec<_>, Vec<_>) = deletes.iter().partition(|it| it.2.is_empty());
+        for deletes in plain.chunks(plain.len().max(1)).chain(with_remains.chunks(REMAINS_PER_CALL)) {
+            let keys = deletes.iter().flat_map(|(key, ..)| key.bits().to_le_bytes()).collect();
+            let versions = deletes.iter().map(|&&(_, version, _)| version).collect();
+            let remains = deletes.iter().map(|it| it.2.clone()).filter(|it| !it.is_empty());
+            let (collection, remains) = (collection.to_owned(), remains.map(Into::into).collect());
+            client.restore_deletes(Deletes { collection, keys, versions, remains }).await?;
+        }
         Ok(())
     }
 

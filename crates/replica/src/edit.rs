@@ -55,6 +55,8 @@ pub enum Versioned {
     Deleted(u64),
     /// Some [changes](trellis_types::stamps::Draft::change) of the payload.
     Change(Bytes),
+    /// As `Deleted`, with the grave's [remains](trellis_types::stamps::Draft::remains). Since format 10.
+    Buried(u64, Bytes),
 }
 
 impl Precondition {
@@ -83,7 +85,7 @@ impl Guard {
 
 impl Versioned {
     pub(crate) fn bytes(&self) -> usize {
-        if let Self::Change(changes) = self { changes.len() } else { 0 }
+        if let Self::Change(bytes) | Self::Buried(_, bytes) = self { bytes.len() } else { 0 }
     }
 }
 

@@ -81,8 +81,12 @@ impl Graves {
         Some(Grave { version: self.version_of(id)?, remains: self.remains_of(id) })
     }
 
-    pub fn remains_of(&self, id: PointKey) -> Bytes {
+    pub(crate) fn remains_of(&self, id: PointKey) -> Bytes {
         self.remains.by_id.get(&id).cloned().unwrap_or_default()
+    }
+
+    pub fn all_remains(&self) -> impl Iterator<Item = (PointKey, Vec<u8>)> {
+        self.remains.by_id.iter().map(|(&id, remains)| (id, remains.to_vec()))
     }
 
     /// Whether files may hold members of a payload on their account.

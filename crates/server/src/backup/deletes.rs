@@ -1,9 +1,13 @@
 //! The last step of a restore: the collection is told of the versioned deletes that its backup remembered.
 
+use trellis_api::payload;
 use trellis_api::proto::Deletes;
 use trellis_api::{Error, Result, limits, validate_name};
 use trellis_replica::{Operation, Refusal, Versioned, Write, WriteOutcome, WritePathReply};
+use trellis_types::Fields;
 use trellis_types::format::FormatVersion;
+use trellis_types::payload::Payload;
+use trellis_types::stamps::Draft;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{IdType, PointKey};
 
@@ -12,7 +16,7 @@ use crate::reads::replica_scan::unpack_keys;
 
 pub async fn restore(
     handle: &Handle,
-    Deletes { collection: name, keys, versions }: Deletes,
+    Deletes { collection: name, keys, versions, remains }: Deletes,
 ) -> Result<()> {
     validate_name(&name)?;
     limits::batch("versions", versions.len())?;
@@ -26,7 +30,17 @@ pub async fn restore(
     if keys.len() != size_of::<u128>() * versions.len() || !unpack_keys(&keys).all(fits) {
         return Err(Error::invalid("give a key of the collection for each version"));
     }
-    let write = |(id, version)| Write::Versioned { id, write: Versioned::Deleted(version) };
+    if !remains.is_empty() {
+        handle.require_format(FormatVersion::WHOLE_WRITES, "deletes can keep newer changes")?;
+        if remains.len() != versions.len() || !versions.iter().zip(&remains).all(|(&of, it)| are_remains(of, it)) {
+            return Err(Error::invalid("give `remains` as a backup has them, for each version"));
+        }
+    }
+    let mut remains = remains.into_iter();
+    let write = |(id, version)| {
+        let buried = remains.next().map(|it| Versioned::Buried(version, it.into()));
+        Write::Versioned { id, write: buried.unwrap_or(Versioned::Deleted(version)) }
+    };
     let writes = unpack_keys(&keys).zip(versions).map(write).collect();
     let WritePathReply::Written(written) = handle.operate(id, Operation::Write(writes)).await?
     else {
@@ -37,4 +51,10 @@ pub async fn restore(
         WriteOutcome::Refused(why) => Err(Error::unavailable(why.to_string())),
         WriteOutcome::Unknown => Err(Error::timed_out("a delete was not confirmed in time")),
     })
+}
+
+fn are_remains(version: u64, stored: &[u8]) -> bool {
+    let is_sound = |it: Payload| it.json.is_empty() || payload::validate(it.json, &Fields::new()).is_ok();
+    Payload::decode(stored).is_some_and(is_sound)
+        && Draft::buried(version, stored).is_ok_and(|draft| draft.vector_version().is_none())
 }

@@ -83,7 +83,7 @@ impl Worker<'_> {
             let Copied { part, new_bytes } = trellis_backup::copy(
                 &repository,
                 backup,
-                (cut, graves.within(..).collect()),
+                (cut, graves.within(..).collect(), graves.all_remains().collect()),
                 earlier,
                 self,
             )

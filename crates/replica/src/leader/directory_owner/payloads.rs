@@ -89,7 +89,7 @@ impl DirectoryOwner {
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
             Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
-            Action::Versioned(ref write) => !matches!(write, Versioned::Deleted(_)),
+            Action::Versioned(ref write) => !matches!(write, Versioned::Deleted(_) | Versioned::Buried(..)),
             Action::Guarded(_, ref guard) => guard.needs_record(),
             Action::Reassign { from, has_payload, .. } => {
                 from.address == old.address && (has_payload || from != old)

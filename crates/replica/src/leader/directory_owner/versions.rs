@@ -143,7 +143,13 @@ fn judge(
             Guard::Version(version) => facts().judge_upsert(upsert, version, false),
             Guard::MergeVersion(version) => facts().judge_upsert(upsert, version, true),
         },
-        Action::Versioned(Versioned::Deleted(_)) if old.is_some() => Err(Refusal::Stale),
+        Action::Versioned(Versioned::Deleted(_) | Versioned::Buried(..)) if old.is_some() => Err(Refusal::Stale),
+        Action::Versioned(Versioned::Buried(version, remains)) => {
+            let mut draft = facts().draft()?;
+            draft.delete(version);
+            draft.restore(&remains, false)?;
+            facts().burial(draft)
+        }
         Action::Versioned(Versioned::Delete(version) | Versioned::Deleted(version)) => {
             facts().judge_delete(version)
         }

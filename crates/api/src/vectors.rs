@@ -140,8 +140,7 @@ pub fn to_store<'a>(
         entries.push((name, kind, data));
     }
     let entries = entries.iter().map(|&(name, kind, ref data)| Entry { name, kind, data });
-    let whole =
-        Some(vectors::with_entries(stored, entries)).filter(|it| payload::fits(it));
+    let whole = Some(vectors::with_entries(stored, entries)).filter(|it| payload::fits(it));
     whole.map(Cow::from).ok_or_else(|| {
         Error::invalid("its payload, with all of its vectors but the first, is over 64 KiB")
     })

@@ -112,11 +112,18 @@ impl Repository {
         let mut rest = &self.get(part).await?[..];
         let part = format::take(&mut rest)?;
         let deletes = if rest.is_empty() { Deletes::default() } else { format::take(&mut rest)? };
-        Ok((part, deletes, if rest.is_empty() { Remains::default() } else { format::decode(rest)? }))
+        Ok((
+            part,
+            deletes,
+            if rest.is_empty() { Remains::default() } else { format::decode(rest)? },
+        ))
     }
 
     /// Those of all partitions, each with its version and its remains. An id may come more than once, and may have been written again.
-    pub fn deletes(&self, manifest: &Manifest) -> impl Stream<Item = Result<Vec<(PointKey, u64, Vec<u8>)>>> {
+    pub fn deletes(
+        &self,
+        manifest: &Manifest,
+    ) -> impl Stream<Item = Result<Vec<(PointKey, u64, Vec<u8>)>>> {
         stream::iter(manifest.parts.values().copied()).then(async |part| {
             let (_, Deletes(deletes), Remains(mut remains)) = self.read_part(part).await?;
             let whole = |(id, version)| (id, version, remains.remove(&id).unwrap_or_default());

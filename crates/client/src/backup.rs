@@ -31,8 +31,10 @@ impl Client {
         let server = self.routes.any_server(&[]);
         let url = server.map_or_else(|| self.routes.seed.1.clone(), |it| it.url.clone());
         let mut client = BackupClient::new(self.routes.dialer.channel(&url, PING_TIMEOUT)?);
-        let (plain, with_remains): (Vec<_>, Vec<_>) = deletes.iter().partition(|it| it.2.is_empty());
-        for deletes in plain.chunks(plain.len().max(1)).chain(with_remains.chunks(REMAINS_PER_CALL)) {
+        let (plain, with_remains): (Vec<_>, Vec<_>) =
+            deletes.iter().partition(|it| it.2.is_empty());
+        for deletes in plain.chunks(plain.len().max(1)).chain(with_remains.chunks(REMAINS_PER_CALL))
+        {
             let keys = deletes.iter().flat_map(|(key, ..)| key.bits().to_le_bytes()).collect();
             let versions = deletes.iter().map(|&&(_, version, _)| version).collect();
             let remains = deletes.iter().map(|it| it.2.clone()).filter(|it| !it.is_empty());

@@ -12,7 +12,10 @@ pub fn first_misfit<'a>(payload: &'a Value, fields: &'a Fields) -> Option<(&'a s
 }
 
 /// The same for what a write lays over a payload, in which a place may lack a coordinate.
-pub fn first_misfit_in_part<'a>(part: &'a Value, fields: &'a Fields) -> Option<(&'a str, &'a Value)> {
+pub fn first_misfit_in_part<'a>(
+    part: &'a Value,
+    fields: &'a Fields,
+) -> Option<(&'a str, &'a Value)> {
     first_to_fail(part, fields, |value, kind| match value {
         Value::Object(given) if kind == FieldType::Geo => {
             let or_zero = |name| given.get(name).unwrap_or(&json!(0)).clone();
@@ -25,7 +28,8 @@ pub fn first_misfit_in_part<'a>(part: &'a Value, fields: &'a Fields) -> Option<(
 /// The fields in which `new` has a value of another type, and `old` did not have just those.
 pub fn spoilt_fields<'a>(old: &Value, new: &Value, fields: &'a Fields) -> Vec<&'a str> {
     let is_spoilt = |&(path, &kind): &(&String, _)| {
-        let [old, new] = [old, new].map(|payload| misfits(payload, Some(path), &|it| fits(it, kind)));
+        let [old, new] =
+            [old, new].map(|payload| misfits(payload, Some(path), &|it| fits(it, kind)));
         !new.is_empty() && new != old
     };
     fields.iter().filter(is_spoilt).map(|(path, _)| &**path).collect()
@@ -58,11 +62,17 @@ fn first_to_fail<'a>(
 }
 
 /// The values at `path` that do not fit. A path leads through every item of a list.
-fn misfits<'a>(value: &'a Value, path: Option<&str>, fits: &impl Fn(&Value) -> bool) -> Vec<&'a Value> {
+fn misfits<'a>(
+    value: &'a Value,
+    path: Option<&str>,
+    fits: &impl Fn(&Value) -> bool,
+) -> Vec<&'a Value> {
     match (value, path) {
         (Value::Array(items), None) => items.iter().filter(|item| !fits(item)).collect(),
         (_, None) => Vec::from_iter(Some(value).filter(|value| !fits(value))),
-        (Value::Array(items), _) => items.iter().flat_map(|item| misfits(item, path, fits)).collect(),
+        (Value::Array(items), _) => {
+            items.iter().flat_map(|item| misfits(item, path, fits)).collect()
+        }
         (_, Some(path)) => {
             let (name, rest) =
                 path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));

@@ -274,7 +274,8 @@ impl Saver {
             // A change of payload leaves the old one behind too.
             ErasureReason::Due => {
                 (deletes > 0
- || state.index.read().records.are_extended() || state.protocol.graves.have_kept_remains())
+                    || state.index.read().records.are_extended()
+                    || state.protocol.graves.have_kept_remains())
                     && self.erased.is_none_or(|then| then.entries != entries)
             }
             ErasureReason::FullDisk => {

@@ -58,7 +58,10 @@ impl DeclaredFields {
 fn may_be_part(action: &Action) -> bool {
     match action {
         Action::Guarded(_, guard) => matches!(**guard, Guard::MergeVersion(_)),
-        _ => matches!(action, Action::Merge(_) | Action::Edit(Edit::Patch(_), _) | Action::Versioned(_)),
+        _ => matches!(
+            action,
+            Action::Merge(_) | Action::Edit(Edit::Patch(_), _) | Action::Versioned(_)
+        ),
     }
 }
 
@@ -116,7 +119,8 @@ impl<'a> Places<'a> {
     pub fn is_early(self, old: &[u8], new: &[u8], write: impl Trial) -> bool {
         let spoilt = self.spoilt(old, new);
         !spoilt.is_empty()
-            && write(&[]).is_ok_and(|own| self.spoilt(&[], &own).iter().any(|it| spoilt.contains(it)))
+            && write(&[])
+                .is_ok_and(|own| self.spoilt(&[], &own).iter().any(|it| spoilt.contains(it)))
     }
 
     fn spoilt(self, old: &[u8], new: &[u8]) -> Vec<&'a str> {

@@ -130,9 +130,7 @@ pub fn keep_beside(old: &[u8], new: Vec<u8>) -> Option<Vec<u8>> {
 pub fn with_vectors_of(other: &[u8], stored: Vec<u8>) -> Option<Vec<u8>> {
     match (vectors::section(other), vectors::section(&stored)) {
         (own, present) if own == present => Some(stored),
-        (own, _) => {
-            Some(vectors::with_section(&stored, own)).filter(|it| fits(it))
-        }
+        (own, _) => Some(vectors::with_section(&stored, own)).filter(|it| fits(it)),
     }
 }
 

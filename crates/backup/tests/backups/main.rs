@@ -117,7 +117,9 @@ impl Folder {
             rows += cut.rows();
             let earlier = last.as_ref().map(|last| last.parts[&partition]);
             let copied =
-                copy(&self.repository, name, (cut, Vec::new(), Vec::new()), earlier, &mut Idle).await.unwrap();
+                copy(&self.repository, name, (cut, Vec::new(), Vec::new()), earlier, &mut Idle)
+                    .await
+                    .unwrap();
             parts.insert(partition, copied.part);
             new_bytes += copied.new_bytes;
         }

@@ -548,11 +548,13 @@ impl DirectoryOwner {
                 }
             },
             (Action::Upsert(upsert), _) => Some(upsert),
-            (Action::Merge(upsert), _) => match self.payload_to_merge(turn, id, old, &upsert.payload) {
-                Ok(payload) => Some(Upsert { payload, ..upsert }),
-                // A refusal is a read of the id, so it waits for the leadership to be confirmed.
-                Err(response) => return self.unconfirmed.push((ticket, response)),
-            },
+            (Action::Merge(upsert), _) => {
+                match self.payload_to_merge(turn, id, old, &upsert.payload) {
+                    Ok(payload) => Some(Upsert { payload, ..upsert }),
+                    // A refusal is a read of the id, so it waits for the leadership to be confirmed.
+                    Err(response) => return self.unconfirmed.push((ticket, response)),
+                }
+            }
         };
         // The directory's leader decides a vector's home, so that an id never returns to its home
         // in a former generation. If this server's layout is behind the log, it cannot decide.

@@ -165,7 +165,9 @@ impl PartitionCommand {
     /// The tickets of the write that the command begins, if it begins one.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
         let (first, merged) = match self {
-            Self::Intend { ticket, .. } | Self::Bury { ticket, .. } | Self::Unbury { ticket, .. } => (Some(ticket), &[][..]),
+            Self::Intend { ticket, .. }
+            | Self::Bury { ticket, .. }
+            | Self::Unbury { ticket, .. } => (Some(ticket), &[][..]),
             Self::Amend { ticket, merged, .. } => (Some(ticket), &merged[..]),
             _ => (None, &[][..]),
         };

@@ -58,7 +58,8 @@ struct Remains {
 impl Remains {
     fn set(&mut self, id: PointKey, new: Bytes) {
         if self.by_id.contains_key(&id) {
-            self.bytes -= Arc::make_mut(&mut self.by_id).remove(&id).map_or(0, |it| it.len() as u64);
+            self.bytes -=
+                Arc::make_mut(&mut self.by_id).remove(&id).map_or(0, |it| it.len() as u64);
         }
         if !new.is_empty() {
             (self.bytes, self.were_ever_kept) = (self.bytes + new.len() as u64, true);

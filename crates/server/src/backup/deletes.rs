@@ -32,7 +32,9 @@ pub async fn restore(
     }
     if !remains.is_empty() {
         handle.require_format(FormatVersion::WHOLE_WRITES, "deletes can keep newer changes")?;
-        if remains.len() != versions.len() || !versions.iter().zip(&remains).all(|(&of, it)| are_remains(of, it)) {
+        if remains.len() != versions.len()
+            || !versions.iter().zip(&remains).all(|(&of, it)| are_remains(of, it))
+        {
             return Err(Error::invalid("give `remains` as a backup has them, for each version"));
         }
     }
@@ -54,7 +56,8 @@ pub async fn restore(
 }
 
 fn are_remains(version: u64, stored: &[u8]) -> bool {
-    let is_sound = |it: Payload| it.json.is_empty() || payload::validate(it.json, &Fields::new()).is_ok();
+    let is_sound =
+        |it: Payload| it.json.is_empty() || payload::validate(it.json, &Fields::new()).is_ok();
     Payload::decode(stored).is_some_and(is_sound)
         && Draft::buried(version, stored).is_ok_and(|draft| draft.vector_version().is_none())
 }

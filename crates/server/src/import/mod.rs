@@ -83,7 +83,8 @@ impl Import for Imports {
             self.handle.require_format(FormatVersion::EVIDENCE, "rows can have versions")?;
         }
         if rows.has_hashed_stamps() {
-            self.handle.require_format(FormatVersion::WHOLE_WRITES, "these `stamps` can be stored")?;
+            self.handle
+                .require_format(FormatVersion::WHOLE_WRITES, "these `stamps` can be stored")?;
         }
         let (worker, disk) = self.worker(CollectionId(import))?;
         disk.unless_hung(worker.route(round, rows)).await?;

@@ -131,7 +131,8 @@ impl PaidReads<'_> {
             {
                 // Few payloads have so many stamps that they need the rest.
                 let unstamped = MAX_REPLY_BYTES.min(wanted.count() * MAX_CONTENT_BYTES);
-                *allowed_bytes = if *allowed_bytes < unstamped { unstamped } else { most_bytes(wanted) };
+                *allowed_bytes =
+                    if *allowed_bytes < unstamped { unstamped } else { most_bytes(wanted) };
                 return Ok(None);
             }
             Err(error) => return Err(error),

@@ -45,6 +45,6 @@ impl Service {
         let guard = Box::new(Guard::Holds(only_if));
         let write =
             |vector, id, payload, _| Write::Guarded { id, vector, payload, guard: guard.clone() };
-        self.write_points(call, name, points, write).await
+        self.write_points(call, name, points, super::validate_points::<false>, write).await
     }
 }

@@ -22,7 +22,7 @@ use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Guard, Refusal, Versioned, Write, WriteOutcome, Written};
 use trellis_types::format::FormatVersion;
-use trellis_types::stamps::Stamps;
+use trellis_types::stamps::{Form, Stamps};
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 
 use self::vectors::Spaces;
@@ -56,7 +56,7 @@ impl Service {
             Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
             None => Write::Upsert { id, vector, payload },
         };
-        self.write_points(call, name, points, write).await
+        self.write_points(call, name, points, validate_points::<false>, write).await
     }
 
     /// An upsert that keeps the members of stored payloads that the points lack.
@@ -67,7 +67,7 @@ impl Service {
             Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
             None => Write::Merge { id, vector, payload },
         };
-        self.write_points(call, name, points, write).await
+        self.write_points(call, name, points, validate_points::<true>, write).await
     }
 
     async fn write_points(
@@ -75,6 +75,7 @@ impl Service {
         call: &Call,
         name: &str,
         points: Vec<Point>,
+        validator: Validator<Point>,
         write: impl Fn(Vec<f32>, PointKey, Bytes, Option<u64>) -> Write,
     ) -> Result<WriteReply> {
         let write =
@@ -82,15 +83,20 @@ impl Service {
                 let vector = trellis_api::vectors::of_head(key, (vector, vectors), &payload, dim);
                 (write(vector, key, payload, version), Id::of(id, string_id))
             };
+        if points.iter().any(|point| Form::of(point.stamps()) == Form::Hashed) {
+            self.handle
+                .require_format(FormatVersion::WHOLE_WRITES, "these `stamps` can be stored")?;
+        }
         let vector_bytes = points
             .iter()
             .map(|it| size_of::<f32>() * trellis_api::vectors::numbers(&it.vector, &it.vectors))
             .sum();
-        let text_bytes =
-            points.iter().map(|point| point.string_id().len() + point.payload().len()).sum();
-        let batch = self
-            .admit(call, name, points, [vector_bytes, text_bytes], validate_points, write)
-            .await?;
+        let text_bytes = points
+            .iter()
+            .map(|point| point.string_id().len() + point.payload().len() + point.stamps().len())
+            .sum();
+        let batch =
+            self.admit(call, name, points, [vector_bytes, text_bytes], validator, write).await?;
         self.write(call, name, batch).await
     }
 
@@ -254,14 +260,15 @@ impl Service {
     }
 }
 
-fn validate_points(
+fn validate_points<const MERGES: bool>(
     points: &[Point],
     schema: Schema,
     of: &PointSchema,
 ) -> Result<Vec<(PointKey, Bytes)>> {
     let spaces = Spaces::new(schema, of);
     let validate = |point: &Point| {
-        let (key, stored) = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
+        let to_store = if MERGES { payload::to_merge } else { payload::to_store };
+        let (key, stored) = to_store(&point.id(), point.payload.as_deref(), of)?;
         let stamps = point.stamps.as_deref().unwrap_or_default();
         if !stamps.is_empty() && Stamps::parse(stamps).and_then(|it| it.newest()) != point.version {
             return Err(Error::invalid("give `stamps` as a get gave them, with their `version`"));
@@ -285,9 +292,9 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         }
     };
     result.code = match outcome {
-        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::NoSuchPlace | Refusal::PreconditionFailed) => {
-            Some(ErrorCode::NotFound.name().into())
-        }
+        WriteOutcome::Refused(
+            Refusal::NoSuchPoint | Refusal::NoSuchPlace | Refusal::PreconditionFailed,
+        ) => Some(ErrorCode::NotFound.name().into()),
         WriteOutcome::Refused(Refusal::Stale) => Some(STALE.into()),
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
         WriteOutcome::Refused(Refusal::WrongFieldType | Refusal::NotAnObject) => {

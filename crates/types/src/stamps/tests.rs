@@ -1,137 +1,135 @@
-    use serde_json::{Value, json};
 
-    use super::text::MAX_REMOVALS;
-    use super::*;
+use serde_json::{Value, json};
 
-    #[derive(Clone, Copy, Debug)]
-    enum Write {
-        Upsert(u64, &'static str),
-        Merge(u64, &'static str),
-        Change(&'static str),
-        LateDelete(u64),
+use super::text::MAX_REMOVALS;
+use super::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Write {
+    Upsert(u64, &'static str),
+    Merge(u64, &'static str),
+    Change(&'static str),
+    LateDelete(u64),
+}
+
+fn after(stored: &[u8], write: Write) -> Result<(Vec<u8>, Age, bool)> {
+    after_in(Form::Hashed, stored, write)
+}
+
+fn json_of(stored: &[u8]) -> Value {
+    serde_json::from_str(Payload::decode(stored).unwrap().json).unwrap()
+}
+
+fn made_by(writes: &[Write]) -> Vec<u8> {
+    writes.iter().fold(Vec::new(), |stored, &write| after(&stored, write).unwrap().0)
+}
+
+fn after_in(form: Form, stored: &[u8], write: Write) -> Result<(Vec<u8>, Age, bool)> {
+    let (mut draft, given) = (Draft::of(stored)?, |json| Payload { id_text: "", json });
+    match write {
+        Write::Upsert(version, json) => draft.upsert(version, given(json)),
+        Write::Merge(version, json) => draft.merge(version, given(json))?,
+        Write::LateDelete(version) => draft.delete(version),
+        Write::Change(changes) => draft.change(changes.as_bytes())?,
     }
+    let (age, takes_vector) = (draft.age(), draft.takes_vector);
+    Ok((draft.finish(form)?, age, takes_vector))
+}
 
-    fn after(stored: &[u8], write: Write) -> Result<(Vec<u8>, Age, bool)> {
-        after_in(Form::Hashed, stored, write)
+fn in_every_order(stored: &[u8], writes: &[Write], visit: &mut impl FnMut(&[u8])) {
+    if writes.is_empty() {
+        visit(stored);
     }
-
-    fn json_of(stored: &[u8]) -> Value {
-        serde_json::from_str(Payload::decode(stored).unwrap().json).unwrap()
+    for at in 0..writes.len() {
+        let rest = [&writes[..at], &writes[at + 1..]].concat();
+        in_every_order(&after(stored, writes[at]).unwrap().0, &rest, visit);
     }
+}
 
-    fn made_by(writes: &[Write]) -> Vec<u8> {
-        writes.iter().fold(Vec::new(), |stored, &write| after(&stored, write).unwrap().0)
+#[test]
+fn every_order_of_a_feed_leaves_the_same_point() {
+    let feed = [
+        Write::Upsert(0, r#"{"gone":1,"s":{"x":0}}"#),
+        Write::Upsert(2, r#"{"p":1,"t":"a","s":{"n":1,"b":false}}"#),
+        Write::Change(r#"[2,{"t":"b"},3,{"p":2,"q.r":1}]"#),
+        Write::Change(r#"[4,{"s":{"n":2,"m":1}}]"#),
+        Write::Change(r#"[5,{"s.b":true,"s.m":null,"q.r":null}]"#),
+        Write::Merge(6, r#"{"s":{"z":null},"p":3,"e":{}}"#),
+        Write::Change(r#"[1,{"t":"old"}]"#),
+    ];
+    let expected = json!({"p": 3, "t": "b", "q": {}, "e": {}, "s": {"n": 2, "b": true, "z": null}});
+    let mut all_stamps = Vec::new();
+    in_every_order(&[], &feed, &mut |stored| {
+        let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
+        assert_eq!(serde_json::from_str::<Value>(payload.json).unwrap(), expected);
+        all_stamps.push(stamps.to_owned());
+    });
+    all_stamps.dedup();
+    assert_eq!(all_stamps.len(), 1, "{all_stamps:?}");
+}
+
+#[test]
+fn a_copy_of_a_point_counts_as_the_writes_that_made_it() {
+    let feed = [
+        Write::Upsert(2, r#"{"p":1,"t":"a","s":{"n":1,"b":false}}"#),
+        Write::Upsert(4, r#"{"p":4,"t":"c","s":{"n":4}}"#),
+        Write::Change(r#"[3,{"p":3,"q.r":1}]"#),
+        Write::Change(r#"[5,{"s":{"n":2,"m":1}}]"#),
+        Write::Change(r#"[6,{"s.m":null,"t":null}]"#),
+        Write::Merge(7, r#"{"s":{"z":null},"p":7}"#),
+    ];
+    let made_by = |chosen: u32| {
+        let own = (0..).zip(feed).filter(|(at, _)| chosen >> at & 1 == 1);
+        own.fold(Vec::new(), |stored, (_, write)| after(&stored, write).unwrap().0)
+    };
+    let meaning = |stored: &[u8]| {
+        let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
+        (serde_json::from_str::<Value>(payload.json).unwrap(), stamps.to_owned())
+    };
+    for (own, copied) in (0..64).flat_map(|own| (1..64).map(move |copied| (own, copied))) {
+        let (stored, copy) = (made_by(own), made_by(copied));
+        let mut draft = Draft::of(&stored).unwrap();
+        draft.restore(&copy, false).unwrap();
+        let (restored, expected) = (draft.finish(Form::Hashed).unwrap(), made_by(own | copied));
+        assert_eq!(meaning(&restored), meaning(&expected), "{own:06b} and {copied:06b}");
     }
+}
 
-    fn after_in(form: Form, stored: &[u8], write: Write) -> Result<(Vec<u8>, Age, bool)> {
-        let (mut draft, given) = (Draft::of(stored)?, |json| Payload { id_text: "", json });
-        match write {
-            Write::Upsert(version, json) => draft.upsert(version, given(json)),
-            Write::Merge(version, json) => draft.merge(version, given(json))?,
-            Write::LateDelete(version) => draft.delete(version),
-            Write::Change(changes) => draft.change(changes.as_bytes())?,
-        }
-        let (age, takes_vector) = (draft.age(), draft.takes_vector);
-        Ok((draft.finish(form)?, age, takes_vector))
+#[test]
+fn a_delete_that_a_change_has_overtaken_takes_the_older_members_whenever_the_merge_comes() {
+    let (stored, ..) = after(&[], Write::Upsert(4, r#"{"b":4}"#)).unwrap();
+    let (stored, ..) = after(&stored, Write::Change(r#"[7,{"c":7}]"#)).unwrap();
+    let rest = [Write::LateDelete(5), Write::Merge(6, r#"{"a":6}"#)];
+    in_every_order(&stored, &rest, &mut |stored| {
+        let json = Payload::decode(stored).unwrap().json;
+        assert_eq!(serde_json::from_str::<Value>(json).unwrap(), json!({"a": 6, "c": 7}));
+    });
+}
+
+#[test]
+fn an_upsert_keeps_its_spelling_and_takes_only_its_versions_digits() {
+    for json in ["", r#" {"b": 1.50, "a": 1}"#] {
+        let (stored, age, takes_vector) = after(&[], Write::Upsert(17, json)).unwrap();
+        assert_eq!((age, takes_vector, stored.len()), (Age::Newer, true, 6 + json.len()));
+        assert_eq!(
+            Payload::decode_with_stamps(&stored),
+            Some((Payload { id_text: "", json }, "17"))
+        );
+        assert_eq!(
+            after(&stored, Write::Upsert(16, "{}")),
+            Ok((stored.clone(), Age::Older, false))
+        );
+        assert_eq!(after(&stored, Write::Upsert(17, json)), Ok((stored, Age::Same, true)));
     }
+}
 
-    fn in_every_order(stored: &[u8], writes: &[Write], visit: &mut impl FnMut(&[u8])) {
-        if writes.is_empty() {
-            visit(stored);
-        }
-        for at in 0..writes.len() {
-            let rest = [&writes[..at], &writes[at + 1..]].concat();
-            in_every_order(&after(stored, writes[at]).unwrap().0, &rest, visit);
-        }
-    }
-
-    #[test]
-    fn every_order_of_a_feed_leaves_the_same_point() {
-        let feed = [
-            Write::Upsert(0, r#"{"gone":1,"s":{"x":0}}"#),
-            Write::Upsert(2, r#"{"p":1,"t":"a","s":{"n":1,"b":false}}"#),
-            Write::Change(r#"[2,{"t":"b"},3,{"p":2,"q.r":1}]"#),
-            Write::Change(r#"[4,{"s":{"n":2,"m":1}}]"#),
-            Write::Change(r#"[5,{"s.b":true,"s.m":null,"q.r":null}]"#),
-            Write::Merge(6, r#"{"s":{"z":null},"p":3,"e":{}}"#),
-            Write::Change(r#"[1,{"t":"old"}]"#),
-        ];
-        let expected =
-            json!({"p": 3, "t": "b", "q": {}, "e": {}, "s": {"n": 2, "b": true, "z": null}});
-        let mut all_stamps = Vec::new();
-        in_every_order(&[], &feed, &mut |stored| {
-            let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
-            assert_eq!(serde_json::from_str::<Value>(payload.json).unwrap(), expected);
-            all_stamps.push(stamps.to_owned());
-        });
-        all_stamps.dedup();
-        assert_eq!(all_stamps.len(), 1, "{all_stamps:?}");
-    }
-
-    #[test]
-    fn a_copy_of_a_point_counts_as_the_writes_that_made_it() {
-        let feed = [
-            Write::Upsert(2, r#"{"p":1,"t":"a","s":{"n":1,"b":false}}"#),
-            Write::Upsert(4, r#"{"p":4,"t":"c","s":{"n":4}}"#),
-            Write::Change(r#"[3,{"p":3,"q.r":1}]"#),
-            Write::Change(r#"[5,{"s":{"n":2,"m":1}}]"#),
-            Write::Change(r#"[6,{"s.m":null,"t":null}]"#),
-            Write::Merge(7, r#"{"s":{"z":null},"p":7}"#),
-        ];
-        let made_by = |chosen: u32| {
-            let own = (0..).zip(feed).filter(|(at, _)| chosen >> at & 1 == 1);
-            own.fold(Vec::new(), |stored, (_, write)| after(&stored, write).unwrap().0)
-        };
-        let meaning = |stored: &[u8]| {
-            let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
-            (serde_json::from_str::<Value>(payload.json).unwrap(), stamps.to_owned())
-        };
-        for (own, copied) in (0..64).flat_map(|own| (1..64).map(move |copied| (own, copied))) {
-            let (stored, copy) = (made_by(own), made_by(copied));
-            let mut draft = Draft::of(&stored).unwrap();
-            draft.restore(&copy, false).unwrap();
-            let (restored, expected) = (draft.finish(Form::Hashed).unwrap(), made_by(own | copied));
-            assert_eq!(meaning(&restored), meaning(&expected), "{own:06b} and {copied:06b}");
-        }
-    }
-
-    #[test]
-    fn a_delete_that_a_change_has_overtaken_takes_the_older_members_whenever_the_merge_comes() {
-        let (stored, ..) = after(&[], Write::Upsert(4, r#"{"b":4}"#)).unwrap();
-        let (stored, ..) = after(&stored, Write::Change(r#"[7,{"c":7}]"#)).unwrap();
-        let rest = [Write::LateDelete(5), Write::Merge(6, r#"{"a":6}"#)];
-        in_every_order(&stored, &rest, &mut |stored| {
-            let json = Payload::decode(stored).unwrap().json;
-            assert_eq!(serde_json::from_str::<Value>(json).unwrap(), json!({"a": 6, "c": 7}));
-        });
-    }
-
-    #[test]
-    fn an_upsert_keeps_its_spelling_and_takes_only_its_versions_digits() {
-        for json in ["", r#" {"b": 1.50, "a": 1}"#] {
-            let (stored, age, takes_vector) = after(&[], Write::Upsert(17, json)).unwrap();
-            assert_eq!((age, takes_vector, stored.len()), (Age::Newer, true, 6 + json.len()));
-            assert_eq!(
-                Payload::decode_with_stamps(&stored),
-                Some((Payload { id_text: "", json }, "17"))
-            );
-            assert_eq!(
-                after(&stored, Write::Upsert(16, "{}")),
-                Ok((stored.clone(), Age::Older, false))
-            );
-            assert_eq!(after(&stored, Write::Upsert(17, json)), Ok((stored, Age::Same, true)));
-        }
-    }
-
-    #[test]
-    fn a_late_upsert_leaves_the_vector_of_a_newer_merge() {
-        let (stored, ..) = after(&[], Write::Merge(5, r#"{"a":5}"#)).unwrap();
-        let (stored, age, takes_vector) =
-            after(&stored, Write::Upsert(4, r#"{"a":4,"b":4}"#)).unwrap();
-        assert_eq!((age, takes_vector), (Age::Newer, false));
-        assert_eq!(Payload::decode(&stored).unwrap().json, r#"{"a":5,"b":4}"#);
-    }
-
+#[test]
+fn a_late_upsert_leaves_the_vector_of_a_newer_merge() {
+    let (stored, ..) = after(&[], Write::Merge(5, r#"{"a":5}"#)).unwrap();
+    let (stored, age, takes_vector) = after(&stored, Write::Upsert(4, r#"{"a":4,"b":4}"#)).unwrap();
+    assert_eq!((age, takes_vector), (Age::Newer, false));
+    assert_eq!(Payload::decode(&stored).unwrap().json, r#"{"a":5,"b":4}"#);
+}
 
 #[test]
 fn a_removal_makes_no_object_and_a_set_replaces_what_is_in_its_way() {
@@ -159,7 +157,11 @@ fn a_copy_keeps_what_a_change_without_a_version_put_in_an_objects_place() {
             let mut draft = Draft::of(&own).unwrap();
             draft.restore(&copy, false).unwrap();
             assert_eq!(json_of(&draft.finish(form).unwrap()), json_of(&copy), "{form:?} {known}");
-            assert_ne!(after_in(form, &copy, feed[1]).unwrap().1, Age::Newer, "a repeat is not new");
+            assert_ne!(
+                after_in(form, &copy, feed[1]).unwrap().1,
+                Age::Newer,
+                "a repeat is not new"
+            );
         }
     }
 }
@@ -232,7 +234,8 @@ fn spelt_stamps_mean_the_same_once_they_are_hashed() {
 #[test]
 fn malformed_stamps_are_refused() {
     let deep = format!("#1{}{}", "(a".repeat(40), ",)".repeat(40));
-    for bad in ["#", "#1=2", "#1(a=0)", "#1(a=0,", "#1é", "#1=0x)", "#zzzzzzzzzzzzzz", "[1]", &deep] {
+    for bad in ["#", "#1=2", "#1(a=0)", "#1(a=0,", "#1é", "#1=0x)", "#zzzzzzzzzzzzzz", "[1]", &deep]
+    {
         assert!(Stamps::parse(bad).is_none(), "{bad}");
     }
 }

@@ -79,7 +79,11 @@ impl Stamps<'_> {
             (.., Form::Spelt) => {
                 let mut paths = String::new();
                 spell(&self.root, &mut Vec::new(), &mut paths)?;
-                Some(format!("[{},[{}]]", serde_json::json!(self.vector), paths.trim_end_matches(',')))
+                Some(format!(
+                    "[{},[{}]]",
+                    serde_json::json!(self.vector),
+                    paths.trim_end_matches(',')
+                ))
             }
             (_, Some(newest), Form::Hashed) => {
                 while self.fold_oldest(|node| !node.is_present, MAX_REMOVALS) {}
@@ -164,7 +168,10 @@ impl Writer {
     }
 
     fn node(&mut self, node: &Node) {
-        self.stamp(if node.written.is_some_and(|it| it.is_final) { '!' } else { '=' }, node.written);
+        self.stamp(
+            if node.written.is_some_and(|it| it.is_final) { '!' } else { '=' },
+            node.written,
+        );
         self.stamp('+', node.made);
         if !node.members.is_empty() {
             self.text.push('(');

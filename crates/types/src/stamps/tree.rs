@@ -101,7 +101,8 @@ impl<'a> Node<'a> {
             self.written = self.written.max(Some(Stamp { is_final: true, ..made }));
         }
         let found = value.filter(|_| !self.members.is_empty()).and_then(json_text::members);
-        let mut found = BTreeMap::from_iter(found.into_iter().flatten().map(|it| (hash(&it.0), it)));
+        let mut found =
+            BTreeMap::from_iter(found.into_iter().flatten().map(|it| (hash(&it.0), it)));
         for (key, member) in &mut self.members {
             let (name, value) = found.remove(key).unzip();
             member.name = name.or(member.name.take());
@@ -111,7 +112,13 @@ impl<'a> Node<'a> {
     }
 
     /// Sets or removes a path. A value replaces whatever is in its way, and a removal makes nothing.
-    pub fn write(&mut self, path: &[&str], stamp: Stamp, value: Option<&'a str>, of: &mut Progress) {
+    pub fn write(
+        &mut self,
+        path: &[&str],
+        stamp: Stamp,
+        value: Option<&'a str>,
+        of: &mut Progress,
+    ) {
         let Some((name, rest)) = path.split_first() else {
             return self.assign(stamp, value, of);
         };

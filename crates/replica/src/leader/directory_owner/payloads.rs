@@ -89,7 +89,9 @@ impl DirectoryOwner {
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
             Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
-            Action::Versioned(ref write) => !matches!(write, Versioned::Deleted(_) | Versioned::Buried(..)),
+            Action::Versioned(ref write) => {
+                !matches!(write, Versioned::Deleted(_) | Versioned::Buried(..))
+            }
             Action::Guarded(_, ref guard) => guard.needs_record(),
             Action::Reassign { from, has_payload, .. } => {
                 from.address == old.address && (has_payload || from != old)
@@ -236,7 +238,10 @@ pub(super) fn places<'t>(turn: &'t LeaderTurn) -> Places<'t> {
 /// A stored payload whose stamps are in the cluster's form, so that they keep no name that a change removes.
 fn renewed(turn: &LeaderTurn, stored: &Bytes) -> Bytes {
     let hashes = Form::in_format(turn.cx.format) == Form::Hashed;
-    hashes.then(|| stamps::with_hashes(stored)).flatten().map_or_else(|| stored.clone(), Bytes::from)
+    hashes
+        .then(|| stamps::with_hashes(stored))
+        .flatten()
+        .map_or_else(|| stored.clone(), Bytes::from)
 }
 
 impl IdQueue {

@@ -89,7 +89,12 @@ impl DirectoryOwner {
     }
 
     /// For a delete without a version of an absent id. Proposes to forget its grave, if it has one, and returns whether it has.
-    pub(super) fn unbury(&mut self, turn: &mut LeaderTurn, ticket: ItemTicket, id: PointKey) -> bool {
+    pub(super) fn unbury(
+        &mut self,
+        turn: &mut LeaderTurn,
+        ticket: ItemTicket,
+        id: PointKey,
+    ) -> bool {
         if turn.cx.format < FormatVersion::WHOLE_WRITES
             || turn.state.protocol.graves.version_of(id).is_none()
         {
@@ -143,7 +148,9 @@ fn judge(
             Guard::Version(version) => facts().judge_upsert(upsert, version, false),
             Guard::MergeVersion(version) => facts().judge_upsert(upsert, version, true),
         },
-        Action::Versioned(Versioned::Deleted(_) | Versioned::Buried(..)) if old.is_some() => Err(Refusal::Stale),
+        Action::Versioned(Versioned::Deleted(_) | Versioned::Buried(..)) if old.is_some() => {
+            Err(Refusal::Stale)
+        }
         Action::Versioned(Versioned::Buried(version, remains)) => {
             let mut draft = facts().draft()?;
             draft.delete(version);
@@ -168,11 +175,15 @@ impl<'a> Facts<'a> {
     }
 
     /// Makes a write, unless it is new in one part and contradicts its own version in another.
-    fn drafted(self, write: impl Fn(&mut Draft<'a>) -> Result<(), PatchError>) -> Result<Draft<'a>, Refusal> {
+    fn drafted(
+        self,
+        write: impl Fn(&mut Draft<'a>) -> Result<(), PatchError>,
+    ) -> Result<Draft<'a>, Refusal> {
         let written = |mut draft| write(&mut draft).map(|()| draft);
         let draft = written(self.draft()?)?;
         if draft.age() == Age::Newer && draft.has_tie() {
-            let result = |draft| Ok::<_, PatchError>(json_of(&written(draft)?.finish(Form::Hashed)?));
+            let result =
+                |draft| Ok::<_, PatchError>(json_of(&written(draft)?.finish(Form::Hashed)?));
             if result(self.draft()?)? != result(self.draft()?.yielding_ties())? {
                 return Err(Refusal::Stale);
             }
@@ -299,7 +310,9 @@ impl<'a> Facts<'a> {
         match (self.record, self.grave) {
             (None, Some(grave)) if age < Age::Newer => repeat(age, &grave.remains, remains),
             (None, _) => Ok(Verdict::Bury(Grave { version, remains: remains()?.into() })),
-            _ => Ok(Verdict::Intend(Resolved::Delete(Grave { version, remains: remains()?.into() }))),
+            _ => {
+                Ok(Verdict::Intend(Resolved::Delete(Grave { version, remains: remains()?.into() })))
+            }
         }
     }
 }

@@ -101,7 +101,9 @@ fn event(rng: &mut StdRng) -> Event {
         _ => {
             let steps = (0..rng.random_range(1..=3)).map(|_| *["a", "b"].choose(rng).unwrap());
             let path = Vec::from_iter(steps).join(".");
-            Event::Change(json!({path: if rng.random_bool(0.45) { Value::Null } else { value(rng, 1) }}))
+            Event::Change(
+                json!({path: if rng.random_bool(0.45) { Value::Null } else { value(rng, 1) }}),
+            )
         }
     }
 }
@@ -137,9 +139,11 @@ fn in_order(feed: &[(u64, Event)]) -> Option<(u8, Value)> {
                 vector = Some(*version as u8);
                 lay_over(&mut payload, json);
             }
-            Event::Change(json) => {
-                json.as_object().unwrap().iter().for_each(|(path, new)| set(&mut payload, path, new))
-            }
+            Event::Change(json) => json
+                .as_object()
+                .unwrap()
+                .iter()
+                .for_each(|(path, new)| set(&mut payload, path, new)),
             Event::Delete => (vector, payload) = (None, json!({})),
         }
     }
@@ -152,7 +156,8 @@ fn try_feeds(
     is_allowed: fn(&Event) -> bool,
     check: impl Fn(Option<(u8, Value)>, Option<(u8, Value)>) -> bool,
 ) {
-    let or_empty = |(vector, json): (u8, Value)| (vector, if json.is_null() { json!({}) } else { json });
+    let or_empty =
+        |(vector, json): (u8, Value)| (vector, if json.is_null() { json!({}) } else { json });
     for seed in 0..2000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let first = Event::Upsert(object(rng, 2));
@@ -165,7 +170,10 @@ fn try_feeds(
             let mut id = Id::new(form);
             id.follow(queue.clone());
             let (found, expected) = (id.point().map(or_empty), in_order(&feed));
-            assert!(check(found.clone(), expected.clone()), "{queue:?}: {found:?}, not {expected:?}");
+            assert!(
+                check(found.clone(), expected.clone()),
+                "{queue:?}: {found:?}, not {expected:?}"
+            );
         }
     }
 }
@@ -209,11 +217,17 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
     for form in [Form::Spelt, Form::Hashed] {
         assert_eq!(after(form, &[(5, Event::Delete)]), None);
         assert_eq!(after(form, &[(5, Event::Delete), (3, Event::Upsert(json!({})))]), None);
-        assert_eq!(after(form, std::slice::from_ref(&relisted)), Some((6, json!({"p": 7, "t": 6}))));
+        assert_eq!(
+            after(form, std::slice::from_ref(&relisted)),
+            Some((6, json!({"p": 7, "t": 6})))
+        );
     }
     let changed = (8, Event::Change(json!({"q": 8})));
     assert_eq!(after(Form::Hashed, std::slice::from_ref(&changed)), None);
-    assert_eq!(after(Form::Hashed, &[changed, relisted]), Some((6, json!({"p": 7, "q": 8, "t": 6}))));
+    assert_eq!(
+        after(Form::Hashed, &[changed, relisted]),
+        Some((6, json!({"p": 7, "q": 8, "t": 6})))
+    );
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub struct Graves {
     /// Oldest first, each with the tick at which it began. None is empty, and no id is in two.
     periods: VecDeque<(u64, Runs)>,
     #[serde(with = "Since::<10>")]
-    remains: Remains,
+    remains: Arc<Remains>,
 }
 
 /// What an absent id's directory remembers of it.
@@ -50,23 +50,9 @@ pub struct Grave {
 /// The remains of the few graves that have any.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Remains {
-    by_id: Arc<BTreeMap<PointKey, Bytes>>,
+    by_id: BTreeMap<PointKey, Bytes>,
     bytes: u64,
     were_ever_kept: bool,
-}
-
-impl Remains {
-    fn set(&mut self, id: PointKey, new: Bytes) {
-        if self.by_id.contains_key(&id) {
-            self.bytes -=
-                Arc::make_mut(&mut self.by_id).remove(&id).map_or(0, |it| it.len() as u64);
-        }
-        if !new.is_empty() {
-            (self.bytes, self.were_ever_kept) = (self.bytes + new.len() as u64, true);
-            // A slice would keep its whole message in memory.
-            Arc::make_mut(&mut self.by_id).insert(id, Bytes::copy_from_slice(&new));
-        }
-    }
 }
 
 impl Graves {
@@ -128,11 +114,20 @@ impl Graves {
 
     /// The id must have a grave, unless `remains` is empty.
     pub(crate) fn set_remains(&mut self, id: PointKey, remains: Bytes) {
-        self.remains.set(id, remains);
+        if remains.is_empty() && !self.remains.by_id.contains_key(&id) {
+            return;
+        }
+        let Remains { by_id, bytes, were_ever_kept } = Arc::make_mut(&mut self.remains);
+        *bytes -= by_id.remove(&id).map_or(0, |former| former.len() as u64);
+        if !remains.is_empty() {
+            (*bytes, *were_ever_kept) = (*bytes + remains.len() as u64, true);
+            // A slice would keep its whole message in memory.
+            by_id.insert(id, Bytes::copy_from_slice(&remains));
+        }
     }
 
     pub(crate) fn remove(&mut self, id: PointKey) {
-        self.remains.set(id, Bytes::new());
+        self.set_remains(id, Bytes::new());
         self.periods.retain_mut(|(_, graves)| {
             graves.remove(id);
             !graves.is_empty()
@@ -141,11 +136,12 @@ impl Graves {
 
     pub(crate) fn tick(&mut self) {
         self.ticks += 1;
-        let is_over = |(began, _): &mut (u64, _)| self.ticks - *began > PERIOD_TICKS + KEPT_TICKS;
+        let ticks = self.ticks;
+        let is_over = |(began, _): &mut (u64, _)| ticks - *began > PERIOD_TICKS + KEPT_TICKS;
         while let Some((_, graves)) = self.periods.pop_front_if(is_over) {
             let ids = Vec::from_iter(self.remains.by_id.keys().copied());
             for id in ids.into_iter().filter(|&id| graves.get(id).is_some()) {
-                self.remains.set(id, Bytes::new());
+                self.set_remains(id, Bytes::new());
             }
         }
     }

@@ -40,7 +40,7 @@ pub async fn restore(
     }
     let mut remains = remains.into_iter();
     let write = |(id, version)| {
-        let buried = remains.next().map(|it| Versioned::Buried(version, it.into()));
+        let buried = remains.next().map(|it| Versioned::Buried(version, it));
         Write::Versioned { id, write: buried.unwrap_or(Versioned::Deleted(version)) }
     };
     let writes = unpack_keys(&keys).zip(versions).map(write).collect();

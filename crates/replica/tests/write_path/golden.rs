@@ -15,6 +15,7 @@ use trellis_replica::{
 use trellis_store::{Blobs, Manifest, MemoryDisk};
 use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
+use trellis_types::stamps::{Draft, Form};
 use trellis_types::{Moment, PartitionId, ServerId, format};
 
 use crate::cluster::Cluster;
@@ -67,6 +68,26 @@ fn record_with_versions() -> Samples {
     }
     // Graves age once a minute.
     cluster.run_for(Duration::from_secs(61));
+    cluster.check();
+    samples_of(cluster)
+}
+
+/// The first, followed by the writes that format 10 added.
+fn record_with_remains() -> Samples {
+    let mut cluster = written_to();
+    for server in cluster.servers.values_mut() {
+        server.partitions.set_format(FormatVersion::WHOLE_WRITES);
+    }
+    let versioned = [
+        (40..60, Versioned::Change(r#"[7,{"stock.n":2}]"#.into())),
+        (45..70, Versioned::Delete(5)),
+        (55..65, Versioned::Change(r#"[8,{"price":null}]"#.into())),
+    ];
+    for (ids, write) in versioned {
+        let write = |id: u64| Write::Versioned { id: id.into(), write: write.clone() };
+        save(&mut cluster, ids.map(write).collect());
+    }
+    save(&mut cluster, deletes(62..68));
     cluster.check();
     samples_of(cluster)
 }
@@ -160,6 +181,21 @@ fn golden_log_and_checkpoint_of_format_7_both_give_the_same_state_as_ever() {
 fn golden_log_and_checkpoint_of_format_9_both_give_the_same_state_as_ever() {
     let kept = recorded("partition-history-in-format-9", record_with_versions);
     pin("partition-state-after-history-in-format-9", state_after(kept));
+}
+
+#[test]
+fn golden_log_and_checkpoint_of_format_10_both_give_the_same_state_as_ever() {
+    let kept = recorded("partition-history-with-remains", record_with_remains);
+    pin("partition-state-after-history-with-remains", state_after(kept));
+}
+
+#[test]
+fn golden_hashed_stamps_are_unchanged() {
+    let mut draft = Draft::of(&[]).unwrap();
+    draft.delete(1);
+    draft.merge(40, Payload { id_text: "é", json: r#"{"a":{"b":1}}"# }).unwrap();
+    draft.change(br#"[100,{"a.b":null}]"#).unwrap();
+    pin("hashed-stamps", [("payload", draft.finish(Form::Hashed).unwrap())]);
 }
 
 /// The state that a history's log gives. Its checkpoint must give the same.

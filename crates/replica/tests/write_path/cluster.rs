@@ -30,7 +30,7 @@ const STEP: Duration = Duration::from_millis(1);
 
 enum Arrival {
     Traffic(ServerId, Traffic),
-    Done(Done),
+    Done(Box<Done>),
 }
 
 pub struct Cluster {
@@ -320,7 +320,7 @@ impl Cluster {
                 Arrival::Traffic(from, Traffic::Writes(message)) => {
                     partitions.handle_packet(from, message, self.now)
                 }
-                Arrival::Done(done) => partitions.handle_done(done, self.now),
+                Arrival::Done(done) => partitions.handle_done(*done, self.now),
             }
         }
         for id in self.servers.keys().copied().collect::<Vec<_>>() {
@@ -352,7 +352,9 @@ impl Cluster {
                 }
             }
             Item::Other(Output::Job(job)) if job.lane == Lane::Link => self.run_link_job(id, job),
-            Item::Other(Output::Job(job)) => self.schedule(id, 3 * STEP, Arrival::Done(job.run())),
+            Item::Other(Output::Job(job)) => {
+                self.schedule(id, 3 * STEP, Arrival::Done(job.run().into()))
+            }
             Item::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");
             }
@@ -367,12 +369,13 @@ impl Cluster {
         let done = job.run();
         self.walks.extend(done.walks());
         let Some(cost) = self.search_cost else {
-            return self.schedule(id, self.search_time, Arrival::Done(done));
+            return self.schedule(id, self.search_time, Arrival::Done(done.into()));
         };
         self.searcher_busy_until =
             self.searcher_busy_until.max(self.now) + cost * done.walks().len() as u32;
         self.counter += 1;
-        self.arrivals.insert((self.searcher_busy_until, self.counter), (id, Arrival::Done(done)));
+        self.arrivals
+            .insert((self.searcher_busy_until, self.counter), (id, Arrival::Done(done.into())));
     }
 
     fn schedule(&mut self, to: ServerId, at_most: Duration, arrival: Arrival) {

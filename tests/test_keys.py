@@ -175,3 +175,26 @@ def test_a_key_searches_named_vectors_but_looks_up_nothing_beyond(shop: Shop) ->
         ("query/groups", {"query": [1, 0], "group_by": "n", "with_lookup": "other"}),
     ]:
         assert shop.call(key, "POST", f"{path}/points/{call}", query | {"using": "b"})[0] == 403
+
+
+def running(commands: list[subprocess.Popen[str]]) -> list[subprocess.Popen[str]]:
+    return [command for command in commands if command.poll() is None]
+
+
+def test_an_import_ends_when_its_key_is_removed(shop: Shop, tmp_path: Path) -> None:
+    keys, key = shop.file.read_text(), shop.add_key("write")
+    np.save(rows := tmp_path / "rows.npy", random_vectors(100))
+    access = ["--url", shop.cluster.urls[0], "--ca", shop.cluster.ca, "--api-key", key]
+    command = [TRELLIS, "import", "--collection=new", "--sender=1/2", rows, *access]
+    twins = [subprocess.Popen(command, stderr=subprocess.PIPE, text=True) for _ in range(2)]
+    try:
+        # One is refused once the other has reserved the name, and waits for the second sender.
+        [holder] = eventually(lambda: len(left := running(twins)) == 1 and left)
+        shop.file.write_text(keys)
+        eventually(lambda: not running(twins))
+        assert "the API key has been changed or removed" in holder.stderr.read()
+    finally:
+        for twin in twins:
+            twin.kill()
+            twin.communicate()
+    assert shop.call(shop.admin, "PUT", "/v1/collections/new", {"dim": 2})[0] == 200

@@ -116,3 +116,10 @@ def test_they_outlast_a_restart_an_export_and_a_backup(tmp_path: Path) -> None:
             for name in ["shop", "imported", "restored"]:
                 assert client.collection(name).info().vectors.keys() == VECTORS.keys()
                 assert_is_filled(client.collection(name))
+
+
+def test_a_create_can_be_repeated_once_a_point_lacks_the_first_vector(client: trellis.Client):
+    for name in ["repeated", "repeated"]:
+        client.create(name, vectors=VECTORS).upsert([1], {"title": [COLUMNS["title"][1]]})
+    with pytest.raises(trellis.TrellisError, match="exists"):
+        client.create("repeated", vectors={"title": VECTORS["title"]})

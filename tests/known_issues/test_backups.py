@@ -6,9 +6,9 @@ import signal
 import socket
 
 import pytest
-from lab import Lab, promised, within
+from lab import Lab, old_build, points, promised, run, within
 
-from harness import eventually, random_vectors
+from harness import TRELLIS, eventually, random_vectors
 
 
 def load_five(lab: Lab) -> None:
@@ -151,3 +151,54 @@ def test_a_backup_goes_round_a_server_to_which_s3_is_silent(lab, s3, monkeypatch
     monkeypatch.setenv("AWS_ENDPOINT_URL", s3["AWS_ENDPOINT_URL"])
     promised(lab.succeeds("backup", "create", via=via))
     promised(lab.succeeds("backup", "verify", lab.flags[-1]))
+
+
+@pytest.mark.parametrize("format", [8, 9])
+def test_an_earlier_releases_backups_and_exports_restore_during_and_after_an_upgrade(lab, format):
+    old = old_build("5b5237a6") if format == 8 else old_build("fcdde5a4")
+    place = f"--backups={lab.directory}/backups"
+    lab.up(3, place, "--finalize-after-s=1", program=old)
+    run(old, "settings", "--hold-format=true", f"--url={lab.url()}")
+    lab.create(fields={"n": "integer"})
+    rows = {"c": points(range(50), lambda id: {"n": id})}
+    if has_versions := format == 9:
+        lab.create("named", vectors={"title": {"dim": 1}}, sparse_vectors={"words": {}})
+        named = {"title": [3], "words": {"indices": [4], "values": [5]}}
+        rows["c"] = [point | {"version": 1} for point in rows["c"]]
+        rows["named"] = [point | {"vectors": named} for point in rows["c"]]
+
+    def contents(name):
+        kept = ["id", "vector", "vectors", "payload", "version"]
+        found = lab.ask("get", name, ids=list(range(100)))["points"]
+        return [[point.get(member) for member in kept] for point in found]
+
+    for name, own in rows.items():
+        lab.save("upsert", own, name)
+        if has_versions:
+            lab.ask("delete", name, ids=[99], versions=[2])
+        assert lab.succeeds("backup", "create", name=name, program=old)
+        assert lab.succeeds("export", f"{name}.parquet", name=name, program=old)
+    lab.program = TRELLIS
+    for server in range(3):
+        lab.restart(server)
+        lab.await_ready(0, 1, 2)
+
+    def comes_back(name, copy):
+        is_restored = lab.succeeds("backup", "restore", place, f"--as={copy}", name=name)
+        assert lab.succeeds("import", f"{name}.parquet", name=f"{copy}-import") == is_restored
+        if not is_restored:
+            promised(lab.call("GET", f"/v1/collections/{copy}")[0] == 404)
+            return False
+        promised(contents(copy) == contents(f"{copy}-import") == contents(name))
+        if has_versions:
+            [late] = lab.ask("upsert", copy, points=[rows[name][0] | {"id": 99}])["results"]
+            promised(late["code"] == "stale")
+        return True
+
+    promised(comes_back("c", "held"))
+    # Format 9 cannot hide a collection that takes upserts.
+    promised(not has_versions or not comes_back("named", "held-named"))
+    run(TRELLIS, "settings", "--hold-format=false", f"--url={lab.url()}")
+    eventually(lambda: lab.status()["format"] >= 10)
+    for name in rows:
+        promised(comes_back(name, f"finalized-{name}"))

@@ -114,6 +114,8 @@ pub enum MetadataCommand {
     AllowBare(CollectionId),
     /// Records that a backup has finished, which began so many seconds after 1970. Since format 9.
     BackedUp(CollectionId, u64),
+    /// As `CreateNew`, for an import by upserts. The name is only reserved until `Publish`. Since format 10.
+    CreateHidden { settings: Settings, placement: Vec<ServerId>, origin: PartitionOrigin },
 }
 
 impl MetadataCommand {
@@ -197,6 +199,11 @@ impl Metadata {
             Create { settings, placement, origin } | CreateNew { settings, placement, origin } => {
                 collection = Some(self.create(settings, placement, origin)?)
             }
+            CreateHidden { settings, placement, origin } => {
+                let id = self.create_family(settings, placement, origin)?;
+                self.collection_mut(id)?.filler = Some(ticket);
+                collection = Some(id)
+            }
             DropUnaliased(id) if self.lasting_alias_of(id).is_some() => {
                 return Err(Rejection::HasAlias);
             }
@@ -211,7 +218,7 @@ impl Metadata {
             }
             Attach(partition, origin) => collection = Some(self.attach(partition, origin)?),
             Publish(id) => self.publish(id)?,
-            Abort(id) => self.remove(id, |collection| collection.importer.is_some())?,
+            Abort(id) => self.remove(id, |collection| collection.reserved_by().is_some())?,
             Prepare(id, from, generation) => self.prepare(id, from, generation)?,
             Advance(id, from) => self.advance(id, from)?,
             Place { group, from, to } => self.place(group, &from, to)?,
@@ -312,6 +319,15 @@ impl Metadata {
         {
             return Ok(id);
         }
+        self.create_family(settings, placement, origin)
+    }
+
+    fn create_family(
+        &mut self,
+        settings: Settings,
+        placement: Vec<ServerId>,
+        origin: PartitionOrigin,
+    ) -> Result<CollectionId> {
         self.check_placement(&placement)?;
         let id = self.create_alone(settings, placement.clone(), origin.clone())?;
         self.create_siblings(id, &placement, &origin).map(|()| id)
@@ -442,7 +458,7 @@ impl Metadata {
         if unbuilt || collection.layout.is_none() {
             return Err(Rejection::OutOfOrder);
         }
-        collection.importer = None;
+        (collection.importer, collection.filler) = (None, None);
         Ok(())
     }
 

@@ -144,6 +144,10 @@ pub struct CollectionMetadata {
     /// When its last finished backup began, in seconds since 1970.
     #[serde(with = "Since::<9>")]
     pub last_backup_s: Option<u64>,
+    /// The request that created it for an import by upserts. While this is set the collection is in service,
+    /// so that it takes writes and grows, but its name stands for nothing. The import calls it `NAME@ID`.
+    #[serde(with = "Since::<10>")]
+    pub filler: Option<ProposalTicket>,
 }
 
 impl CollectionMetadata {
@@ -160,7 +164,13 @@ impl CollectionMetadata {
             has_later_fields: false,
             head: None,
             last_backup_s: None,
+            filler: None,
         }
+    }
+
+    /// The request of the import, in bulk or by upserts, that has yet to publish the collection.
+    pub fn reserved_by(&self) -> Option<ProposalTicket> {
+        self.importer.or(self.filler)
     }
 
     /// Whether the collection is in service: neither being imported nor being dropped.
@@ -278,15 +288,17 @@ impl Metadata {
     /// The collection that this name stands for, even if it is being dropped.
     pub fn published_as(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
         let pinned = CollectionId::pinned_by(name);
-        self.named_collections().find(|&(id, collection)| match pinned {
-            Some((name, wanted)) => id == wanted && (name.is_empty() || name == collection.name),
-            None => collection.name == name,
+        let mut heads = self.published_collections().filter(|(_, it)| it.head.is_none());
+        heads.find(|&(id, collection)| match pinned {
+            Some(("", wanted)) => id == wanted && collection.filler.is_none(),
+            Some((name, wanted)) => id == wanted && name == collection.name,
+            None => collection.name == name && collection.filler.is_none(),
         })
     }
 
-    /// The published collections that are not siblings.
+    /// The published collections that are neither siblings nor being filled by an import.
     pub fn named_collections(&self) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
-        self.published_collections().filter(|(_, collection)| collection.head.is_none())
+        self.published_collections().filter(|(_, it)| it.head.is_none() && it.filler.is_none())
     }
 
     /// The collections that exist as far as clients are concerned, even those being dropped.
@@ -324,7 +336,7 @@ impl Metadata {
 
     /// Whether a server is in any placement, is a read replica, or is driving an import.
     pub(crate) fn needs(&self, server: ServerId) -> bool {
-        let mut importers = self.collections.values().filter_map(|collection| collection.importer);
+        let mut importers = self.collections.values().filter_map(CollectionMetadata::reserved_by);
         self.groups().any(|group| {
             self.placement(group).contains(&server) || self.read_replicas(group).contains(&server)
         }) || importers.any(|ticket| ticket.server == server)

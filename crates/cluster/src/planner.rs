@@ -84,7 +84,7 @@ pub fn plan(
 ) -> Vec<MetadataCommand> {
     let mut commands: Vec<_> = (metadata.collections.iter())
         .filter(|(_, c)| {
-            c.importer.is_some_and(|by| moves::is_dead(health, by.server, ABORT_IMPORT_AFTER))
+            c.reserved_by().is_some_and(|by| moves::is_dead(health, by.server, ABORT_IMPORT_AFTER))
         })
         .map(|(&id, _)| MetadataCommand::Abort(id))
         .collect();

@@ -30,6 +30,8 @@ pub enum Request {
     CreateNew(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
     Reserve { settings: Settings, importer: Weak<()> },
+    /// The same for an import by upserts, whose collection takes writes at once. Since format 10.
+    CreateHidden { settings: Settings, importer: Weak<()> },
     /// Gives a partition its first checkpoint, whose blobs are on this server.
     Attach(PartitionId, Manifest),
     /// Any change to the metadata that needs nothing added by the node. A drop is answered only

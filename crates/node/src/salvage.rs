@@ -61,10 +61,7 @@ impl DataDirectories {
 
     /// The collections that clients could use.
     pub fn collections(&self) -> impl Iterator<Item = &CollectionMetadata> {
-        self.metadata
-            .visible_collections()
-            .map(|(_, collection)| collection)
-            .filter(|it| it.head.is_none())
+        self.metadata.named_collections().map(|(_, it)| it).filter(|it| it.is_visible())
     }
 
     /// Whether some files are of a collection or a partition that is newer than the metadata.

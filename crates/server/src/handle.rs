@@ -193,6 +193,11 @@ impl Handle {
             true => Request::CreateNew(settings),
             false => Request::Create(settings),
         };
+        self.create_and_await(request).await
+    }
+
+    /// Makes a request that creates a collection, and waits a while for every live server to serve it.
+    pub async fn create_and_await(&self, request: Request) -> Result<CollectionId> {
         let id = self.change(request).await?;
         let family = self.metadata().map_or(vec![id], |metadata| metadata.family(id));
         self.everywhere(SPREAD_TIMEOUT, |server| {

@@ -1,4 +1,4 @@
-//! Imports into a collection that exists, by upserts, as fast as the cluster's searches can bear.
+//! Writes rows by upserts, as fast as the cluster's searches can bear.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -12,8 +12,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use trellis::files::{GoodRows, point_bytes};
 use trellis_client::{
-    Client, Collection, CollectionSettings, CollectionUpdate, ImportSummary, Outcome, Point,
-    RowSource, WriteResult, resend_refused, resend_versioned,
+    Client, Collection, Error, ImportSummary, Outcome, Point, RowSource, WriteResult,
+    resend_refused, resend_versioned,
 };
 
 use crate::interruption::interruption;
@@ -69,39 +69,34 @@ pub async fn append(
     })
 }
 
-/// Creates a collection that a bulk import cannot build, and upserts its rows. If that fails, it is deleted.
-pub async fn create_and_fill(
+/// Upserts the rows of a collection that is still hidden. An upsert whose outcome is unknown is not repeated,
+/// even with a version: its first copy could take effect after publishing, and undo a client's write.
+pub async fn fill(
     client: &Client,
-    (name, settings): (&str, CollectionSettings),
-    rows: (u64, impl Stream<Item = Result<Vec<Point>>>),
+    reference: &str,
+    batches: impl Stream<Item = Result<Vec<Point>>>,
     progress: &ProgressBar,
-) -> Result<ImportSummary> {
-    // Some rows may be from before their fields were declared.
-    let fields = settings.fields.iter().map(|(path, &kind)| (path.clone(), Some(kind))).collect();
-    let collection = client
-        .create_collection(name, CollectionSettings { fields: Default::default(), ..settings })
-        .await?;
-    let fill = async {
-        let summary = append(
-            client,
-            &collection,
-            rows,
-            Merges { unversioned: false, versioned: false },
-            progress,
-        )
-        .await?;
-        client.update_collection(name, CollectionUpdate { fields, target_recall: None }).await?;
-        anyhow::Ok(summary)
+) -> Result<()> {
+    let save = async |batch: Vec<Point>| {
+        let rows = batch.len() as u64;
+        let upsert = async |points| client.upsert(reference, points).await;
+        if let Some(first) = resend_refused(batch, PATIENCE, upsert).await?.first() {
+            let reason = first.reason.as_deref().unwrap_or_default();
+            let message = format!("id {} was not saved: {reason}", first.id());
+            bail!(if first.code.is_some() {
+                Error::invalid(message)
+            } else {
+                Error::unavailable(message)
+            });
+        }
+        progress.inc(rows);
+        Ok(Vec::new())
     };
-    let failure = match fill.await {
-        Ok(summary) => return Ok(summary),
-        Err(failure) => failure,
-    };
-    let is_own = client.collection(name).await.is_ok_and(|now| now.id == collection.id);
-    Err(failure.context(match is_own && client.delete_collection(name).await.is_ok() {
-        true => format!("`{name}` could not be filled, and has been deleted"),
-        false => format!("`{name}` has only some of its points; delete it"),
-    }))
+    let window = Cell::new(1);
+    tokio::select! {
+        saved = save_all(batches, &window, save) => saved,
+        never = pace(client, &window) => never,
+    }
 }
 
 /// All of the rows, in batches that are fit to send.

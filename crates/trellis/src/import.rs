@@ -16,11 +16,12 @@ use trellis_client::{
     ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
-use crate::append::{append, batches, create_and_fill};
+use crate::append::{append, batches};
 use crate::existing;
 use crate::interruption::interruption;
 use crate::old_payloads::OldPayloads;
 use crate::output::print;
+use crate::staging::{NewCollection, NoGraves};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -251,22 +252,18 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
             &stages.enter("saving rows"),
         )
         .await?
-    } else if !settings.is_plain() {
+    } else {
         ensure!(
-            sender.count == 1 && plan.is_none(),
+            settings.is_plain() || sender.count == 1 && plan.is_none(),
             "with named or optional vectors, create the collection first, and give no --plan"
         );
-        let (client, rows) = (Client::connect(access).await?, (rows.len(), batches(&rows)));
-        create_and_fill(&client, (&name, settings), rows, &stages.enter("saving rows")).await?
-    } else if is_restore && rows.is_empty() && sender.count == 1 {
-        ImportSummary {
-            rows: 0,
-            partitions: client.create_collection(&name, settings).await?.partitions,
-        }
-    } else {
-        let CollectionSettings { metric, datatype, target_recall, .. } = settings;
-        let options = ImportOptions { metric, datatype, target_recall: Some(target_recall) };
-        client.import_as(role, &name, options, rows, |progress| stages.show(progress)).await?
+        ensure!(
+            !rows.is_empty() || is_restore || sender.count > 1 || !settings.is_plain(),
+            "there are no rows to import; create the collection instead"
+        );
+        let (name, points, bury) = (&name, GoodRows::points, None::<NoGraves>);
+        let new = NewCollection { name, settings, role, rows, points, bury, stages: &stages };
+        new.create(client, &access).await?
     };
     stages.end();
     let metric = metric.as_str().unwrap_or_default();
@@ -326,10 +323,10 @@ pub async fn import(
 
 /// A progress bar for each stage, or a line for each if standard error is not a terminal.
 #[derive(Default)]
-struct Stages(Mutex<Option<(&'static str, ProgressBar)>>);
+pub struct Stages(Mutex<Option<(&'static str, ProgressBar)>>);
 
 impl Stages {
-    fn enter(&self, stage: &'static str) -> ProgressBar {
+    pub fn enter(&self, stage: &'static str) -> ProgressBar {
         if self.0.lock().as_ref().is_some_and(|(current, _)| *current != stage) {
             self.end();
         }
@@ -344,14 +341,14 @@ impl Stages {
         self.0.lock().get_or_insert_with(begin).1.clone()
     }
 
-    fn show(&self, Progress { stage, done, total }: Progress) {
+    pub fn show(&self, Progress { stage, done, total }: Progress) {
         let bar = self.enter(stage);
         bar.set_length(total);
         bar.set_position(done);
     }
 
     /// Reports the current stage as completed.
-    fn end(&self) {
+    pub fn end(&self) {
         if let Some((stage, bar)) = self.0.lock().take() {
             bar.finish_and_clear();
             eprintln!("  {stage:<24} {:>6.1} s", bar.elapsed().as_secs_f64());

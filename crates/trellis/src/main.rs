@@ -21,6 +21,7 @@ mod secrets;
 mod serve;
 mod settings;
 mod slow_log;
+mod staging;
 mod status;
 mod waivers;
 

@@ -1,6 +1,7 @@
 //! Bulk loading of a new collection. The client only reads rows and sends them: first a sample,
 //! from which one server makes the plan, and then all of them, spread over every server.
 
+mod hidden;
 mod role;
 mod session;
 mod source;
@@ -10,7 +11,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 pub use trellis_api::proto::Imported as ImportSummary;
@@ -25,6 +25,7 @@ use trellis_api::{
 };
 pub use trellis_types::PointSchema;
 
+pub use self::hidden::{HiddenCollection, Lacks, Staged};
 pub use self::role::{ImportRole, Part};
 use self::session::ImportSession;
 pub use self::source::{Progress, RowSource, RowTexts, Rows, SourceError};
@@ -80,7 +81,7 @@ impl Client {
     /// its call to be made again only if its rows are needed.
     pub async fn import_as(
         &self,
-        ImportRole { sender, plan, exports }: ImportRole,
+        role: ImportRole,
         name: &str,
         options: ImportOptions,
         source: Arc<dyn RowSource>,
@@ -88,29 +89,50 @@ impl Client {
     ) -> Result<ImportSummary> {
         let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
         let PointSchema { id_type, fields, .. } = source.point_schema();
-        let settings = CollectionSettings { id_type, fields, ..settings };
-        settings.validate()?;
-        let settings = Some(settings.into());
-        let start = ImportStart {
-            collection: name.to_owned(),
-            settings,
-            rows: source.len(),
-            sender: sender.index,
-            senders: sender.count,
-            has_plan: plan.is_some(),
-            resumes: true,
-            exports,
-        };
+        let start =
+            start(&role, name, CollectionSettings { id_type, fields, ..settings }, &*source)?;
+        match self.begin_import((start, Lacks::Nothing), role, source, progress).await? {
+            Staged::Published(summary) => Ok(summary),
+            Staged::Hidden(_) => Err(out_of_turn()),
+        }
+    }
 
+    /// As [`Self::import_as`], but a lone sender's collection stays hidden, so that it can be given what
+    /// it still `lacks`.
+    pub async fn stage(
+        &self,
+        role: ImportRole,
+        (name, settings): (&str, CollectionSettings),
+        (source, lacks): (Arc<dyn RowSource>, Lacks),
+        progress: impl Fn(Progress) + Send + Sync,
+    ) -> Result<Staged> {
+        let start = start(&role, name, settings, &*source)?;
+        let by_upserts = lacks == Lacks::Points;
+        let start = ImportStart { staged: role.sender.count == 1, by_upserts, ..start };
+        self.begin_import((start, lacks), role, source, progress).await
+    }
+
+    async fn begin_import(
+        &self,
+        (start, lacks): (ImportStart, Lacks),
+        role: ImportRole,
+        source: Arc<dyn RowSource>,
+        progress: impl Fn(Progress) + Send + Sync,
+    ) -> Result<Staged> {
         let server = self.routes.any_server(&[]).expect("a client knows at least one server");
-        let (mut url, plan) = (server.url.clone(), plan.unwrap_or_default());
+        let mut url = server.url.clone();
         for _ in 0..MOST_CALLS {
             let mut session = ImportSession::open(self.import_stub(&url)?, start.clone()).await?;
-            let ending = run(self, &mut session, sender, &plan, &source, &progress).await;
+            let ending =
+                run(self, &mut session, (&role, lacks != Lacks::Nothing), &source, &progress).await;
+            if let Ok(Ending::Hidden(id)) = ending {
+                return Ok(Staged::Hidden(HiddenCollection::new(&start.collection, id, session)));
+            }
             session.close().await;
             match ending? {
-                Ending::Imported(summary) => return Ok(summary),
+                Ending::Imported(summary) => return Ok(Staged::Published(summary)),
                 Ending::Elsewhere(other) => url = other,
+                Ending::Hidden(_) => unreachable!("it keeps its session"),
             }
         }
         Err(Error::unavailable("the servers disagree on which has this import; run it again"))
@@ -122,8 +144,30 @@ impl Client {
     }
 }
 
+fn start(
+    role: &ImportRole,
+    name: &str,
+    settings: CollectionSettings,
+    source: &dyn RowSource,
+) -> Result<ImportStart> {
+    settings.validate()?;
+    Ok(ImportStart {
+        collection: name.to_owned(),
+        settings: Some(settings.into()),
+        rows: source.len(),
+        sender: role.sender.index,
+        senders: role.sender.count,
+        has_plan: role.plan.is_some(),
+        resumes: true,
+        exports: role.exports.clone(),
+        ..ImportStart::default()
+    })
+}
+
 enum Ending {
     Imported(ImportSummary),
+    /// The collection with this id waits to be filled and published.
+    Hidden(u32),
     /// Another sender has begun the import, at this URL.
     Elsewhere(String),
 }
@@ -132,16 +176,28 @@ enum Ending {
 async fn run(
     client: &Client,
     session: &mut ImportSession,
-    sender: Part,
-    plan: &Bytes,
+    (role, must_stay_hidden): (&ImportRole, bool),
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
 ) -> Result<Ending> {
     let planning = |done| progress(Progress { stage: "planning", done, total: 1 });
-    // Once the rows have been sent, a lost call may hide a success.
+    // Once the rows have been sent, a lost call may hide a success, unless the import is staged.
     let mut failed: fn(_) -> Error = Error::from;
+    let (sender, plan, mut reserved) = (role.sender, role.plan.clone().unwrap_or_default(), None);
     loop {
-        match session.next_or(failed).await? {
+        let event = session.next_or(failed).await?;
+        if must_stay_hidden && reserved.is_none() && !matches!(event, Event::ReservedId(_)) {
+            return Err(Error::unavailable(
+                "the server is of an older release, and would show the collection before it is \
+                 whole; call one that has been upgraded",
+            ));
+        }
+        match event {
+            Event::ReservedId(id) => {
+                reserved = Some(id);
+                continue;
+            }
+            Event::Fill(_) => return reserved.map(Ending::Hidden).ok_or_else(out_of_turn),
             Event::SampleRows(count) => {
                 planning(0);
                 let sample =
@@ -174,7 +230,9 @@ async fn run(
                     }
                     sent => sent?,
                 }
-                failed = |status| Failure::from(status).of_change();
+                if reserved.is_none() {
+                    failed = |status| Failure::from(status).of_change();
+                }
             }
             Event::Progress(at) => {
                 progress(Progress { stage: describe(at.stage()), done: at.done, total: at.total });

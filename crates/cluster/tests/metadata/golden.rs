@@ -1,9 +1,11 @@
 //! Pins the effect of each metadata command. Metadata voters of different builds apply the same
 //! commands, so those effects are part of the format.
 
-use trellis_cluster::{Generation, MetadataCommand};
+use trellis_cluster::{Generation, MetadataCommand, Rejection};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, FieldType, LayoutVersion, PartitionId, ServerId, format};
+use trellis_types::{
+    CollectionId, FieldType, LayoutVersion, NamedVectors, PartitionId, ServerId, format,
+};
 
 use crate::{Cluster, origin, server, settings};
 
@@ -106,4 +108,30 @@ fn golden_commands_of_formats_7_to_9_give_the_same_metadata_as_ever() {
         (format!("after-{nth:02}"), format::encode(&cluster.registry))
     });
     trellis_golden::pin("metadata-after-commands-of-format-9", after);
+}
+
+#[test]
+fn golden_a_hidden_family_has_no_name_until_it_is_published_and_is_aborted_whole() {
+    let mut cluster = Cluster::in_zones("aabbcc");
+    let create = |name| {
+        let mut settings = settings(name);
+        let dense = ["a", "b"].map(|vector| (vector.to_owned(), settings.schema)).into();
+        settings.point_schema.named = Some(NamedVectors { dense, sparse: [].into() }.into());
+        MetadataCommand::CreateHidden { settings, placement: servers(&[1, 2, 4]), origin: origin() }
+    };
+    let [kept, aborted] =
+        ["kept", "aborted"].map(|name| cluster.apply(create(name)).unwrap().unwrap());
+    assert_eq!(cluster.apply(create("kept")), Err(Rejection::NameTaken));
+    assert!(cluster.metadata().meaning_of("kept").is_none());
+    assert_eq!(cluster.metadata().named_collections().count(), 0);
+    let hidden = format::encode(&cluster.registry);
+
+    cluster.apply(MetadataCommand::Publish(kept)).unwrap();
+    assert_eq!(cluster.apply(MetadataCommand::Abort(kept)), Err(Rejection::OutOfOrder));
+    cluster.apply(MetadataCommand::Abort(aborted)).unwrap();
+    let metadata = cluster.metadata();
+    assert_eq!(metadata.meaning_of("kept").unwrap().0, kept);
+    assert_eq!(Vec::from_iter(metadata.collections.keys().copied()), metadata.family(kept));
+    let ended = format::encode(&cluster.registry);
+    trellis_golden::pin("metadata-with-hidden-families", [("hidden", hidden), ("ended", ended)]);
 }

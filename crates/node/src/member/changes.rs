@@ -33,6 +33,15 @@ pub struct MetadataChanges {
     imports: BTreeMap<ProposalTicket, Weak<()>>,
 }
 
+/// How a collection is to be created.
+pub enum Creation {
+    /// It may exist already, with the same settings.
+    Repeatable,
+    New,
+    /// It is for an import, which is aborted once the last strong reference is dropped.
+    Hidden(Weak<()>),
+}
+
 struct Proposal {
     command: MetadataCommand,
     request: Option<RequestId>,
@@ -68,16 +77,20 @@ impl MetadataChanges {
         cx: &mut MemberContext,
         id: RequestId,
         settings: Settings,
-        must_be_new: bool,
+        creation: Creation,
     ) {
         let placement = planner::place_new(&cx.metadata, cx);
         let pending = self.proposals.values().filter_map(Proposal::creation);
         let admitted = sizes::admit_collection(cx, (&settings, &placement), pending);
         match admitted.and_then(|()| origin(cx, &placement, Bytes::new())) {
             Ok(origin) => {
-                let command = match must_be_new {
-                    true => MetadataCommand::CreateNew { settings, placement, origin },
-                    false => MetadataCommand::Create { settings, placement, origin },
+                let command = match creation {
+                    Creation::Repeatable => MetadataCommand::Create { settings, placement, origin },
+                    Creation::New => MetadataCommand::CreateNew { settings, placement, origin },
+                    Creation::Hidden(importer) => {
+                        self.imports.insert(self.next_ticket, importer);
+                        MetadataCommand::CreateHidden { settings, placement, origin }
+                    }
                 };
                 self.propose(cx, Some(id), command)
             }
@@ -132,6 +145,7 @@ impl MetadataChanges {
         let (sent_at, stranded_after) = (None, None);
         let is_held = matches!(&command, MetadataCommand::Create { settings, .. }
             | MetadataCommand::CreateNew { settings, .. }
+            | MetadataCommand::CreateHidden { settings, .. }
             if cx.metadata.collection_named(&settings.name).is_none());
         let proposal = Proposal {
             command,
@@ -331,7 +345,7 @@ impl MetadataChanges {
     fn abort_abandoned_imports(&mut self, cx: &mut MemberContext) {
         self.imports.retain(|_, importer| importer.strong_count() > 0);
         for (&id, collection) in &cx.metadata.clone().collections {
-            let own = collection.importer.filter(|ticket| ticket.server == cx.me);
+            let own = collection.reserved_by().filter(|ticket| ticket.server == cx.me);
             if own.is_some_and(|ticket| !self.imports.contains_key(&ticket)) {
                 self.propose_unasked(cx, MetadataCommand::Abort(id));
             }
@@ -344,7 +358,10 @@ impl Proposal {
     fn creation(&self) -> Option<(&Settings, &[ServerId])> {
         match &self.command {
             MetadataCommand::Create { settings, placement, .. }
-            | MetadataCommand::CreateNew { settings, placement, .. } => Some((settings, placement)),
+            | MetadataCommand::CreateNew { settings, placement, .. }
+            | MetadataCommand::CreateHidden { settings, placement, .. } => {
+                Some((settings, placement))
+            }
             _ => None,
         }
     }
@@ -353,7 +370,8 @@ impl Proposal {
     /// or mounted at last, and a group that begins with two members that have ended never has a leader.
     fn refresh_origin(&mut self, cx: &MemberContext) {
         if let MetadataCommand::Create { placement, origin: first, .. }
-        | MetadataCommand::CreateNew { placement, origin: first, .. } = &mut self.command
+        | MetadataCommand::CreateNew { placement, origin: first, .. }
+        | MetadataCommand::CreateHidden { placement, origin: first, .. } = &mut self.command
             && let Ok(current) = origin(cx, placement, Bytes::new())
         {
             *first = current;

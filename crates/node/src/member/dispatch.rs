@@ -9,6 +9,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Moment, ServerId};
 
+use super::changes::Creation;
 use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::old_envelope::take_envelope;
@@ -60,8 +61,13 @@ impl Member {
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.status_polls.request(id),
-            Request::Create(settings) => self.changes.create(cx, id, settings, false),
-            Request::CreateNew(settings) => self.changes.create(cx, id, settings, true),
+            Request::Create(settings) => {
+                self.changes.create(cx, id, settings, Creation::Repeatable)
+            }
+            Request::CreateNew(settings) => self.changes.create(cx, id, settings, Creation::New),
+            Request::CreateHidden { settings, importer } => {
+                self.changes.create(cx, id, settings, Creation::Hidden(importer))
+            }
             Request::Reserve { settings, importer } => {
                 self.changes.reserve(cx, id, settings, importer)
             }

@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 use trellis_api::{
-    Collection, CollectionList, CollectionSettings, CollectionUpdate, Error, Result, validate_name,
-    validate_reference,
+    Collection, CollectionList, CollectionSettings, CollectionUpdate, Error, ErrorCode, Result,
+    validate_name, validate_reference,
 };
 use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
@@ -62,12 +62,17 @@ impl Service {
             target_recall,
             point_schema: settings.point_schema(),
         };
-        let id = self
-            .handle
-            .create_collection(settings.clone(), must_be_new)
-            .await
-            .map_err(about(name))?;
-        Ok(self.describe_changed(id, Stored::new(settings)).await)
+        let wanted = Stored::new(settings.clone());
+        let id = match self.handle.create_collection(settings, must_be_new).await {
+            // The command also compares `has_bare`, which a write may have set since, and which no client chose.
+            Err(error) if error.code == ErrorCode::AlreadyExists && !must_be_new => {
+                let metadata = self.handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
+                let existing = metadata.collection_named(name);
+                existing.filter(|(_, it)| settings_of(it) == settings_of(&wanted)).ok_or(error)?.0
+            }
+            created => created.map_err(about(name))?,
+        };
+        Ok(self.describe_changed(id, wanted).await)
     }
 
     pub async fn collection(&self, name: &str) -> Result<Collection> {

@@ -30,7 +30,7 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 use super::{Events, while_wanted};
 use crate::Handle;
 use crate::admin::collections::settings_of;
-use crate::gateway::access::check_key;
+use crate::gateway::access::{check_key, revocation};
 
 /// How many rounds may fail once they have begun to copy.
 const MAX_FAILED_COPIES: usize = 3;
@@ -98,6 +98,7 @@ pub async fn run(
     };
     let Manifest { name: backup, rows, new_bytes, .. } = tokio::select! {
         manifest = back_up => manifest?,
+        error = revocation(key) => bail!(error),
         error = loss_of(&repository, patience.max(START_TIMEOUT)) => bail!(own_fault(error)),
     };
     let done =

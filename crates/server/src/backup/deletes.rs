@@ -1,15 +1,15 @@
-//! The last step of a restore: the collection is told of the versioned deletes that its backup remembered.
+//! The step of a restore between its points and publishing: the collection is told of the versioned deletes that its backup remembered.
 
 use trellis_api::payload;
 use trellis_api::proto::Deletes;
-use trellis_api::{Error, Result, limits, validate_name};
+use trellis_api::{Error, Result, limits, validate_reference};
 use trellis_replica::{Operation, Refusal, Versioned, Write, WriteOutcome, WritePathReply};
 use trellis_types::Fields;
 use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 use trellis_types::stamps::Draft;
 use trellis_types::timing::LOOKUP_TIMEOUT;
-use trellis_types::{IdType, PointKey};
+use trellis_types::{CollectionId, IdType, PointKey};
 
 use crate::Handle;
 use crate::reads::replica_scan::unpack_keys;
@@ -18,12 +18,16 @@ pub async fn restore(
     handle: &Handle,
     Deletes { collection: name, keys, versions, remains }: Deletes,
 ) -> Result<()> {
-    validate_name(&name)?;
+    validate_reference(&name)?;
     limits::batch("versions", versions.len())?;
     handle.require_format(FormatVersion::EVIDENCE, "deletes can have versions")?;
     let metadata = handle.look_up(Some(&name), LOOKUP_TIMEOUT).await?;
-    let (id, stored) =
-        metadata.meaning_of(&name).ok_or_else(|| Error::no_such_collection(&name))?;
+    // A bulk import's collection is not yet published, and is given as `NAME@ID`.
+    let reserved = CollectionId::pinned_by(&name).and_then(|(name, id)| {
+        Some((id, metadata.collections.get(&id).filter(|it| it.name == name)?))
+    });
+    let found = reserved.or_else(|| metadata.meaning_of(&name));
+    let (id, stored) = found.ok_or_else(|| Error::no_such_collection(&name))?;
     crate::gateway::access::check_scope(&stored.name)?;
     let has_strings = stored.point_schema.id_type == IdType::String;
     let fits = |key: PointKey| key.is_integer() || has_strings && key <= PointKey::LAST;

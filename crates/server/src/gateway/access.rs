@@ -1,6 +1,9 @@
 //! Authorization: who may make which call. It is decided from a request's method, path and headers,
 //! before the body is read.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, Request};
 use trellis_api::{CLUSTER_HEADER, Error, ErrorCode, Result};
@@ -12,6 +15,8 @@ use super::call::Call;
 use super::key_ring::KeyRing;
 use crate::Handle;
 use crate::net::transport::Trust;
+
+const REVOCATION_POLL: Duration = Duration::from_millis(250);
 
 /// How far a request's caller is trusted. `connection` is the trust that the TLS handshake
 /// established, which an API key may raise.
@@ -63,14 +68,31 @@ pub fn check_scope(name: &str) -> Result<()> {
 
 /// The same for a call with this key. The error does not say what an alias or an id stood for.
 pub fn check_key(key: Option<&Key>, name: &str) -> Result<()> {
+    check_unrevoked(key)?;
     match key {
-        Some(key) if key.is_revoked() => {
-            Err(Error::new(ErrorCode::Unauthenticated, "the API key has been changed or removed"))
-        }
         Some(key) if !key.is_for(name) => {
             Err(Error::new(ErrorCode::PermissionDenied, "the API key is not for this collection"))
         }
         _ => Ok(()),
+    }
+}
+
+pub fn check_unrevoked(key: Option<&Key>) -> Result<()> {
+    match key.is_some_and(Key::is_revoked) {
+        true => {
+            Err(Error::new(ErrorCode::Unauthenticated, "the API key has been changed or removed"))
+        }
+        false => Ok(()),
+    }
+}
+
+/// Resolves once the key has been changed or removed. A call that may last for hours must end then.
+pub async fn revocation(key: Option<Arc<Key>>) -> Error {
+    loop {
+        if let Err(error) = check_unrevoked(key.as_deref()) {
+            return error;
+        }
+        tokio::time::sleep(REVOCATION_POLL).await;
     }
 }
 

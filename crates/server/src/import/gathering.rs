@@ -56,7 +56,7 @@ impl Gatherings {
         events: Events,
         key: Option<Arc<Key>>,
     ) {
-        let (mut importer, gone) = Importer::new(steps, events);
+        let (mut importer, gone) = Importer::new(steps, events, key.clone());
         let mut gone = pin!(gone);
         let venue = tokio::select! {
             venue = self.venue(&handle, &mut importer, key.as_deref()) => venue,
@@ -94,6 +94,11 @@ impl Gatherings {
             let message = format!("use at most {MAX_SENDERS} senders, and be one of them");
             return Err(Error::invalid(message));
         }
+        if start.staged && senders > 1 || start.by_upserts && !start.staged {
+            return Err(Error::invalid(
+                "a staged import has one sender, and only it can be by upserts",
+            ));
+        }
         let mut exports = ExportRuns::default();
         exports.add_sender(&start.exports)?;
         let began = Instant::now();
@@ -109,7 +114,7 @@ impl Gatherings {
             }
             // Another sender's reservation may not have reached this server's metadata yet.
             let may_wait = senders > 1 && began.elapsed() < SPREAD_TIMEOUT;
-            let reservation = match handle.reserve(settings.clone()).await {
+            let reservation = match handle.reserve(settings.clone(), start.by_upserts).await {
                 Err(error) if error.code == ErrorCode::AlreadyExists && may_wait => {
                     sleep(METADATA_POLL).await;
                     continue;
@@ -182,7 +187,7 @@ fn settings_of(start: &mut ImportStart) -> Result<Settings> {
     validate_name(&start.collection)?;
     let given = CollectionSettings::try_from(start.settings.take().unwrap_or_default())?;
     given.validate()?;
-    if !given.is_plain() {
+    if !given.is_plain() && !start.by_upserts {
         return Err(Error::invalid(
             "a collection with named or optional vectors is filled by upserts",
         ));

@@ -1,5 +1,6 @@
 //! The orchestrator's end of its call with the importer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
@@ -9,6 +10,9 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{Empty, ImportEvent, ImportProgress, ImportStage, ImportStep};
 use trellis_api::{Error, ErrorCode, Result, unpack_vector};
+use trellis_security::Key;
+
+use crate::gateway::access::{check_unrevoked, revocation};
 
 /// An importer sends a heartbeat every few seconds, so one that is silent for this long is taken to
 /// be gone.
@@ -21,11 +25,12 @@ pub struct Importer {
     events: Events,
     /// Closed once the importer is gone.
     presence: watch::Sender<()>,
+    key: Option<Arc<Key>>,
 }
 
 /// Why an importer is gone.
 pub enum Departure {
-    /// It has ended its call, or broken the protocol.
+    /// It has ended its call, broken the protocol, or lost its API key.
     GaveUp(Error),
     /// Its machine, or the network, has failed.
     Lost,
@@ -53,11 +58,11 @@ impl Importer {
     pub fn new(
         mut stream: Streaming<ImportStep>,
         events: Events,
+        key: Option<Arc<Key>>,
     ) -> (Self, impl Future<Output = Departure>) {
         let (sender, steps) = mpsc::channel(1);
         let (presence, is_present) = watch::channel(());
         let listen = async move {
-            let _is_present = is_present;
             loop {
                 match timeout(SILENCE_LIMIT, stream.message()).await {
                     Ok(Ok(Some(ImportStep { step: Some(Step::Alive(_)) | None }))) => {}
@@ -76,7 +81,19 @@ impl Importer {
                 }
             }
         };
-        (Self { steps, events, presence }, listen)
+        let revoked = revocation(key.clone());
+        let gone = async move {
+            let _is_present = is_present;
+            tokio::select! {
+                departure = listen => departure,
+                error = revoked => Departure::GaveUp(error),
+            }
+        };
+        (Self { steps, events, presence, key }, gone)
+    }
+
+    pub fn check_key(&self) -> Result<()> {
+        check_unrevoked(self.key.as_deref())
     }
 
     pub async fn next(&mut self) -> Result<Step> {

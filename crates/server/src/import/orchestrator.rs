@@ -82,13 +82,34 @@ struct Orchestrator {
 impl Orchestrator {
     async fn import(&mut self, settings: &Settings, reservation: Reservation) -> Result<Imported> {
         self.senders.gather().await?;
+        let (collection, rows) = (reservation.collection, self.senders.rows());
+        if self.senders.is_staged() {
+            self.senders.tell(Event::ReservedId(collection.0)).await;
+        }
+        let by_upserts = self.senders.is_by_upserts();
+        if !by_upserts {
+            self.build(settings, &reservation).await?;
+        }
+        self.senders.fill().await?;
+        if by_upserts {
+            reservation.declare(&settings.point_schema.fields).await?;
+        }
+        let partitions = self.handle.metadata()?.partitions_of(collection).count() as u32;
+        self.senders.check_keys()?;
+        reservation.publish().await?;
+        tracing::info!(collection = settings.name, rows, "imported");
+        Ok(Imported { rows, partitions })
+    }
+
+    /// Builds the graph of the senders' rows in bulk, and waits until its replicas serve.
+    async fn build(&mut self, settings: &Settings, reservation: &Reservation) -> Result<()> {
         let rows = self.senders.rows();
         if rows > MAX_ROWS {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
         self.rows = rows;
         let began = Instant::now();
-        self.plan(settings, &reservation).await?;
+        self.plan(settings, reservation).await?;
 
         let at_first = self.members.len();
         while let Err(error) = self.round().await? {
@@ -116,9 +137,7 @@ impl Orchestrator {
         let (measuring, patience) = (Instant::now(), began.elapsed().max(LEAST_MEASURING));
         recall::earn_evidence(&self.handle, reservation.collection, rows, patience).await;
         tracing::info!(took = ?measuring.elapsed(), "measured what an import's searches need");
-        reservation.publish().await?;
-        tracing::info!(collection = settings.name, rows, "imported");
-        Ok(Imported { rows, partitions: self.spec.placement.len() as u32 })
+        Ok(())
     }
 
     /// Chooses the servers, lays the collection out on them, and sets their memory aside.

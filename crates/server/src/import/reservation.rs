@@ -16,8 +16,9 @@ use trellis_graph::Router;
 use trellis_node::{ApiView, Request, ServerStatus, Status};
 use trellis_replica::WriteLayout;
 use trellis_store::{Blobs, Manifest};
-use trellis_types::format;
-use trellis_types::{CollectionId, PartitionId, ServerId};
+use trellis_types::format::{self, FormatVersion};
+use trellis_types::timing::LOOKUP_TIMEOUT;
+use trellis_types::{CollectionId, Fields, PartitionId, ServerId};
 
 use crate::Handle;
 use crate::handle::from_node;
@@ -45,11 +46,27 @@ pub struct Reservation {
 }
 
 impl Handle {
-    pub async fn reserve(self: &Arc<Self>, settings: Settings) -> Result<Reservation> {
+    /// A collection that is to be filled `by_upserts` takes them at once. It has no fields yet, since
+    /// some rows may be from before their fields were declared.
+    pub async fn reserve(
+        self: &Arc<Self>,
+        mut settings: Settings,
+        by_upserts: bool,
+    ) -> Result<Reservation> {
         self.check_fields(&settings.point_schema.fields)?;
         let alive = Arc::new(());
-        let collection =
-            self.change(Request::Reserve { settings, importer: Arc::downgrade(&alive) }).await?;
+        let importer = Arc::downgrade(&alive);
+        let collection = if by_upserts {
+            // Replicas are placed from the local metadata, so it should list every server.
+            self.look_up(None, LOOKUP_TIMEOUT).await?;
+            let what = "a collection with named, sparse or optional vectors, or with nothing but \
+                        deletes, can be restored or imported anew";
+            self.require_format(FormatVersion::WHOLE_WRITES, what)?;
+            settings.point_schema.fields.clear();
+            self.create_and_await(Request::CreateHidden { settings, importer }).await?
+        } else {
+            self.change(Request::Reserve { settings, importer }).await?
+        };
         Ok(Reservation { handle: self.clone(), collection, _alive: alive })
     }
 
@@ -216,6 +233,12 @@ impl Reservation {
         Ok(())
     }
 
+    /// Declares the fields of a collection that has been filled by upserts.
+    pub async fn declare(&self, fields: &Fields) -> Result<()> {
+        let fields = fields.iter().map(|(path, &kind)| (path.clone(), Some(kind))).collect();
+        self.handle.commit(MetadataCommand::Declare(self.collection, None, fields)).await.map(drop)
+    }
+
     /// Makes the collection visible, and waits a while for every live server to show it.
     pub async fn publish(self) -> Result<()> {
         self.handle.change_everywhere(MetadataCommand::Publish(self.collection)).await
@@ -233,5 +256,5 @@ fn is_dropped(api_view: &ApiView, collection: CollectionId) -> bool {
 fn has_ended(api_view: &ApiView, collection: CollectionId) -> bool {
     let known = api_view.metadata.collections.get(&collection);
     is_dropped(api_view, collection)
-        || known.is_some_and(|collection| collection.importer.is_none())
+        || known.is_some_and(|collection| collection.reserved_by().is_none())
 }

@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
-use trellis_api::proto::{ImportIntake, ImportStage, ImportStart};
+use trellis_api::proto::{Empty, ImportIntake, ImportStage, ImportStart};
 use trellis_api::{Error, Result};
 
 use super::importer::{Importer, RowSample, out_of_turn};
@@ -60,6 +60,28 @@ impl Senders {
     /// How many rows they have announced.
     pub fn rows(&self) -> u64 {
         self.arrived.iter().fold(0, |sum, (start, _)| sum.saturating_add(start.rows))
+    }
+
+    pub fn is_staged(&self) -> bool {
+        self.arrived.iter().any(|(start, _)| start.staged)
+    }
+
+    pub fn is_by_upserts(&self) -> bool {
+        self.arrived.iter().any(|(start, _)| start.by_upserts)
+    }
+
+    /// Fails if the API key of any has been changed or removed.
+    pub fn check_keys(&self) -> Result<()> {
+        self.arrived.iter().try_for_each(|(_, importer)| importer.check_key())
+    }
+
+    /// Waits while the sender of a staged import writes to the hidden collection.
+    pub async fn fill(&mut self) -> Result<()> {
+        for (_, importer) in self.arrived.iter_mut().filter(|(start, _)| start.staged) {
+            importer.tell(Event::Fill(Empty {})).await;
+            let Step::Finished(_) = importer.next().await? else { return Err(out_of_turn()) };
+        }
+        Ok(())
     }
 
     pub fn can_resume(&self) -> bool {

@@ -13,13 +13,12 @@ use bytesize::ByteSize;
 use futures::TryStreamExt;
 use indicatif::{HumanCount, ProgressBar};
 use trellis_backup::{Contents, Manifest, Name, PACKS_AT_ONCE, Place, Pruned, Repository};
-use trellis_client::{
-    Access, BackupRequest, Client, CollectionSettings, ErrorCode, ImportOptions, RowSource,
-};
+use trellis_client::{Access, BackupRequest, Client, ErrorCode, ImportRole, RowSource};
 
 use self::source::BackupRows;
-use crate::append::{batches_of, create_and_fill};
+use crate::import::Stages;
 use crate::output::{print, table};
+use crate::staging::NewCollection;
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
@@ -202,7 +201,7 @@ async fn restore_deletes(
 }
 
 async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> Result<()> {
-    let (client, began) = (Client::pinned(access).await?, Instant::now());
+    let (client, began) = (Client::pinned(access.clone()).await?, Instant::now());
     let wanted = new_name.as_ref().unwrap_or(&backup.folder.collection);
     ensure_unused(&client, wanted).await?;
     let repository = backup.folder.open()?;
@@ -218,33 +217,24 @@ async fn restore(access: Access, backup: &Chosen, new_name: Option<String>) -> R
     let contents = Contents::open(repository.clone(), &manifest).await?;
     let Manifest { name: from, settings, .. } = manifest.clone();
     let rows = Arc::new(BackupRows::new(contents, &settings));
-    let by_upserts = async |settings| {
-        let (points, progress) =
-            (batches_of(rows.clone(), BackupRows::points), ProgressBar::new(0));
-        create_and_fill(&client, (name, settings), (rows.len(), points), &progress).await
-    };
-    if rows.is_empty() {
-        client.create_collection(name, settings).await?;
-    } else if settings.is_plain() {
-        let (metric, datatype) = (settings.metric, settings.datatype);
-        let options =
-            ImportOptions { metric, datatype, target_recall: Some(settings.target_recall) };
-        match crate::import::import(&client, name, options, rows.clone()).await {
-            Err(_) if rows.has_met_bare.load(Ordering::Relaxed) => {
-                by_upserts(CollectionSettings { optional_vector: true, ..settings }).await?
-            }
-            imported => imported?,
-        };
-    } else {
-        by_upserts(settings).await?;
+    let deletes = repository.deletes(&manifest).try_any(async |part| !part.is_empty());
+    let bury = deletes.await?.then_some(async |client: &Client, reference: &str| {
+        restore_deletes(client, reference, &repository, &manifest).await
+    });
+    let (role, points, stages) = (ImportRole::default(), BackupRows::points, &Stages::default());
+    let mut new = NewCollection { name, settings, role, rows: rows.clone(), points, bury, stages };
+    let mut created = new.create(client.clone(), &access).await;
+    if created.is_err() && rows.has_met_bare.load(Ordering::Relaxed) {
+        new.settings.optional_vector = true;
+        created = new.create(client, &access).await;
     }
-    restore_deletes(&client, name, &repository, &manifest).await.with_context(|| {
-        format!("`{name}` has all of its points, but not all versions of deleted ones; delete it, and restore again")
-    })?;
+    created?;
+    stages.end();
     let (seconds, points) = (began.elapsed().as_secs_f64(), HumanCount(rows.len()));
     print(&format!("`{name}` is restored from {from} after {seconds:.1} s (points: {points})."))?;
     if own_name.is_some() {
         let unaliased = || format!("`{name}` is whole, but the alias `{wanted}` was not set");
+        let client = Client::pinned(access).await.with_context(unaliased)?;
         ensure_unused(&client, wanted).await.with_context(unaliased)?;
         client.set_alias(wanted, name).await.with_context(unaliased)?;
         print(&format!("`{wanted}` is its alias again."))?;

@@ -94,7 +94,7 @@ fn main() -> Result<()> {
     threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
-        "{:38}   k rung recall  tenth  poor% steps scanned     p99 reads hand-offs p99    us away% partial%  fixed",
+        "{:38}   k rung recall  tenth  quick  poor% steps scanned     p99 reads hand-offs p99    us away% partial%  fixed",
         "kind"
     );
     for folder in &args.cases {
@@ -147,6 +147,8 @@ struct Score {
     recall: f64,
     /// The recall of the worst tenth, if the queries are in order of their last result's distance.
     worst_tenth: f64,
+    /// That of the tenth that does the least work. Those are the replies that stay full when time is short.
+    quickest_tenth: f64,
     poor: f64,
     /// The share of the results that was missed on servers which the baton never visited.
     away: f64,
@@ -195,9 +197,11 @@ impl Score {
         by_distance.sort_by(|a, b| a.0.total_cmp(&b.0));
         let tenths = by_distance.chunks(answers.len().div_ceil(10));
         let tenths = tenths.map(|of| of.iter().map(|one| one.1).sum::<f64>() / of.len() as f64);
+        let quickest_tenth = trials::recall_of_quickest(&answers, recalls.clone(), 10);
         Self {
             rung: mean(|answer| answer.trace.rung.map_or(0, Rung::index)),
             worst_tenth: tenths.fold(1.0, f64::min),
+            quickest_tenth,
             recall: recalls.clone().sum::<f64>() / count,
             away: away.sum::<f64>() / count,
             poor: recalls.filter(|&recall| recall < 0.5).count() as f64 / count,
@@ -217,10 +221,11 @@ impl Score {
             self;
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
-            "{name:38} {k:3} {:4.1} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
+            "{name:38} {k:3} {:4.1} {recall:.4} {:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {:7} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
             self.rung,
             self.worst_tenth,
+            self.quickest_tenth,
             100.0 * poor,
             self.scanned_p99,
             100.0 * self.away,

@@ -1,6 +1,6 @@
 //! One trial's way up the ladder: which rung to search at next, and what each has missed.
 
-use super::evidence::{SearchKind, Trial, allowed_misses};
+use super::evidence::{SearchKind, Source, Trial, allowed_misses};
 use super::meter::recall;
 use crate::{Answer, Rung, Signs};
 
@@ -14,6 +14,7 @@ pub struct Replay {
     truth: Vec<f32>,
     signs: Option<Signs>,
     misses: [f32; Rung::COUNT],
+    is_triggered: bool,
     next: Option<Rung>,
 }
 
@@ -22,7 +23,8 @@ impl Replay {
     pub fn new(kind: SearchKind, truth: Vec<f32>, target: f32) -> Self {
         let next = (!truth.is_empty()).then_some(Rung::LEAN);
         let negligible = NEGLIGIBLE * allowed_misses(target);
-        Self { negligible, kind, truth, signs: None, misses: [0.0; Rung::COUNT], next }
+        let misses = [0.0; Rung::COUNT];
+        Self { negligible, kind, truth, signs: None, misses, is_triggered: false, next }
     }
 
     /// It ends at the first rung that misses next to nothing. The exact one needs no search.
@@ -45,6 +47,7 @@ impl Replay {
         self.signs = self.signs.or(answer.trace.signs);
         // The trigger may have raised the search, and would do the same from each rung in between.
         let reached = answer.trace.rung.map_or(rung, |reached| reached.max(rung));
+        self.is_triggered |= rung == Rung::LEAN && reached > rung;
         let miss = 1.0 - recall(&answer.hits, &self.truth);
         let goes_on = miss > self.negligible && self.signs.is_some();
         self.next = Rung::at(reached.index() + 1).filter(|&next| goes_on && next < Rung::EXACT);
@@ -56,8 +59,15 @@ impl Replay {
     }
 
     /// There is none if the first search failed, or had no signs.
-    pub fn into_trial(self) -> Option<Trial> {
-        Some(Trial { kind: self.kind, signs: self.signs?, misses: self.misses })
+    pub fn into_trial(self, source: Source) -> Option<Trial> {
+        let is_triggered = self.is_triggered && source != Source::Unknown;
+        Some(Trial {
+            kind: self.kind,
+            signs: self.signs?,
+            misses: self.misses,
+            source,
+            is_triggered,
+        })
     }
 }
 
@@ -83,7 +93,10 @@ mod tests {
             replay.note(answer.as_ref());
             searched.push(rung.index());
         }
-        (searched, replay.into_trial().map(|trial| trial.misses.map(|miss| (4.0 * miss) as u8)))
+        (
+            searched,
+            replay.into_trial(Source::Own).map(|trial| trial.misses.map(|miss| (4.0 * miss) as u8)),
+        )
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod deadlines;
 mod effort;
 mod evidence;
 mod exact;
+mod faint_rows;
 mod faults;
 mod filters;
 mod generations;

@@ -1,7 +1,7 @@
 //! The recall monitor: it runs [trials](trellis_search::recall), and keeps what they show.
 //!
 //! Each server samples the searches that it coordinates, and tries them in batches (`trials`), with some
-//! of its stored rows if the evidence is short of those (`rows`). Every partition is scanned for the
+//! of its stored rows if the evidence is short of those (`wanted`, `rows`). Every partition is scanned for the
 //! batch (`truth`), and every server is told the outcome (`calls`). So each has its own copy of the
 //! evidence, which it saves and catches up (`keeper`). No search waits for any of this, and none of
 //! it needs the metadata's group.
@@ -11,6 +11,7 @@ mod keeper;
 mod rows;
 mod trials;
 mod truth;
+mod wanted;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};

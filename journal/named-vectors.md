@@ -21,7 +21,7 @@ So the head is an ordinary collection whose record has the whole point, and each
 A point that lacks the head's vector gets a stand-in, hashed from its id, and searches get a filter. A fifth state of slots would save that filter and the stand-in's memory, but `is_live` would have to be
 told apart from "has a record" in 27 files, and a collection of only such points could never split.
 
-A collection gets the filter only once `has_bare` is committed, which comes before its first such point. A gateway that has yet to hear of it sees that from the replicas' columns (`server/src/query/bare.rs`).
+A search gets the filter [only if it meets such a point](bug-1011-1912-2205-points-with-no-vector.md) (`server/src/query/bare.rs`).
 
 ## Sparse vectors
 
@@ -57,7 +57,7 @@ that counts, waits for the weights, and then scores what it kept.
 
 - Measure dense searches beside a flood of sparse ones, and the time of a write that has siblings.
 - A bulk import of such collections, and adding a vector to one that exists.
-- A sibling's partition that is lost or revived is not rebuilt from the head, although it could be.
+- A sibling that is lost or sealed is not rebuilt from the head, although it could be.
 - Fusion and BM25's tokenizer are only in Qdrant's API.
 
 ## Other people's suites

@@ -51,6 +51,14 @@ def await_count(lab):
     eventually(lambda: lab.post("count", {})[1].get("count") == ROWS)
 
 
+def test_a_check_reports_a_survivors_bad_record_at_once(lab):
+    partition = load_and_stop(lab)[-1]
+    spoil_a_sector(blobs_by_size(lab, partition)[0])
+    revive_from_server_2(lab, partition)
+    output, _ = (check := lab.begin("check", via=2)).communicate(timeout=60)
+    assert check.returncode == 1 and f"partition {partition['id']} is damaged" in output, output
+
+
 def test_a_bad_block_of_a_survivors_directory_is_derived_from_the_records(lab):
     partition = load_and_stop(lab)[-1]
     spoil_a_sector(blobs_by_size(lab, partition)[2])

@@ -58,5 +58,6 @@ impl CheckReport {
     /// Whether the audit found no damage.
     pub fn is_clean(&self) -> bool {
         [self.dangling, self.unreachable, self.diverged_replicas, self.unlisted] == [0; 4]
+            && self.mismatched() == 0
     }
 }

@@ -119,8 +119,6 @@ pub trait Backend: Sync {
         changes: Vec<VectorChange>,
         filter: &Filter,
     ) -> impl Pending<()>;
-    /// Comes before any write that leaves a point with no vector.
-    fn allow_no_vector(&self, target: &Target) -> impl Pending<()>;
     /// Finds a collection that the request refers to.
     fn other_target(&self, name: &str) -> impl Pending<Target>;
     /// Skips the points that do not exist.

@@ -154,9 +154,6 @@ impl<B: Backend> Points<'_, B> {
     async fn upsert(&self, mut upsert: Upsert) -> Result<()> {
         let (mode, filter) = (upsert.update_mode.unwrap_or_default(), upsert.update_filter.take());
         let (target, points) = (self.target, self.own_points(upsert.into_points()?).await?);
-        if points.iter().any(|point| point.vector.is_empty() && point.vectors.is_empty()) {
-            self.backend.allow_no_vector(target).await?;
-        }
         let reply = match (mode, filter) {
             (UpdateMode::Upsert, None) => self.backend.upsert(target, points).await?,
             (mode, filter) => {
@@ -207,7 +204,6 @@ impl<B: Backend> Points<'_, B> {
         let Self { backend, target } = *self;
         let remove = async |ids: Vec<Id>, filter: &Filter| {
             backend.release_points();
-            backend.allow_no_vector(target).await?;
             let change = |id| VectorChange {
                 id,
                 vector: Vec::new(),

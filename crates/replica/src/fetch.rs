@@ -3,10 +3,13 @@
 
 use bytes::Bytes;
 use trellis_store::{Located, VectorIndex, WholeRecord};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Address, PointKey, ServerId};
 
+use crate::Refusal;
 use crate::context::WriteContext;
-use crate::message::{ItemResponse, ItemTicket, Reader, ReplicaMessage};
+use crate::message::{ItemResponse, ItemTicket, Reader, ReplicaMessage, Unfetched};
+use crate::state::PartitionState;
 
 pub(crate) struct Fetch {
     pub sender: ServerId,
@@ -53,6 +56,19 @@ impl Fetch {
     /// Answers that this replica cannot say what is at the address.
     pub fn decline(self, cx: &mut WriteContext) {
         self.respond(cx, ItemResponse::NotTaken);
+    }
+
+    /// Answers that this replica's record is damaged.
+    pub fn report_damage(self, cx: &mut WriteContext, state: &PartitionState) {
+        match self.reader {
+            Reader::Directory(directory) if cx.format >= FormatVersion::WHOLE_WRITES => {
+                let is_lost = state.protocol.revivals.harmless > 0
+                    && cx.topology.has_one_voter(state.partition);
+                let record = Unfetched { id: self.id, revision: self.revision, is_lost };
+                cx.send(self.sender, ReplicaMessage::Unfetched { directory, record });
+            }
+            _ => self.respond(cx, ItemResponse::Refused(Refusal::Unreadable(state.partition))),
+        }
     }
 
     /// A directory is told nothing, since it asks again by itself.

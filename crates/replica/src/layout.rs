@@ -45,6 +45,14 @@ impl Family {
     pub(crate) fn siblings(&self) -> &[(CollectionId, String)] {
         if let Self::Head(siblings) = self { siblings } else { &[] }
     }
+
+    /// A head's siblings, or a sibling's head.
+    pub(crate) fn relatives(&self) -> Vec<CollectionId> {
+        match self {
+            Self::Sibling(head, _) => vec![*head],
+            _ => self.siblings().iter().map(|&(id, _)| id).collect(),
+        }
+    }
 }
 
 impl WriteLayout {

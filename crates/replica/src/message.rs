@@ -59,6 +59,8 @@ pub(crate) enum ReplicaMessage {
     Link(LinkSearch),
     /// To a linking search's origin: the edges that it chose, unless it failed.
     Linked { ticket: LinkingTicket, edges: Option<Vec<LinkCandidate>> },
+    /// In place of `Fetched`, if the record is damaged. Since format 10.
+    Unfetched { directory: PartitionId, record: Unfetched },
 }
 
 impl ReplicaMessage {
@@ -98,6 +100,15 @@ impl ReplicaMessage {
 
 fn record_bytes(record: &WholeRecord) -> usize {
     24 + record.vector.len() + record.payload.len()
+}
+
+/// A record that could not be read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Unfetched {
+    pub id: PointKey,
+    pub revision: u64,
+    /// The replica is the only survivor of a revival, so no other can repair it.
+    pub is_lost: bool,
 }
 
 /// Who wants a record, and what for.

@@ -295,7 +295,7 @@ impl Replica {
                 match record {
                     Ok(record) => wanted.answer(cx, Some(record)),
                     Err(error) => {
-                        wanted.decline(cx);
+                        wanted.report_damage(cx, &self.state);
                         cx.output(Output::Damaged { partition, error });
                     }
                 }
@@ -335,7 +335,9 @@ impl Replica {
     }
 
     pub fn progress(&self) -> Option<GrowthProgress> {
-        let finished = self.leader.as_ref()?.finished_version(&self.state);
+        // With no report no generation is planned, whose router would lack the frame.
+        let leader = self.leader.as_ref().filter(|_| !self.state.protocol.awaits_frame)?;
+        let finished = leader.finished_version(&self.state);
         let rows = self.state.index.read().graph.counts().live() as u64;
         let protocol = &self.state.protocol;
         let (writes, writes_ever) = (protocol.writes_in_generation, protocol.totals.writes);

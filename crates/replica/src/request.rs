@@ -187,7 +187,10 @@ pub enum Refusal {
     MemoryFull(ServerId),
     #[error("writes are arriving faster than they can be indexed; send fewer, or add servers")]
     Overloaded,
-    #[error("the directory of partition {0} cannot be read; try again when it has been repaired")]
+    #[error(
+        "the directory of partition {0} cannot be read, or the point's record there; try again when \
+         it has been repaired, or upsert the whole point"
+    )]
     Unreadable(PartitionId),
     #[error(
         "the collection is read-only, because a partition was revived from a replica that had \
@@ -340,6 +343,9 @@ pub enum Error {
     /// The request may yet take effect.
     #[error("{0}")]
     TimedOut(String),
+    /// Only a sibling's read ends so. A client's waits for the repair.
+    #[error("partition {0} has a damaged block")]
+    Damaged(PartitionId),
 }
 
 impl Error {

@@ -212,6 +212,10 @@ impl TopologyCache {
         self.topology.partitions.get(&partition).map_or(0, |p| p.replicas.len()) / 2 + 1
     }
 
+    pub fn has_one_voter(&self, partition: PartitionId) -> bool {
+        self.majority(partition) == 1
+    }
+
     fn has_enough_up(&self, partition: PartitionId) -> bool {
         self.live_replicas(partition).count() >= self.majority(partition)
     }

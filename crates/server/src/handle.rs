@@ -419,7 +419,7 @@ pub fn from_node(error: NodeError) -> Error {
         NodeError::NoSuchCollection => ErrorCode::NotFound,
         NodeError::NameTaken => ErrorCode::AlreadyExists,
         NodeError::Invalid(_) => ErrorCode::InvalidArgument,
-        NodeError::Unavailable(_) => ErrorCode::Unavailable,
+        NodeError::Unavailable(_) | NodeError::Damaged(_) => ErrorCode::Unavailable,
         NodeError::Overloaded => ErrorCode::Overloaded,
         NodeError::TooLarge => ErrorCode::TooLarge,
         NodeError::TimedOut(_) => ErrorCode::DeadlineExceeded,

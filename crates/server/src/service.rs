@@ -3,17 +3,15 @@
 
 use std::sync::Arc;
 
-use trellis_api::{CheckReport, Error, ErrorCode, Result};
-use trellis_node::{Operation, WritePathReply};
-use trellis_replica::CheckSummary;
+use trellis_api::{CheckReport, Error, ErrorCode};
 use trellis_types::CollectionId;
-use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use crate::Handle;
 use crate::admin::aliases::AliasLookups;
 use crate::admin::maps::Maps;
 use crate::admin::rounds::Rounds;
 use crate::gateway::key_ring::KeyRing;
+use crate::query::BareScores;
 use crate::reads::paid_reads::UsualPayloads;
 use crate::reports::counts::Metrics;
 use crate::reports::usage::UsageClients;
@@ -26,7 +24,9 @@ pub struct Service {
     pub maps: Maps,
     pub alias_lookups: AliasLookups,
     pub usual_payloads: UsualPayloads,
-    checks: Rounds<CollectionId, CheckSummary>,
+    pub bare_scores: BareScores,
+    pub bare_records: Rounds<CollectionId, ()>,
+    pub checks: Rounds<CollectionId, CheckReport>,
 }
 
 impl Service {
@@ -39,36 +39,10 @@ impl Service {
             maps: Maps::default(),
             alias_lookups: AliasLookups::default(),
             usual_payloads: UsualPayloads::default(),
+            bare_scores: BareScores::default(),
+            bare_records: Rounds::default(),
             checks: Rounds::default(),
         }
-    }
-
-    pub async fn check(&self, name: &str) -> Result<CheckReport> {
-        let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let mut all = CheckReport::default();
-        for graph in self.handle.metadata()?.family(id) {
-            let handle = self.handle.clone();
-            let check = move || async move {
-                let checked = handle.operate(graph, Operation::Check).await?;
-                let WritePathReply::Report(report) = checked else { unreachable!() };
-                Ok(report)
-            };
-            let report = self.checks.join(graph, check).await.map_err(about(name))?;
-            all = CheckReport {
-                live: all.live + report.live,
-                edges: all.edges + report.edges,
-                cross_edges: all.cross_edges + report.cross_edges,
-                dangling: all.dangling + report.dangling,
-                unreachable: all.unreachable + report.unreachable,
-                diverged_replicas: all.diverged_replicas + report.diverged_replicas,
-                unlisted: all.unlisted + report.unlisted,
-                awaiting_adoption: [all.awaiting_adoption, report.awaiting_adoption]
-                    .into_iter()
-                    .flatten()
-                    .reduce(|a, b| a + b),
-            };
-        }
-        Ok(all)
     }
 }
 

@@ -74,6 +74,8 @@ fn describe(report: &CheckReport) -> String {
     ];
     let awaiting = "vectors await an edge; writes went on, so none was judged unreachable";
     let lines = lines.into_iter().chain(report.awaiting_adoption.map(|count| (count, awaiting)));
+    let mismatched = "points that differ between the graphs of their vectors";
+    let lines = lines.chain(report.mismatched.map(|count| (count, mismatched)));
     let line = |(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string());
     Vec::from_iter(lines.map(line)).join("\n")
 }

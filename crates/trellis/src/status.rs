@@ -51,7 +51,8 @@ fn describe(status: &ClusterStatus) -> String {
     sections.extend(missing_markers(status));
     sections.extend(recalls(status));
     let read_only = status.partitions.iter().filter(|partition| partition.read_only);
-    for name in BTreeSet::from_iter(read_only.map(|partition| &partition.collection)) {
+    // The graph `shop/title` is a part of `shop`.
+    for name in BTreeSet::from_iter(read_only.filter_map(|it| it.collection.split('/').next())) {
         sections.push(format!("{name} is read-only since a revival: export it, and import it."));
     }
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));

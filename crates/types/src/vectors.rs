@@ -87,9 +87,10 @@ pub fn for_sibling<'a>(stored: &'a [u8], name: &str) -> Option<(&'a [u8], Vec<u8
     Some((section.get(name)?.data, with_entries(stored, names)))
 }
 
-/// Whether a head's record has a stand-in for its vector.
+/// Whether a record has a stand-in for its vector. A sibling's never has.
 pub fn is_bare(stored: &[u8]) -> bool {
-    section(stored).is_some_and(|section| section.entries().all(|entry| entry.kind != Kind::Head))
+    let is_other = |entry: Entry| !matches!(entry.kind, Kind::Head | Kind::Elsewhere);
+    section(stored).is_some_and(|section| section.entries().all(is_other))
 }
 
 /// The first components of a bare point's vertex. They are spread as evenly as ids are, so that cells of bare points

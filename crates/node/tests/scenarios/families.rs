@@ -15,8 +15,8 @@ use trellis_types::{CollectionId, NamedVectors, PartitionId, PointKey, Schema};
 
 use crate::cluster::{Cluster, config, settings};
 
-const SERVERS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-const DIM: usize = 8;
+pub const SERVERS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+pub const DIM: usize = 8;
 
 /// Creates a head, and the sibling for a vector of `dim` components.
 pub fn create(cluster: &mut Cluster, dim: usize) -> [CollectionId; 2] {
@@ -200,4 +200,32 @@ fn a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room(
     }
     cluster.run_for(20);
     save(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
+}
+
+#[test]
+fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
+    let growth = Some(Growth { min_writes: 500, reassignments_per_s: 8000, magnification: 100 });
+    let mut cluster = Cluster::default();
+    cluster.start("a", Config { growth, ..config("a") }, Arc::default());
+    cluster.until_ready("a");
+    let [head, _] = create(&mut cluster, DIM);
+    let bare = |id: u64| Write::Upsert {
+        id: id.into(),
+        vector: vectors::stand_in(id.into()).repeat(2),
+        payload: vectors::with_entries(&Payload::default().encode(), []).into(),
+    };
+    save(&mut cluster, head, (0..600).map(bare));
+    cluster.run_for(20);
+    let with_time = |id| {
+        let mut write = upsert(id, DIM);
+        if let Write::Upsert { vector, .. } = &mut write {
+            vector[7] += 1.7e9;
+        }
+        write
+    };
+    save(&mut cluster, head, (300..900).map(with_time));
+    cluster.until("the collection has grown in a frame", |cluster| {
+        let layout = &cluster.hosts["a"].view.collections[&head].layout;
+        layout.version.generation > 0 && layout.space.frame().is_some()
+    });
 }

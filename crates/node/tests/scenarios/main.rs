@@ -8,6 +8,7 @@ mod dead_servers;
 mod drains;
 mod erasure;
 mod families;
+mod family_revivals;
 mod far_groups;
 mod freshness;
 mod generations;

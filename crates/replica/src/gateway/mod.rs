@@ -33,7 +33,7 @@ use crate::by_partition::ByPartition;
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::{ItemResponse, Reader};
-use crate::request::AcceptedRequest;
+use crate::request::{AcceptedRequest, OWN_KEY};
 use crate::state::DirectoryEntry;
 use crate::window::SharedWindows;
 use crate::{Error, IdPage, Refusal, RequestId, Wanted, Write, WriteLayout, WriteOutcome};
@@ -313,6 +313,13 @@ impl Gateway {
             (ItemResponse::Refused(why @ Refusal::Unreadable(_)), false) => {
                 item.setback = Some(why);
                 self.retry(cx, number);
+            }
+            (ItemResponse::Refused(Refusal::Unreadable(partition)), true)
+                if item.request.key() == OWN_KEY =>
+            {
+                self.end(cx, number, |_, results| {
+                    *results = Results::Failed(Error::Damaged(partition))
+                })
             }
             (ItemResponse::Refused(why), false) => self.refuse(cx, number, why),
             (ItemResponse::Stalled, false) => {

@@ -3,7 +3,8 @@
 //! After a revival it takes no requests and no outbox messages, and asks every other partition how
 //! far that has got with this one. If none has acted on an entry that was lost, the partition
 //! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others. A
-//! partition that was founded again as lost is sealed without asking.
+//! partition that was founded again as lost is sealed without asking. The graphs of the points' other
+//! vectors are sealed with it, since a write must reach them all.
 //!
 //! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
 //! collection can be exported, and discards the vectors that those no longer return.
@@ -14,14 +15,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_consensus::{Groups, ReadId, Refounded};
 use trellis_store::Result;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId};
 
 use super::Proposals;
 use super::relisting::{Holdings, RecordPage, Relisting, Verdict, WantedRecords};
-use crate::Refusal;
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{PartitionCommand, PartitionState, Position, Seal};
+use crate::{Family, Refusal, WriteLayout};
 
 /// How often a question to another partition is repeated until it is answered.
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -234,6 +236,7 @@ impl Custodian {
         if state.is_sealed() && is_due {
             self.relisting.ask(cx, state);
             self.announce_rescue(cx, state);
+            seal_relatives(cx, state);
         } else if !state.is_sealed() && !self.has_decided {
             self.compare(cx, state, is_due);
         }
@@ -250,11 +253,20 @@ impl Custodian {
             lacks_generation && cx.topology.seems_to_have_lost(state.layout.collection, generation);
         self.lacking_rounds = if seems_lost { self.lacking_rounds + u32::from(may_ask) } else { 0 };
         let is_generation_lost = self.lacking_rounds >= AWAIT_GENERATION_ROUNDS;
-        if self.is_lost() || state.is_behind_layout() || is_generation_lost {
+        let has_relatives = state.layout.family != Family::Alone;
+        let cannot_match = has_relatives && cx.format < FormatVersion::WHOLE_WRITES;
+        if self.is_lost() || state.is_behind_layout() || is_generation_lost || cannot_match {
             self.seal(state);
         } else if awaited.is_empty() && !lacks_generation {
             tracing::info!(%partition, "the revived partition agrees with the others, and resumes");
             self.has_decided = true;
+            if has_relatives {
+                let layout = &state.layout;
+                let shares =
+                    layout.former.as_ref().map_or(layout.partitions.len(), |it| it.partitions);
+                let earlier = state.protocol.revivals.unmatched;
+                self.proposals.push(PartitionCommand::SetUnmatched(earlier.or(Some(shares))));
+            }
             self.proposals.push(PartitionCommand::Resume { revivals });
         } else if may_ask {
             if cx.now >= self.complain_at {
@@ -307,6 +319,17 @@ impl Custodian {
 
     fn is_lost(&self) -> bool {
         self.revivals == Refounded::FROM_NOTHING
+    }
+}
+
+/// Tells one partition of each related collection, which tells the others.
+fn seal_relatives(cx: &mut WriteContext, state: &PartitionState) {
+    for relative in state.layout.family.relatives() {
+        let turn = cx.number() as usize;
+        if let Some(WriteLayout { partitions, .. }) = cx.layouts.get(&relative).map(|it| &**it) {
+            let to = partitions[turn % partitions.len()];
+            RevivalMessage::WantRecords(WantedRecords::NONE).send(cx, state.partition, to);
+        }
     }
 }
 

@@ -10,7 +10,9 @@
 //! get a forwarding pointer to the id's new place.
 
 mod admission;
+mod damage;
 mod following;
+mod framing;
 mod payloads;
 mod rewrites;
 mod versions;
@@ -27,6 +29,7 @@ use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::admission::{has_memory, has_room, siblings_have_room};
+use self::framing::Framing;
 use self::rewrites::Rewrites;
 use self::versions::Resolved;
 use super::table_cache::TableCache;
@@ -41,8 +44,6 @@ use crate::state::{
 use crate::{Edit, Refusal, RequestId};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
-/// The most upserts that a frame is chosen from. That is done on the control thread.
-const FRAME_ROWS: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Waiting {
@@ -177,8 +178,7 @@ pub(super) struct DirectoryOwner {
     /// The range of ids that is being handed over. Requests for the ids in it that are leaving for
     /// other directories wait.
     held: Option<RangeInclusive<PointKey>>,
-    /// Whether [`Self::propose_frame`] has made its choice.
-    has_seen_upserts: bool,
+    framing: Framing,
     rewrites: Rewrites,
     pub table: TableCache,
     /// When the graves are next to be aged, if there are any.
@@ -316,33 +316,6 @@ impl DirectoryOwner {
         self.confirm_leadership(turn.cx, groups, turn.state.partition);
     }
 
-    /// Proposes a frame ahead of a new collection's first upserts, if they need one.
-    fn propose_frame(&mut self, turn: &mut LeaderTurn) {
-        let (state, layout) = (turn.state, &turn.state.layout);
-        if self.ready.is_empty()
-            || self.has_seen_upserts
-            || layout.owners != [state.partition]
-            || !layout.router.frame().is_empty()
-            || !state.is_blank()
-        {
-            return;
-        }
-        let waiting = self.queues.values().flat_map(|queue| &queue.waiting);
-        let upserts = waiting.filter_map(|waiting| match &waiting.request.action {
-            Action::Upsert(upsert) | Action::Merge(upsert) | Action::Guarded(upsert, _) => {
-                Some(&upsert.vector)
-            }
-            _ => None,
-        });
-        let whole = upserts.filter(|vector| vector.len() == layout.space.schema().vector_bytes());
-        let rows = Vec::from_iter(whole.take(FRAME_ROWS).flat_map(|row| layout.space.load(row)));
-        self.has_seen_upserts = !rows.is_empty();
-        let frame = layout.space.choose_frame(&rows);
-        if !frame.is_empty() {
-            turn.proposals.push(PartitionCommand::SetFrame(frame));
-        }
-    }
-
     /// The requests that this replica holds and has not decided to take.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
         let waiting =
@@ -477,6 +450,14 @@ impl DirectoryOwner {
     fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
         let ItemRequest { ticket, id, action } = request;
         let state = turn.state;
+        // A delete of an absent id tells no sibling, but a revival may have lost the id's insert.
+        if old.is_none()
+            && action.is_delete()
+            && state.is_unmatched()
+            && !state.layout.family.siblings().is_empty()
+        {
+            return turn.cx.respond(ticket, ItemResponse::NotTaken);
+        }
         if let Action::Edit(_, only_if) = &action {
             let queue = self.queues.entry(id).or_default();
             queue.clear_marks();

@@ -12,7 +12,8 @@
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
 //!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
 //!
-//! After a revival, a `custodian` takes the leader's place for as long as no write is safe.
+//! After a revival, a `custodian` takes the leader's place for as long as no write is safe. If the
+//! partition resumes, the `matcher` makes the graphs of its points' vectors agree.
 //!
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.
@@ -25,6 +26,7 @@ mod donor;
 mod held_records;
 mod linking;
 mod listing;
+mod matcher;
 mod orphans;
 mod outbox_flow;
 mod outbox_sender;
@@ -49,6 +51,7 @@ pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::DirectoryOwner;
 use self::donor::Donor;
 use self::linking::Linking;
+use self::matcher::Matcher;
 use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
 use self::peeks::{Peeked, Peeks};
@@ -62,7 +65,7 @@ use self::siblings::{MAX_UNSYNCED, Siblings};
 use crate::context::{OwnRequest, WriteContext};
 use crate::job::{Lane, Product};
 use crate::linker::LinkingTicket;
-use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
+use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Unfetched};
 use crate::state::{
     BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
 };
@@ -89,6 +92,7 @@ pub(crate) struct Leader {
     reassigner: Reassigner,
     donor: Donor,
     siblings: Siblings,
+    matcher: Matcher,
 }
 
 /// A message for a leader, or the result of something that it began.
@@ -105,6 +109,7 @@ pub(crate) enum LeaderEvent {
     /// The whole of that table, unless it is damaged.
     TableRead(BlobId, Option<Vec<u8>>),
     Fetched(WholeRecord),
+    Unfetched(Unfetched),
     /// A gateway wants the record that this entry of an id names, if it is still in place.
     Vouch(ItemTicket, PointKey, DirectoryEntry),
     /// The answer to a peek or a list, if there is one.
@@ -170,6 +175,7 @@ impl Leader {
             reassigner: Reassigner::new(state),
             donor: Donor::new(),
             siblings: Siblings::new(state),
+            matcher: Matcher::new(),
         };
         leader.handle_layout(state);
         leader
@@ -302,6 +308,7 @@ impl Leader {
             LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
             LeaderEvent::TableRead(table, contents) => owner.table.handle_read(table, contents),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
+            LeaderEvent::Unfetched(record) => owner.handle_unfetched(turn, record),
             LeaderEvent::Vouch(ticket, id, dir_entry) => {
                 if let Some(response) = peeks::vouch(turn, ticket, id, dir_entry) {
                     owner.respond_if_leading(ticket, response);
@@ -316,6 +323,7 @@ impl Leader {
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
             LeaderEvent::Replied(request, reply) => {
                 owner.handle_head_read(turn, request, &reply);
+                self.matcher.handle_reply(turn, request, &reply);
                 self.siblings.handle_reply(turn, owner, request, &reply);
             }
             LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),
@@ -349,6 +357,7 @@ impl Leader {
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
         self.siblings.poll(turn);
+        self.matcher.poll(turn);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
         self.outbox_sender.poll(turn.cx, groups, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {

@@ -39,6 +39,11 @@ pub(crate) struct WantedRecords {
     first: PointKey,
 }
 
+impl WantedRecords {
+    /// Asking for these only seals the addressee.
+    pub const NONE: Self = Self { share: 0, shares: 0, first: PointKey::FIRST };
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecordPage {
     pub records: Vec<(PointKey, DirectoryEntry)>,

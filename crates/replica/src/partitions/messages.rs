@@ -54,6 +54,9 @@ impl Partitions {
             ReplicaMessage::Fetched { directory, record } => {
                 self.tell_leader(directory, LeaderEvent::Fetched(record));
             }
+            ReplicaMessage::Unfetched { directory, record } => {
+                self.tell_leader(directory, LeaderEvent::Unfetched(record));
+            }
             ReplicaMessage::Response { number, response } => {
                 self.gateway.handle_response(&mut self.cx, number, response)
             }

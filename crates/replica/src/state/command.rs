@@ -115,6 +115,11 @@ pub(crate) enum PartitionCommand {
     Synced(Vec<PointKey>),
     /// Forget the grave of an absent id. Since format 10.
     Unbury { ticket: ItemTicket, id: PointKey },
+    /// Record that a revival may have left the graphs of the points' vectors different, while the ids were divided among
+    /// so many directories, or else that they agree again. This and the next are since format 10.
+    SetUnmatched(Option<usize>),
+    /// Let a blank partition be given a frame for as long as it stores only stand-ins, or end that.
+    AwaitFrame(bool),
 }
 
 impl Format for PartitionCommand {
@@ -156,7 +161,8 @@ impl PartitionCommand {
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Reanchor { .. } | Self::Recode(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
-            Self::Misplaced { .. } | Self::Placed => "growth",
+            Self::Misplaced { .. } | Self::Placed | Self::AwaitFrame(_) => "growth",
+            Self::SetUnmatched(_) => "write",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
             Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }

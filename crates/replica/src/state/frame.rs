@@ -17,16 +17,18 @@ impl PartitionState {
         self.index.space().unwrap_or(&self.layout.space)
     }
 
-    /// Whether the partition has no frame from its log, and has never stored a vector.
-    pub fn is_blank(&self) -> bool {
-        self.protocol.totals.inserts == 0
-            && self.protocol.frame.is_empty()
+    /// Whether the partition has no frame from its log, and has never stored a vector. It may have stand-ins.
+    /// Those keep their codes, which only decide where in the graph they lie.
+    pub fn may_be_framed(&self) -> bool {
+        let is_blank =
+            || self.protocol.totals.inserts == 0 && self.index.read().graph.counts().slots() == 0;
+        self.protocol.frame.is_empty()
             && self.layout_version() == LayoutVersion::default()
-            && self.index.read().graph.counts().slots() == 0
+            && (self.protocol.awaits_frame || is_blank())
     }
 
     pub(super) fn set_first_frame(&mut self, frame: Frame) {
-        if self.is_blank() {
+        if self.may_be_framed() {
             self.set_frame(frame);
         }
     }
@@ -38,7 +40,7 @@ impl PartitionState {
             // No walk may be under way, since it has the query's point in the old space.
             let _closed = self.index.write();
             self.index.set_space(Space::in_frame(schema, &frame));
-            self.protocol.frame = frame;
+            (self.protocol.frame, self.protocol.awaits_frame) = (frame, false);
         }
     }
 }

@@ -110,6 +110,9 @@ pub(crate) struct ProtocolState {
     /// In a head: the writes that have begun, and that some sibling may lack.
     #[serde(with = "Since::<9>")]
     pub unsynced: BTreeMap<PointKey, Unsynced>,
+    /// Whether it has stored only stand-ins, and may still be given a frame.
+    #[serde(with = "Since::<10>")]
+    pub awaits_frame: bool,
 }
 
 impl Format for ProtocolState {
@@ -195,6 +198,7 @@ impl PartitionState {
             && protocol.under_linked.is_empty()
             && protocol.offers.is_empty()
             && protocol.unsynced.is_empty()
+            && !self.is_unmatched()
             && protocol.reanchoring.is_none()
             && !protocol.reclaim.is_in_round()
             && !protocol.reclaim.is_sweeping()
@@ -279,6 +283,10 @@ impl PartitionState {
             PartitionCommand::BeginEpoch(name) => self.protocol.epochs.begin(name, self.applied),
             PartitionCommand::Misplaced { partition, since } => {
                 self.note_misplaced(partition, since)
+            }
+            PartitionCommand::SetUnmatched(shares) => self.protocol.revivals.unmatched = shares,
+            PartitionCommand::AwaitFrame(awaits) => {
+                self.protocol.awaits_frame = awaits && self.may_be_framed()
             }
             PartitionCommand::Placed => self.finish_placing(),
             PartitionCommand::Reanchor { slab, anchors } => self.begin_reanchoring(slab, anchors),

@@ -16,9 +16,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::LogPosition;
+use trellis_types::format::Since;
 use trellis_types::{Address, LayoutVersion, PartitionId, Phase};
 
 use super::{LogPoint, PartitionState};
+use crate::Family;
 
 /// How many low bits of a [`LogPosition`] are the entry's index. The rest count revivals.
 const INDEX_BITS: u32 = 48;
@@ -33,6 +35,10 @@ pub(crate) struct Revivals {
     /// The partitions that may have misplaced vectors, each with the first generation whose
     /// reassignments it may lack. Only a sealed partition lists others than itself.
     pub misplaced: BTreeMap<PartitionId, u32>,
+    /// Set while the graphs of the points' other vectors may differ from this one: among how many directories
+    /// the ids were divided at the revival.
+    #[serde(with = "Since::<10>")]
+    pub unmatched: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,11 +73,19 @@ impl PartitionState {
         self.protocol.revivals.seal.is_some_and(|seal| seal.is_lost)
     }
 
+    pub fn is_unmatched(&self) -> bool {
+        self.protocol.revivals.unmatched.is_some()
+    }
+
     /// Whether searches must keep out, given how often the partition's group has been revived. They
     /// keep out of a lost partition for good, so that those that need it are partial.
     pub fn may_contradict_gets(&self, revivals: u32) -> bool {
         let Revivals { harmless, seal, tidied_shares, .. } = self.protocol.revivals;
-        if seal.is_some() { tidied_shares == 0 || self.is_lost() } else { revivals > harmless }
+        let lags_head = self.is_unmatched() && matches!(self.layout.family, Family::Sibling(..));
+        match seal {
+            Some(_) => tidied_shares == 0 || self.is_lost(),
+            None => revivals > harmless || lags_head,
+        }
     }
 
     /// How far the log has been applied, as searches compare it. Replicas with equal states give the

@@ -28,7 +28,7 @@ use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
 use trellis_replica::Edit;
 use trellis_types::format::FormatVersion;
 use trellis_types::patch;
-use trellis_types::{CollectionId, IdType, PointSchema};
+use trellis_types::{CollectionId, PointSchema};
 
 use super::call::{Call, REPLY_PATIENCE};
 use super::connections::Charge;
@@ -362,7 +362,10 @@ impl Backend for OwnCalls<'_> {
     }
 
     async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
-        self.counted(self.service.upsert(self.call, &target.name, points).await, is_saved)
+        self.counted(
+            self.service.upsert_for_qdrant(self.call, &target.name, points, None).await,
+            is_saved,
+        )
     }
 
     async fn upsert_if(
@@ -391,13 +394,6 @@ impl Backend for OwnCalls<'_> {
             self.service.change_vectors(self.call, &target.name, changes, filter).await,
             |()| true,
         )
-    }
-
-    async fn allow_no_vector(&self, target: &Target) -> Result<()> {
-        match (&target.named, target.id_type) {
-            (None, IdType::String) => self.service.allow_bare(CollectionId(target.id)).await,
-            _ => Ok(()),
-        }
     }
 
     async fn other_target(&self, name: &str) -> Result<Target> {

@@ -1,22 +1,33 @@
 //! Keeps [bare points](trellis_types::vectors) out of the hits.
 //!
-//! Once a collection has any, its searches get a filter. But this server's copy of the metadata may be from before that.
-//! So until then a hit's payload is looked at if its distance is that of its stand-in, which costs almost nothing to see.
+//! A filter would do that, but a filtered search takes more effort, and few queries are near a stand-in. So a hit's payload is
+//! looked at if its distance is that of its stand-in, which costs almost nothing to see. Only a search that meets a bare point
+//! is made again with the filter. Where many do, searches begin with it.
 
-use trellis_api::Error;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
+
+use trellis_api::{Error, Result};
 use trellis_query::Near;
 use trellis_search::EngineHit;
-use trellis_types::vectors::{STAND_IN_AXES, stand_in};
-use trellis_types::{Metric, Schema};
+use trellis_types::vectors::{STAND_IN_AXES, is_bare, stand_in};
+use trellis_types::{CollectionId, Metric, Schema};
 
 /// Far more than rounding can change a distance by, in proportion to the lengths of its vectors.
 const TOLERANCE: f32 = 0.004;
+/// Collections that agree in their ids modulo this share one score.
+const SCORES: usize = 256;
+/// A score rises by two steps with a search that meets a bare point, and falls by one with any other. So it stays high if
+/// over a third do.
+const STEP: u8 = 8;
+const FILTER_ABOVE: u8 = 4 * STEP;
 
 /// Tells which of a search's hits may be bare.
 pub struct BareWatch {
     schema: Schema,
     /// The query's first components, and its squared length. They are unknown if it is a stored point.
     query: Option<([f32; STAND_IN_AXES], f32)>,
+    has_met: AtomicBool,
 }
 
 impl BareWatch {
@@ -26,7 +37,21 @@ impl BareWatch {
             (first, vector.iter().map(|x| x * x).sum::<f32>())
         };
         let query = if let Near::Vector(vector) = near { Some(summary(vector)) } else { None };
-        Self { schema, query: query.filter(|(_, squared)| squared.is_normal()) }
+        let query = query.filter(|(_, squared)| squared.is_normal());
+        Self { schema, query, has_met: AtomicBool::new(false) }
+    }
+
+    /// Ends the search if a hit's stored payload shows it to be bare. No client sees that error.
+    pub fn examine(&self, stored: &[u8]) -> Result<()> {
+        if !is_bare(stored) {
+            return Ok(());
+        }
+        self.has_met.store(true, Relaxed);
+        Err(Error::internal("a hit has no vector"))
+    }
+
+    pub fn has_met(&self) -> bool {
+        self.has_met.load(Relaxed)
     }
 
     pub fn suspects(&self, hit: &EngineHit) -> bool {
@@ -44,10 +69,34 @@ impl BareWatch {
     }
 }
 
-pub fn behind() -> Error {
-    Error::unavailable(
-        "this server has yet to hear that the collection has points with no vector; try again",
-    )
+/// How often this server's searches have lately met bare points, by collection.
+pub struct BareScores([AtomicU8; SCORES]);
+
+impl Default for BareScores {
+    fn default() -> Self {
+        Self([const { AtomicU8::new(0) }; SCORES])
+    }
+}
+
+impl BareScores {
+    fn of(&self, collection: CollectionId) -> &AtomicU8 {
+        &self.0[collection.0 as usize % SCORES]
+    }
+
+    /// Whether the next search should begin with the filter. Now and then one does without, to see if that is still so.
+    pub fn call_for_filter(&self, collection: CollectionId) -> bool {
+        let lowered = |score| (score > FILTER_ABOVE).then(|| score - 1);
+        self.of(collection).fetch_update(Relaxed, Relaxed, lowered).is_ok()
+    }
+
+    /// Notes how a search without the filter has ended.
+    pub fn note(&self, collection: CollectionId, has_met_bare: bool) {
+        let changed = |score: u8| match has_met_bare {
+            true => Some(score.min(FILTER_ABOVE) + 2 * STEP),
+            false => (score > 0).then(|| score.saturating_sub(STEP)),
+        };
+        _ = self.of(collection).fetch_update(Relaxed, Relaxed, changed);
+    }
 }
 
 #[cfg(test)]

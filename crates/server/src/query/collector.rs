@@ -136,9 +136,7 @@ impl<'a> Collector<'a> {
         stored: &[u8],
     ) -> Result<()> {
         let Query { selection, grouping, .. } = self.query;
-        if self.plan.bare.is_some() && trellis_types::vectors::is_bare(stored) {
-            return Err(super::bare::behind());
-        }
+        self.plan.examine(stored)?;
         let (id, json) = unpack(key, self.plan.target.id_type, stored)?;
         let (id, string_id) = id.into_fields();
         let payload = json.and_then(|json| selection.of_payload(json));

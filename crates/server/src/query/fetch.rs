@@ -133,6 +133,7 @@ impl Finder<'_> {
         if let Some(terms) = &self.terms {
             return Ok(terms.score_stored(&self.query.using, &point.payload).map(|score| -score));
         }
+        self.plan.examine(&point.payload)?;
         let Some(own) = self.plan.vector_of(self.query, point) else { return Ok(None) };
         let space = &self.plan.target.space;
         let now = space.distance(vector, &space.restore(&own).map_err(Error::internal)?);

@@ -38,6 +38,7 @@ use trellis_api::{Error, ErrorCode, Result, SearchReply, SearchRequest};
 use trellis_query::{Found, Near, Query};
 use trellis_search::{Answer, EngineRequest, SearchError};
 
+pub use self::bare::BareScores;
 use self::collector::{Collector, sort_payloads};
 pub use self::memory::STEPS_BYTES;
 use self::plan::Plan;
@@ -180,7 +181,8 @@ impl Searches {
         });
         // Giving a little back would cost a turn at the pool's lock.
         let least_bytes = if query.needs_payloads() { 0 } else { charge.bytes() };
-        if charge.resize(collector.memory_bytes().max(least_bytes)).is_err() {
+        if plan.has_met_bare() || charge.resize(collector.memory_bytes().max(least_bytes)).is_err()
+        {
             return Continue(None);
         }
         Break(self.finish(plan, answer.map(|answer| (collector, answer))))
@@ -198,7 +200,15 @@ impl Searches {
             None => self.plan_anew(query).await?,
         };
         loop {
+            if plan.has_met_bare() {
+                self.service.bare_scores.note(plan.target.id, true);
+                self.service.record_bare(plan.target.id, Duration::ZERO).await;
+                plan.leave_out_bare(query);
+            }
             let found = self.find(query, &plan, charge, first.take()).await;
+            if plan.has_met_bare() {
+                continue;
+            }
             if plan.target.is_proved_by(&self.name, found.as_ref().map(|(_, answer)| answer)) {
                 return self.finish(&plan, found);
             }
@@ -238,6 +248,9 @@ impl Searches {
 
     /// Counts a search in the metrics, and makes its result.
     fn finish(&self, plan: &Plan, found: Result<(Collector, Answer)>) -> Result<Found> {
+        if plan.bare.is_some() {
+            self.service.bare_scores.note(plan.target.id, false);
+        }
         if found.as_ref().err().is_none_or(is_failure) {
             let answer = found.as_ref().ok().map(|(_, answer)| answer);
             self.service.count_search(plan.target.graph, answer, self.began.elapsed());

@@ -34,7 +34,7 @@ pub struct Plan {
     pub listed: Option<Vec<PointKey>>,
     /// The points whose groups are left out.
     pub earlier_hits: Vec<PointKey>,
-    /// Present if the graph may have bare points that this server does not know of.
+    /// Present if the graph may have bare points, and `filter` does not keep them out.
     pub bare: Option<BareWatch>,
     /// Present if it is by a sparse vector.
     pub sparse: Option<Sparse>,
@@ -73,15 +73,16 @@ impl Plan {
             }
         }
         let mut bare = None;
-        match target.points().filter(|_| target.graph == target.id && sparse.is_none()) {
-            Some(points) if points.has_bare => {
-                filter = Some(filter.unwrap_or_default().and(Filter::has_vector(&query.using)));
+        // No other collection can come to have bare points.
+        if let Some(points) =
+            target.points().filter(|_| target.graph == target.id && sparse.is_none())
+            && (points.has_bare || points.named.is_some() || points.id_type == IdType::String)
+        {
+            let costs_nothing = points.has_bare && (filter.is_some() || query.is_exact);
+            match costs_nothing || service.bare_scores.call_for_filter(target.id) {
+                true => filter = Some(without_bare(filter, query)),
+                false => bare = Some(BareWatch::new(target.space.schema(), &query.near)),
             }
-            // No other collection can come to have bare points.
-            Some(points) if points.named.is_some() || points.id_type == IdType::String => {
-                bare = Some(BareWatch::new(target.space.schema(), &query.near));
-            }
-            _ => {}
         }
         if (listed.is_some() || sparse.is_some()) && target.needs_fence() {
             // Its caller now makes a lookup.
@@ -96,6 +97,20 @@ impl Plan {
             bare,
             sparse,
         })
+    }
+
+    /// Ends the search if a hit with this stored payload is bare.
+    pub fn examine(&self, stored: &[u8]) -> Result<()> {
+        self.bare.as_ref().map_or(Ok(()), |bare| bare.examine(stored))
+    }
+
+    pub fn has_met_bare(&self) -> bool {
+        self.bare.as_ref().is_some_and(BareWatch::has_met)
+    }
+
+    pub fn leave_out_bare(&mut self, query: &Query) {
+        let filter = self.filter.take().map(Arc::unwrap_or_clone);
+        (self.filter, self.bare) = (Some(without_bare(filter, query).into()), None);
     }
 
     /// Whether candidates are read whole after they have been found, so that they need carry nothing.
@@ -142,4 +157,8 @@ impl Plan {
         }
         request
     }
+}
+
+fn without_bare(filter: Option<Filter>, query: &Query) -> Filter {
+    filter.unwrap_or_default().and(Filter::has_vector(&query.using))
 }

@@ -9,6 +9,7 @@ use trellis_qdrant::UpdateMode;
 use trellis_replica::{Guard, Precondition, Write};
 use trellis_types::PointSchema;
 
+use super::{Validator, validate_points, vectors};
 use crate::gateway::call::Call;
 use crate::service::Service;
 
@@ -36,15 +37,31 @@ impl Service {
             ));
         }
         let only_if = match (mode, filter.map(Arc::new)) {
-            (UpdateMode::Upsert, None) => return self.upsert(call, name, points).await,
+            (UpdateMode::Upsert, None) => {
+                return self.upsert_for_qdrant(call, name, points, None).await;
+            }
             (UpdateMode::Upsert, Some(filter)) => Precondition::AbsentOr(filter),
             (UpdateMode::InsertOnly, _) => Precondition::Absent,
             (UpdateMode::UpdateOnly, None) => Precondition::Exists,
             (UpdateMode::UpdateOnly, Some(filter)) => Precondition::Matches(filter),
         };
-        let guard = Box::new(Guard::Holds(only_if));
-        let write =
-            |vector, id, payload, _| Write::Guarded { id, vector, payload, guard: guard.clone() };
-        self.write_points(call, name, points, super::validate_points::<false>, write).await
+        self.upsert_for_qdrant(call, name, points, Some(only_if)).await
+    }
+
+    /// An upsert whose points have no versions, and [may lack their vector](vectors::for_qdrant).
+    pub async fn upsert_for_qdrant(
+        &self,
+        call: &Call,
+        name: &str,
+        points: Vec<Point>,
+        only_if: Option<Precondition>,
+    ) -> Result<WriteReply> {
+        let write = |vector, id, payload, _| match only_if.clone().map(Guard::Holds) {
+            Some(guard) => Write::Guarded { id, vector, payload, guard: guard.into() },
+            None => Write::Upsert { id, vector, payload },
+        };
+        let validator: Validator<Point> =
+            |points, schema, of| validate_points::<false>(points, schema, &vectors::for_qdrant(of));
+        self.write_points(call, name, points, validator, write).await
     }
 }

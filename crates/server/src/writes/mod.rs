@@ -217,8 +217,9 @@ impl Service {
             (write, WriteResult { id, string_id, outcome, partition, reason, code })
         };
         let (writes, mut results): (Vec<_>, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
-        if writes.iter().any(vectors::is_bare) {
-            self.allow_bare(batch.collection).await?;
+        let bare = Vec::from_iter((0..writes.len()).filter(|&at| vectors::is_bare(&writes[at])));
+        if !bare.is_empty() {
+            self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
         }
         if writes
             .iter()
@@ -251,6 +252,9 @@ impl Service {
             // Refuse each item instead of failing the call. A client would retry a failed call on
             // another server, and the write would not be shed.
             results.iter_mut().for_each(|result| result.reason = Some(OVERLOADED.into()));
+        }
+        if bare.iter().any(|&at| results[at].outcome != Outcome::Refused) {
+            self.note_bare_write(batch.collection).await;
         }
         call.key()
             .iter()

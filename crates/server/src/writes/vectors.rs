@@ -3,24 +3,29 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
 use trellis_api::{Error, GivenFilter, Result, Vectors, parse_filter, vectors};
 use trellis_cluster::{CollectionMetadata, MetadataCommand};
 use trellis_qdrant::VectorChange;
 use trellis_replica::{Guard, Precondition, StoredVector, Write};
-use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PointKey, PointSchema, Schema};
+use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
 use super::edits::Editor;
+use crate::Handle;
 use crate::gateway::call::Call;
 use crate::reads::POINTS_PER_READ;
 use crate::service::Service;
 
 /// A change is tried this often while other writes keep coming between its read and its write.
 const TRIES: usize = 32;
+const RECORDING_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a collection's vectors are checked against.
 pub struct Spaces {
@@ -61,6 +66,16 @@ pub(super) fn is_bare(write: &Write) -> bool {
         if trellis_types::vectors::is_bare(payload))
 }
 
+/// What Qdrant's API checks points against. It lets them lack the only vector of a collection that it could have created.
+pub(super) fn for_qdrant(points: &PointSchema) -> PointSchema {
+    PointSchema { has_bare: points.has_bare || points.id_type == IdType::String, ..points.clone() }
+}
+
+fn is_unrecorded(handle: &Handle, id: CollectionId) -> bool {
+    let metadata = handle.metadata();
+    metadata.is_ok_and(|all| all.collections.get(&id).is_some_and(|it| !it.point_schema.has_bare))
+}
+
 /// Each point's changes, in order.
 struct VectorEdits {
     spaces: Spaces,
@@ -68,17 +83,34 @@ struct VectorEdits {
 }
 
 impl Service {
-    /// Has a collection's searches filter out bare points from now on. A server that has yet to hear so notices any such hit.
-    pub async fn allow_bare(&self, id: CollectionId) -> Result<()> {
-        if self.handle.metadata()?.collections.get(&id).is_some_and(|it| it.point_schema.has_bare) {
-            return Ok(());
+    /// Records in the metadata that a collection has a bare point, which gives it a column for its vectors' names. That goes on
+    /// after `patience` has passed, since neither writes nor searches depend on it.
+    pub async fn record_bare(&self, id: CollectionId, patience: Duration) {
+        let handle = self.handle.clone();
+        if is_unrecorded(&handle, id) {
+            let record = move || async move {
+                while is_unrecorded(&handle, id) {
+                    match handle.change_everywhere(MetadataCommand::AllowBare(id)).await {
+                        Err(error) if !error.code.blames_request() => sleep(RECORDING_PAUSE).await,
+                        ended => return ended,
+                    }
+                }
+                Ok(())
+            };
+            let mut recorded = pin!(self.bare_records.join(id, record));
+            if (&mut recorded).now_or_never().is_none() && !patience.is_zero() {
+                _ = timeout(patience, recorded).await;
+            }
         }
-        self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
-        let allowed = self.handle.change_everywhere(MetadataCommand::AllowBare(id)).await;
-        // Whatever comes of that, no point has been written.
-        allowed.map_err(|error| {
-            if error.code.blames_request() { error } else { Error::unavailable(error.message) }
-        })
+    }
+
+    /// The same, once a write may have stored such a point. If its collection has one vector, that is now optional, which
+    /// the writer should find it to be.
+    pub(super) async fn note_bare_write(&self, id: CollectionId) {
+        let has_names = self.handle.metadata().is_ok_and(|metadata| {
+            metadata.collections.get(&id).is_some_and(|it| it.point_schema.named.is_some())
+        });
+        self.record_bare(id, if has_names { Duration::ZERO } else { RECORDING_PAUSE }).await
     }
 
     /// Changes the vectors of those of the points that exist and match. Each point is written only if it is still as it was read.
@@ -93,7 +125,7 @@ impl Service {
             (Vec::from_iter(changes.into_iter().map(Arc::new)), self.handle.metadata()?.format());
         let check = |stored: &CollectionMetadata| {
             let of = &stored.point_schema;
-            let checked = VectorEdits::new(Spaces::new(stored.schema, of), &changes);
+            let checked = VectorEdits::new(Spaces::new(stored.schema, &for_qdrant(of)), &changes);
             ready(checked.and_then(|edits| {
                 Ok((edits, parse_filter(filter, of.id_type, &of.fields, format)?))
             }))

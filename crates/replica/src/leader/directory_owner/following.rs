@@ -33,7 +33,11 @@ impl DirectoryOwner {
         let layout = &turn.state.layout;
         let (Ok(WritePathReply::Found(found)), Family::Sibling(_, name)) = (reply, &layout.family)
         else {
-            return self.refuse_first(turn, id, Refusal::Overloaded);
+            let why = match reply {
+                Err(Error::Damaged(partition)) => Refusal::Unreadable(*partition),
+                _ => Refusal::Overloaded,
+            };
+            return self.refuse_first(turn, id, why);
         };
         let action = match found
             .first()
@@ -51,7 +55,7 @@ impl DirectoryOwner {
         self.ready.push(id);
     }
 
-    fn refuse_first(&mut self, turn: &mut LeaderTurn, id: PointKey, why: Refusal) {
+    pub(super) fn refuse_first(&mut self, turn: &mut LeaderTurn, id: PointKey, why: Refusal) {
         turn.cx.respond(self.take_first(id).ticket, ItemResponse::Refused(why));
         self.ready.push(id);
         turn.cx.resume_soon();

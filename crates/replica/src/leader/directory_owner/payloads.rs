@@ -48,7 +48,9 @@ impl DirectoryOwner {
         let record = queue.record.as_ref().filter(|record| record.revision == old.version);
         let bytes = record.map(|record| record.vector.len() + record.payload.len() + change.len());
         let is_congested = |&partition: &_| turn.cx.topology.is_congested(partition, turn.cx.now);
-        queue.is_throttled = record.is_none() && needed.iter().any(is_congested);
+        // An unmatched sibling is not searched, so its linking waits for these very writes.
+        queue.is_throttled =
+            record.is_none() && !turn.state.is_unmatched() && needed.iter().any(is_congested);
         let is_first_to_wait = !queue.is_throttled && !self.rewrites.has_waiting();
         if !queue.is_throttled && self.rewrites.admit(id, bytes) {
             return false;

@@ -59,6 +59,7 @@ func (c *Clients) Run(ctx context.Context) {
 		{"by-filter", track.raceByFilter, 200 * time.Millisecond, c.Space.Settings(history.Dim)},
 		{"appends", track.raceAppend, time.Second, c.Space.Settings(history.Dim)},
 		{"feeds", track.raceFeed, time.Second, c.Space.Settings(history.Dim)},
+		{"together", track.raceTogether, 200 * time.Millisecond, namedSettings()},
 		{"named", track.raceNamed, 200 * time.Millisecond, namedSettings()},
 	}
 	parallel.AtMost(len(kinds), len(kinds), func(i int) {

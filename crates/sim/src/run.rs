@@ -98,6 +98,8 @@ pub struct FamilySummary {
     pub unknown: u64,
     /// The most that any sibling went through.
     pub generations: u32,
+    /// How often a sibling was read as soon as a get had shown a write.
+    pub raced: u64,
 }
 
 /// Runs one seed's faults with writers of named vectors in place of the clients.
@@ -116,6 +118,7 @@ pub fn write_named_vectors(seed: u64) -> Result<FamilySummary, Breach> {
         Ok(FamilySummary {
             checked: world.family.checked,
             unknown: world.family.unknown,
+            raced: world.family.raced,
             generations,
         })
     })

@@ -7,6 +7,6 @@ fn every_graph_has_each_saved_write_and_none_has_half_of_another() {
         |seed| trellis_sim::write_named_vectors(seed).unwrap_or_else(|it| panic!("{seed}: {it:?}"));
     let runs = Vec::from_iter((0..seeds).map(run));
     println!("{runs:?}");
-    assert!(runs.iter().all(|run| run.checked > 100), "{runs:?}");
+    assert!(runs.iter().all(|run| run.checked > 100 && run.raced > 50), "{runs:?}");
     assert!(runs.iter().any(|run| run.unknown > 0) && runs.iter().any(|run| run.generations > 0));
 }

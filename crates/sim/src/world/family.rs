@@ -1,4 +1,5 @@
-//! Writers of points that have any of three named vectors. Once a write is saved, every sibling must show it.
+//! Writers of points that have any of three named vectors. Once a write is saved, or a get has shown it, every
+//! sibling must show it.
 //!
 //! An id is never written again after a write whose outcome is unknown, so only the cluster can mend what that left.
 
@@ -30,6 +31,16 @@ type Share = Option<(Vec<f32>, String)>;
 /// One for each of [`NAMES`].
 type Point = [Share; 3];
 
+/// A get that races with a write. If the head shows the write, a get of a sibling follows.
+struct Race {
+    request: RequestId,
+    sent_at: Time,
+    member: usize,
+    /// The head's share before the write, and the whole point after it.
+    before: Share,
+    after: Point,
+}
+
 #[derive(Default)]
 pub struct Family {
     members: Vec<CollectionId>,
@@ -38,10 +49,13 @@ pub struct Family {
     idle: Vec<PointKey>,
     /// With no member, it is a write. With one, it is a get of what was just saved.
     sent: Vec<(RequestId, Time, PointKey, Option<usize>)>,
+    /// An id's race is called off by its next write.
+    races: BTreeMap<PointKey, Race>,
     breach: Option<Breach>,
     pub is_writing: bool,
     pub checked: u64,
     pub unknown: u64,
+    pub raced: u64,
 }
 
 impl World {
@@ -80,6 +94,7 @@ impl World {
                 _ => self.end_write(id, WriteOutcome::Unknown),
             }
         }
+        self.follow_races();
         let family = &mut self.family;
         if family.idle.len() + family.sent.len() < IDS {
             let id = PointKey::integer(family.possible.len() as u64);
@@ -90,21 +105,65 @@ impl World {
             let id = family.idle.swap_remove(self.rng.below(family.idle.len()));
             let write = self.next_write(id);
             self.send_to_family(id, None, Operation::Write(vec![write]));
+            let [before, after] = &self.family.possible[&id][..] else { unreachable!() };
+            self.race(id, 0, before[0].clone(), after.clone());
         }
         if self.family.is_writing || !self.family.sent.is_empty() {
             self.event_queue.add(self.rng.up_to(2 * GAP), WorldEvent::Family);
         }
     }
 
+    fn race(&mut self, id: PointKey, member: usize, before: Share, after: Point) {
+        let request = self.tell_member(member, Operation::Get(vec![id]));
+        self.family.races.insert(id, Race { request, sent_at: self.now(), member, before, after });
+    }
+
+    fn follow_races(&mut self) {
+        for (id, race) in std::mem::take(&mut self.family.races) {
+            let shown = match self.take_reply(race.request) {
+                Some(Reply::Operated(WritePathReply::Found(found))) => found.first().map(share_of),
+                None if self.now() < race.sent_at + 2 * DEADLINES[1] => {
+                    self.family.races.insert(id, race);
+                    continue;
+                }
+                _ => continue,
+            };
+            let Race { member, before, after, .. } = race;
+            let is_writing = self.family.sent.iter().any(|sent| (sent.2, sent.3) == (id, None));
+            if member > 0 {
+                self.family.raced += 1;
+                self.compare_share(id, member, &shown, &after[member]);
+            } else if shown != before {
+                let member = self.rng.between(1..=2);
+                self.race(id, member, before, after);
+            } else if is_writing {
+                self.race(id, 0, before, after);
+            }
+        }
+    }
+
+    fn compare_share(&mut self, id: PointKey, member: usize, share: &Share, expected: &Share) {
+        if share != expected && self.family.breach.is_none() {
+            let text = format!(
+                "after a write, {id} is {share:?} in `{}`, not {expected:?}",
+                NAMES[member]
+            );
+            self.family.breach = Rule::GraphsAgree.broken::<()>(text).err();
+        }
+    }
+
     fn send_to_family(&mut self, id: PointKey, member: Option<usize>, operation: Operation) {
+        let request = self.tell_member(member.unwrap_or(0), operation);
+        self.family.sent.push((request, self.now(), id, member));
+    }
+
+    fn tell_member(&mut self, member: usize, operation: Operation) -> RequestId {
         let up = Vec::from_iter(
             (0..self.machines.len()).filter(|&at| self.machines[at].process.is_some()),
         );
         let (server, deadline) =
             (if up.is_empty() { 0 } else { self.rng.pick(&up) }, self.rng.pick(&DEADLINES));
-        let collection = self.family.members[member.unwrap_or(0)];
-        let request = self.tell(server, Request::Operate(collection, operation, deadline));
-        self.family.sent.push((request, self.now(), id, member));
+        self.tell(server, Request::Operate(self.family.members[member], operation, deadline))
     }
 
     /// Adds what the write would make of the point to what it may be.
@@ -162,15 +221,8 @@ impl World {
 
     fn check_saved(&mut self, id: PointKey, member: usize, reply: Option<Reply>) {
         if let Some(Reply::Operated(WritePathReply::Found(found))) = reply {
-            let (share, expected) =
-                (found.first().map(share_of), &self.family.possible[&id][0][member]);
-            if share != *expected && self.family.breach.is_none() {
-                let text = format!(
-                    "after a write, {id} is {share:?} in `{}`, not {expected:?}",
-                    NAMES[member]
-                );
-                self.family.breach = Rule::GraphsAgree.broken::<()>(text).err();
-            }
+            let expected = self.family.possible[&id][0][member].clone();
+            self.compare_share(id, member, &found.first().map(share_of), &expected);
             self.family.checked += 1;
         }
         self.family.idle.push(id);
@@ -216,9 +268,6 @@ impl World {
 }
 
 fn share_of(point: &StoredVector) -> (Vec<f32>, String) {
-    let is_head = vectors::section(&point.payload)
-        .is_some_and(|it| it.entries().all(|entry| entry.kind != Kind::Elsewhere));
-    let vector =
-        if is_head && vectors::is_bare(&point.payload) { Vec::new() } else { point.vector.clone() };
+    let vector = if vectors::is_bare(&point.payload) { Vec::new() } else { point.vector.clone() };
     (vector, Payload::decode(&point.payload).map_or("", |payload| payload.json).into())
 }

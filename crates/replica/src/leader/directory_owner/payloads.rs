@@ -218,7 +218,9 @@ impl DirectoryOwner {
         let needed = [owner, turn.state.partition].into_iter();
         let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
         let of_siblings = || siblings_have_room(turn, id, [&record.payload, &payload]).err();
-        let obstacle = obstacles.next().or_else(of_siblings);
+        // What stands for a lost record has no vector to keep.
+        let lost = record.vector.is_empty().then_some(Refusal::Unreadable(owner));
+        let obstacle = lost.or_else(|| obstacles.next()).or_else(of_siblings);
         if let Some(why) = obstacle.or(is_crowded.then_some(Refusal::Overloaded)) {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }

@@ -114,9 +114,13 @@ impl<'a> Draft<'a> {
     }
 
     /// Writes a copy of a point, as from a backup or an export: each part with the version that wrote it there.
-    /// A part that no version wrote is older than any that one did. If it `merges`, nothing is removed but by name.
+    /// What no version wrote there counts as an upsert without one, made before those that did. If it `merges`, nothing
+    /// is removed but by name.
     pub fn restore(&mut self, stored: &'a [u8], merges: bool) -> Result<()> {
         let Self { id_text, stamps: mut copy, deleted, .. } = Self::of(stored)?;
+        if deleted.is_none() && (copy.vector.is_none() || copy.root.has_unstamped()) {
+            self.forget_before(copy.root.oldest().into_iter().chain(copy.vector).min());
+        }
         self.deleted = self.deleted.max(deleted);
         self.write_vector(copy.vector, id_text);
         if merges && let Some(whole) = copy.root.written.take() {
@@ -157,6 +161,16 @@ impl<'a> Draft<'a> {
     pub fn remains(mut self) -> Result<Vec<u8>> {
         (self.id_text, self.stamps.vector) = ("", None);
         if self.stamps.newest() > self.deleted { self.finish(Form::Hashed) } else { Ok(Vec::new()) }
+    }
+
+    fn forget_before(&mut self, first: Option<u64>) {
+        let is_older = |version: &mut u64| Some(*version) < first;
+        let forgotten = [self.stamps.vector.take_if(is_older), self.deleted.take_if(is_older)];
+        if forgotten.iter().any(Option::is_some) {
+            self.progress.note(Age::Newer);
+        }
+        self.stamps.root.forget_before(first, &mut self.progress);
+        self.stamps.root.written.get_or_insert_default();
     }
 
     fn write_vector(&mut self, version: Option<u64>, id_text: &'a str) {

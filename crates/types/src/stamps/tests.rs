@@ -85,7 +85,9 @@ fn a_copy_of_a_point_counts_as_the_writes_that_made_it() {
         let (payload, stamps) = Payload::decode_with_stamps(stored).unwrap();
         (serde_json::from_str::<Value>(payload.json).unwrap(), stamps.to_owned())
     };
-    for (own, copied) in (0..64).flat_map(|own| (1..64).map(move |copied| (own, copied))) {
+    // A copy of changes alone would have a vector that no version wrote.
+    let copies = (1..64).filter(|copied| copied & 0b100011 != 0);
+    for (own, copied) in copies.flat_map(|copied| (0..64).map(move |own| (own, copied))) {
         let (stored, copy) = (made_by(own), made_by(copied));
         let mut draft = Draft::of(&stored).unwrap();
         draft.restore(&copy, false).unwrap();
@@ -236,5 +238,27 @@ fn malformed_stamps_are_refused() {
     for bad in ["#", "#1=2", "#1(a=0)", "#1(a=0,", "#1é", "#1=0x)", "#zzzzzzzzzzzzzz", "[1]", &deep]
     {
         assert!(Stamps::parse(bad).is_none(), "{bad}");
+    }
+}
+
+#[test]
+fn what_no_version_wrote_in_a_copy_replaces_all_that_is_older_than_its_stamps() {
+    let plain = Payload { id_text: "", json: r#"{"model":"new","price":1}"# }.encode();
+    for last in [Write::Change(r#"[5,{"price":5}]"#), Write::Merge(5, r#"{"price":5}"#)] {
+        let (copy, ..) = after(&plain, last).unwrap();
+        let restored = |own: &[u8]| {
+            let mut draft = Draft::of(own).unwrap();
+            draft.restore(&copy, false).unwrap();
+            (draft.age(), draft.takes_vector, json_of(&draft.finish(Form::Hashed).unwrap()))
+        };
+        let older =
+            made_by(&[Write::Upsert(1, r#"{"model":"old"}"#), Write::Change(r#"[7,{"n":7}]"#)]);
+        assert_eq!(
+            restored(&older),
+            (Age::Newer, true, json!({"model": "new", "price": 5, "n": 7}))
+        );
+        let newer = made_by(&[Write::Upsert(6, r#"{"model":"newest"}"#)]);
+        assert_eq!(restored(&newer), (Age::Older, false, json!({"model": "newest"})));
+        assert_eq!(restored(&copy), (Age::Same, true, json_of(&copy)));
     }
 }

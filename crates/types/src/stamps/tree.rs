@@ -80,6 +80,31 @@ impl<'a> Node<'a> {
         self.members.values().map(Self::newest).fold(self.written.max(self.made), Ord::max)
     }
 
+    pub fn oldest(&self) -> Option<u64> {
+        let own = [self.written, self.made].into_iter().filter_map(|stamp| stamp?.version);
+        own.chain(self.members.values().filter_map(Self::oldest)).min()
+    }
+
+    /// Whether the attached JSON has a value here that no version wrote.
+    pub fn has_unstamped(&self) -> bool {
+        let is_unstamped =
+            |name: &String| self.members.get(&hash(name)).is_none_or(Self::has_unstamped);
+        self.written.is_none_or(|stamp| stamp.version.is_none())
+            && self.value.is_some_and(|value| {
+                json_text::members(value).is_none_or(|members| members.keys().any(is_unstamped))
+            })
+    }
+
+    /// Leaves the values of older writes as if no version had written them.
+    pub fn forget_before(&mut self, first: Option<u64>, of: &mut Progress) {
+        for stamp in [&mut self.written, &mut self.made] {
+            if stamp.take_if(|it| it.version.is_some() && it.version < first).is_some() {
+                of.note(Age::Newer);
+            }
+        }
+        self.members.values_mut().for_each(|member| member.forget_before(first, of));
+    }
+
     /// The newest write that is known to have set the path, or one beneath it, given that the JSON has it.
     pub fn last_set(&self) -> Option<Stamp> {
         self.written.max(self.made).map(|stamp| Stamp { is_final: false, ..stamp })

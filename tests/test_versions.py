@@ -31,6 +31,13 @@ def state(shop: trellis.Collection, ids: list[Any]) -> dict[Any, tuple[float, An
     return dict(zip(found.ids.tolist(), rows, strict=True))
 
 
+def call(cluster: Cluster, method: str, path: str, **body: Any) -> Any:
+    data, headers = json.dumps(body).encode(), {"content-type": "application/json"}
+    request = urllib.request.Request(cluster.urls[0] + path, data, headers, method=method)
+    with urllib.request.urlopen(request) as reply:
+        return json.load(reply)
+
+
 def test_the_example_keeps_a_catalogue_in_step(cluster: Cluster) -> None:
     done = subprocess.run(
         [sys.executable, EXAMPLE, cluster.urls[0]], check=True, capture_output=True
@@ -94,6 +101,68 @@ def test_writes_without_versions_make_an_id_forget_its_own(
     assert state(shop, [1, 2]) == {1: (1, None, 1), 2: (1, None, 1)}
 
 
+def test_a_removal_makes_nothing_and_an_early_change_is_made(
+    client: trellis.Client, target: Any
+) -> None:
+    shop = client.create(target.name, 2, fields={"tag": "keyword"})
+    shop.upsert([1], [[1, 0]], [{"seller": "unknown"}], versions=[1])
+    shop.set_payload([1], [{"tag.old": None}], versions=[2])
+    assert shop.get([1]).payloads == [{"seller": "unknown"}]
+    shop.set_payload([1], [{"seller.banned": True}], versions=[4])
+    shop.set_payload([1], [{"seller": {"name": "ann"}}], versions=[3])
+    assert shop.get([1]).payloads == [{"seller": {"name": "ann", "banned": True}}]
+
+
+def test_a_change_that_contradicts_its_version_is_stale(client: trellis.Client, target: Any) -> None:
+    shop = client.create(target.name, 2)
+    shop.upsert([1], [[1, 0]], versions=[1])
+    shop.set_payload([1], [{"price": 15}], versions=[2])
+    assert shop.set_payload([1], [{"price": 99, "stock": 1}], versions=[2]).tolist() == [1]
+    assert shop.get([1]).payloads == [{"price": 15}]
+
+
+def test_versions_keep_no_removed_name_and_take_no_room(
+    client: trellis.Client, target: Any, cluster: Cluster
+) -> None:
+    shop = client.create(target.name, 2)
+    shop.upsert([1], [[1, 0]], [{"watchers": {"jane-doe": 1}}], versions=[1])
+    shop.set_payload([1], [{"watchers.jane-doe": None}], versions=[2])
+    found = call(cluster, "POST", f"/v1/collections/{target.name}/get", ids=[1])
+    assert "stamps" in found["points"][0] and "jane" not in json.dumps(found)
+    stock = {f"store-{at:04}": 1 for at in range(3500)}
+    assert shop.set_payload([1], [stock], versions=[3]).tolist() == []
+    assert shop.get([1]).payloads == [{"watchers": {}, **stock}]
+
+
+def test_an_older_value_of_another_type_does_not_block_a_new_vector(
+    client: trellis.Client, target: Any, cluster: Cluster
+) -> None:
+    shop, path = client.create(target.name, 2), f"/collections/{target.name}"
+    shop.upsert([1], [[1, 0]], [{"price": "ask"}])
+    call(cluster, "PUT", f"{path}/index", field_name="price", field_schema="float")
+    call(cluster, "PUT", f"{path}/points/vectors", points=[{"id": 1, "vector": [9, 0]}])
+    assert state(shop, [1]) == {1: (9, {"price": "ask"}, None)}
+
+
+@pytest.mark.parametrize("plain", ["change", "upsert"])
+def test_an_appended_export_has_what_was_written_without_a_version(
+    client: trellis.Client, target: Any, load: Any, cluster: Cluster, tmp_path: Path, plain: str
+) -> None:
+    shop, export = client.create(target.name, 2), tmp_path / "shop.parquet"
+    shop.upsert([1], [[1, 0]], [{"seller": {"name": "a"}}], versions=[1])
+    if plain == "upsert":
+        shop.upsert([1], [[2, 0]], [{"model": "new"}])
+    shop.set_payload([1], [{"seller.name": "b"}], versions=[2])
+    if plain == "change":
+        shop.set_payload([1], [{"seller": "closed"}])
+    exported = state(shop, [1])
+    run("export", f"--url={cluster.urls[0]}", f"--collection={target.name}", export)
+    shop.delete([1])
+    shop.upsert([1], [[1, 0]], [{"seller": {"name": "a"}}], versions=[1])
+    load(export, "--append", "--drop-payloads")
+    assert state(shop, [1]) == exported
+
+
 def test_a_place_is_checked_once_it_has_been_changed(client: trellis.Client, target: Any) -> None:
     shop = client.create(target.name, 2, fields={"place": "geo"})
     shop.upsert([1, 2], [[1, 0], [2, 0]], [{"place": {"lat": 1, "lon": 2}}, {}])
@@ -107,10 +176,8 @@ def test_a_place_is_checked_once_it_has_been_changed(client: trellis.Client, tar
 def test_a_large_version_is_spelt_as_an_id_is(
     client: trellis.Client, target: Any, cluster: Cluster
 ) -> None:
-    def post(call: str, **body: Any) -> Any:
-        url = f"{cluster.urls[0]}/v1/collections/{target.name}/{call}"
-        with urllib.request.urlopen(url, json.dumps(body).encode()) as reply:
-            return json.load(reply)
+    def post(name: str, **body: Any) -> Any:
+        return call(cluster, "POST", f"/v1/collections/{target.name}/{name}", **body)
 
     shop, large = client.create(target.name, 2), 2**60 + 1
     post("upsert", points=[{"id": 1, "vector": [1, 0], "version": str(large)}])

@@ -115,6 +115,13 @@ impl<'a> Places<'a> {
         write(&sound).map_or(Ok(()), |new| self.check_result(&sound, &new))
     }
 
+    /// Whether a versioned write suits the places whatever its point has.
+    pub fn are_left_whole(self, write: impl Trial) -> bool {
+        self.0.is_none()
+            || self.check_alone(&write).is_ok()
+                && write(&[]).is_ok_and(|own| self.spoilt(&[], &own).is_empty())
+    }
+
     /// Whether a versioned write gives only part of a place, and `new` lacks the rest.
     pub fn is_early(self, old: &[u8], new: &[u8], write: impl Trial) -> bool {
         let spoilt = self.spoilt(old, new);

@@ -119,3 +119,18 @@ fn no_write_overtakes_an_earlier_one_of_its_id_that_is_unknown() {
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(point(&mut cluster, id).unwrap().1, serde_json::json!({"a": 1}));
 }
+
+#[test]
+fn the_waiting_versioned_changes_of_an_id_are_logged_together() {
+    let mut cluster = Cluster::new(1);
+    cluster.write_delay = Duration::ZERO;
+    insert(&mut cluster, 0..1);
+    let entries = |cluster: &Cluster| cluster.servers.values().next().unwrap().applied.len();
+    let before = entries(&cluster);
+    let change = |version| versioned_change(0, version, &format!(r#"{{"n":{version}}}"#));
+    // Each even version comes after the odd one above it.
+    let found = outcomes(&mut cluster, (0..1280).map(|at| change(at ^ 1)).collect());
+    assert!(found == [WriteOutcome::Saved, WriteOutcome::Refused(Refusal::Stale)].repeat(640));
+    assert!(entries(&cluster) - before < 320, "{}", entries(&cluster) - before);
+    assert_eq!(point(&mut cluster, 0).unwrap().1, serde_json::json!({"n": 1279}));
+}

@@ -58,7 +58,13 @@ impl<'a> Draft<'a> {
     pub fn buried(version: u64, remains: &'a [u8]) -> Result<Self> {
         let mut draft = Self::of(remains)?;
         draft.delete(version);
-        Ok(Self { progress: Progress::default(), ..draft })
+        draft.begin_write();
+        Ok(draft)
+    }
+
+    /// Leaves the writes so far out of [`age`](Self::age) and [`has_tie`](Self::has_tie).
+    pub fn begin_write(&mut self) {
+        self.progress = Progress::default();
     }
 
     /// Of all the writes so far.

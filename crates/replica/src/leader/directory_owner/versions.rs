@@ -1,6 +1,8 @@
 //! The writes that depend on what their id has: those with a [version](trellis_types::stamps), and upserts with
 //! a precondition. Each is decided while the directory holds the id's queue, and is logged as an ordinary write.
 
+mod runs;
+
 use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::PointKey;
@@ -60,19 +62,42 @@ impl DirectoryOwner {
         let grave = turn.state.protocol.graves.get(id);
         let (form, places) = (Form::in_format(turn.cx.format), places(turn));
         let facts = Facts { record: None, grave: grave.as_ref(), form, places };
-        match contain_request(|| judge(queue, action, old, facts)) {
+        let is_change = matches!(action, Action::Versioned(Versioned::Change(_)));
+        let behind = if is_change { queue.leading_changes() } else { Vec::new() };
+        let (mut merged, mut spent) = Default::default();
+        let verdict = contain_request(|| {
+            let mut verdict = judge(queue, action, old, facts);
+            match &mut verdict {
+                Ok(Verdict::Amend(payload)) => {
+                    if let Some(more) = facts.with_changes(payload, &behind) {
+                        (*payload, merged) = more;
+                    }
+                }
+                Ok(Verdict::Repeat) | Err(Refusal::Stale) if is_change => {
+                    let record = old.map(|old| queue.record_of(old));
+                    spent = Facts { record, ..facts }.spent(&behind);
+                }
+                _ => {}
+            }
+            verdict
+        });
+        let saved =
+            || ItemResponse::Saved(old.map_or(partition, |old| turn.state.owner(old.address.cell)));
+        for (ticket, age) in spent {
+            self.take_first(id);
+            let stale = ItemResponse::Refused(Refusal::Stale);
+            self.respond_if_leading(ticket, if age == Age::Same { saved() } else { stale });
+        }
+        match verdict {
             None => turn.cx.respond(ticket, ItemResponse::Stalled),
             Some(Ok(Verdict::Intend(resolved))) => return Some(resolved),
             Some(Ok(Verdict::Amend(payload))) => {
                 let old = old.expect("only a record is amended");
-                self.propose_amendment(turn, (ticket, id), old, (payload, Vec::new()))
+                self.propose_amendment(turn, (ticket, id), old, (payload, merged))
             }
             Some(Ok(Verdict::Bury(grave))) => self.bury(turn, (ticket, id), grave),
             // These answers are reads of the id, so they wait for the leadership to be confirmed.
-            Some(Ok(Verdict::Repeat)) => {
-                let owner = old.map_or(partition, |old| turn.state.owner(old.address.cell));
-                self.respond_if_leading(ticket, ItemResponse::Saved(owner))
-            }
+            Some(Ok(Verdict::Repeat)) => self.respond_if_leading(ticket, saved()),
             Some(Err(why)) => self.respond_if_leading(ticket, ItemResponse::Refused(why)),
         }
         None
@@ -261,10 +286,7 @@ impl<'a> Facts<'a> {
             1 => self.drafted(|draft| draft.change(changes))?,
             _ => self.draft().and_then(|mut draft| Ok(draft.change(changes).map(|()| draft)?))?,
         };
-        let write = |stored: &[u8]| {
-            let mut trial = Draft::of(stored)?;
-            trial.change(changes).and_then(|()| trial.finish(Form::Hashed))
-        };
+        let write = |stored: &[u8]| changed(stored, changes);
         self.places.check_alone(write)?;
         let keeps_remains = self.form_for(&draft) == Form::Hashed;
         match self.record {
@@ -315,6 +337,11 @@ impl<'a> Facts<'a> {
             }
         }
     }
+}
+
+fn changed(stored: &[u8], changes: &[u8]) -> Result<Vec<u8>, PatchError> {
+    let mut draft = Draft::of(stored)?;
+    draft.change(changes).and_then(|()| draft.finish(Form::Hashed))
 }
 
 /// A write with a version that has been used is a repeat only if it would change nothing.

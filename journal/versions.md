@@ -2,6 +2,8 @@
 
 **Problem.** A queue that redelivers and reorders left 62 of 160 listings stale, and brought back 16 of 40 deleted ones. And no server can see that a write has been [delayed in the network](bug-351-writes-that-aged-in-a-socket.md).
 
+[A later design](stamps-as-a-tree.md) replaced the list of paths, and the two special cases below.
+
 ## What a point remembers
 
 | Option | Verdict |

@@ -113,7 +113,9 @@ def test_a_removal_makes_nothing_and_an_early_change_is_made(
     assert shop.get([1]).payloads == [{"seller": {"name": "ann", "banned": True}}]
 
 
-def test_a_change_that_contradicts_its_version_is_stale(client: trellis.Client, target: Any) -> None:
+def test_a_change_that_contradicts_its_version_is_stale(
+    client: trellis.Client, target: Any
+) -> None:
     shop = client.create(target.name, 2)
     shop.upsert([1], [[1, 0]], versions=[1])
     shop.set_payload([1], [{"price": 15}], versions=[2])
@@ -122,13 +124,14 @@ def test_a_change_that_contradicts_its_version_is_stale(client: trellis.Client, 
 
 
 def test_versions_keep_no_removed_name_and_take_no_room(
-    client: trellis.Client, target: Any, cluster: Cluster
+    client: trellis.Client, target: Any, cluster: Cluster, tmp_path: Path
 ) -> None:
     shop = client.create(target.name, 2)
     shop.upsert([1], [[1, 0]], [{"watchers": {"jane-doe": 1}}], versions=[1])
     shop.set_payload([1], [{"watchers.jane-doe": None}], versions=[2])
-    found = call(cluster, "POST", f"/v1/collections/{target.name}/get", ids=[1])
-    assert "stamps" in found["points"][0] and "jane" not in json.dumps(found)
+    run("export", f"--url={cluster.urls[0]}", f"--collection={target.name}", tmp_path / "a.parquet")
+    [row] = pq.read_table(tmp_path / "a.parquet").to_pylist()
+    assert row["trellis_version"] and "jane" not in str(row)
     stock = {f"store-{at:04}": 1 for at in range(3500)}
     assert shop.set_payload([1], [stock], versions=[3]).tolist() == []
     assert shop.get([1]).payloads == [{"watchers": {}, **stock}]

@@ -18,9 +18,15 @@ puts seeded filters to both. Trellis's own API compares UUIDs by value everywher
 
 Two faults of the engine are not copied. An index of numbers matches the UUID `...0001` with the number 1. Under an index of integers, 7.5 fails both a `nested` range and its negation.
 
-**A limit.** The server that parses a filter uses its own copy of the fields. One that was down or cut off during the declaration compares spellings until it has heard of it.
+**A stale server still compared spellings,** since it parsed a filter with its own copy of the fields. With a hung disk that lasted as long as the hang, and a delete by `must_not` took too much.
+A declaration already raised every partition's fence, but only aliases were held to it. Now no lease vouches for a copy that is older than its fence, and a filter's fields are confirmed:
+
+- Counts, scrolls, facets, writes by filter, and filtered searches among listed ids or by a sparse vector make a lookup. That costs them one round trip, and needs no majority of the metadata.
+- A walk brings a fence with its answer, so it costs nothing more. It is made again if that fence is newer than the copy.
+
+The price is that a server which cannot save its copy answers such calls with an error, where it gave the former meaning.
 
 **Text.** On 14 texts and 30 conditions with no index, the engine followed Trellis's documented rules, but for "grosse", which does not find "Große" there. That is [deliberate](bug-210-text-filters-break-words.md), and is now listed
 as a difference. A `text` index changes Qdrant's answers, since words may then come from different items of a list, and Trellis refuses to create one.
 
-**Tests.** `only_a_field_of_uuids_is_compared_by_value`, and `test_a_uuid_index_compares_values_in_every_call`.
+**Tests.** `only_a_field_of_uuids_is_compared_by_value`, `test_a_uuid_index_compares_values_in_every_call`, and `test_a_server_that_missed_a_uuid_declaration_never_compares_spellings`.

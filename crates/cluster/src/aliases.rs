@@ -81,9 +81,10 @@ impl Metadata {
         staying.map(|(alias, _)| alias).or(coming).map(String::as_str)
     }
 
-    /// Whether a lease that was held with this fence proves that this copy was then right about `name`.
+    /// Whether a lease that was held with this fence proves that this copy was then right about `name`,
+    /// and about the fields of its collection.
     pub fn is_vouched_for(&self, name: &str, fence: Fence) -> bool {
-        let is_fenced_out = self.version < fence.version && self.aliases.targets.contains_key(name);
+        let is_fenced_out = self.version < fence.version;
         // A partition that the copy lacks may be newer than a switch, and so never have been fenced.
         let known = self.partitions.get(&fence.partition).zip(self.known_as(name));
         !is_fenced_out

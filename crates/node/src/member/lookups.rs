@@ -8,8 +8,8 @@
 //!   only after every lease has ended (see `drops`). This needs no majority of the metadata.
 //!   The lease must have been renewed since the lookup came. An older one may have run out while the
 //!   machine was paused with its clock.
-//!   It proves the same of an alias, if the copy is as new as the partition's fence, and shows no switch of it
-//!   (see `trellis_cluster::aliases`).
+//!   The copy must also be as new as the partition's fence. That proves its fields, and the same of an alias of
+//!   which it shows no switch (see `trellis_cluster::aliases`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -170,7 +170,7 @@ impl Searches {
             }
             walked => walked.map_err(refusal),
         };
-        if !plan.target.is_proved_by(&self.name, answer.as_ref()) {
+        if !plan.is_proved_by(&self.name, answer.as_ref()) {
             // The steps begin with a lookup if there is no plan.
             search.plan = None;
             return Continue(None);
@@ -209,7 +209,7 @@ impl Searches {
             if plan.has_met_bare() {
                 continue;
             }
-            if plan.target.is_proved_by(&self.name, found.as_ref().map(|(_, answer)| answer)) {
+            if plan.is_proved_by(&self.name, found.as_ref().map(|(_, answer)| answer)) {
                 return self.finish(&plan, found);
             }
             drop(found);

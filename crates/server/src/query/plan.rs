@@ -10,7 +10,7 @@ use trellis_api::{Error, Result, limits};
 use trellis_filter::{Filter, Test};
 use trellis_query::{Near, Query};
 use trellis_replica::StoredVector;
-use trellis_search::EngineRequest;
+use trellis_search::{Answer, EngineRequest};
 use trellis_types::{IdType, PointKey, Sparse, vectors};
 
 use super::Target;
@@ -38,6 +38,8 @@ pub struct Plan {
     pub bare: Option<BareWatch>,
     /// Present if it is by a sparse vector.
     pub sparse: Option<Sparse>,
+    /// Whether a declaration of fields could change what the caller's filter means.
+    depends_on_fields: bool,
 }
 
 impl Plan {
@@ -84,7 +86,10 @@ impl Plan {
                 false => bare = Some(BareWatch::new(target.space.schema(), &query.near)),
             }
         }
-        if (listed.is_some() || sparse.is_some()) && target.needs_fence() {
+        let depends_on_fields = query.filter.is_some()
+            && filter.iter().flat_map(Filter::tests).any(|test| !matches!(test, Test::HasId(_)));
+        let needs_fence = target.needs_fence() || depends_on_fields && !target.is_settled();
+        if (listed.is_some() || sparse.is_some()) && needs_fence {
             // Its caller now makes a lookup.
             return Err(Error::internal("only a walk brings a fence"));
         }
@@ -96,7 +101,14 @@ impl Plan {
             earlier_hits,
             bare,
             sparse,
+            depends_on_fields,
         })
+    }
+
+    /// Whether the client that searched `name` may have this outcome.
+    pub fn is_proved_by(&self, name: &str, outcome: Result<&Answer, &Error>) -> bool {
+        let may_be_misread = |answer| self.depends_on_fields && self.target.is_outdated_by(answer);
+        self.target.is_proved_by(name, outcome) && !outcome.is_ok_and(may_be_misread)
     }
 
     /// Ends the search if a hit with this stored payload is bare.

@@ -66,6 +66,12 @@ impl Target {
         matches!(self.source, Source::CachedAlias)
     }
 
+    /// Whether an answer shows that this server's copy may have missed a declaration of fields.
+    pub fn is_outdated_by(&self, answer: &Answer) -> bool {
+        let known = self.metadata.as_ref().filter(|_| !self.is_settled()).zip(answer.fence);
+        known.is_some_and(|(metadata, fence)| metadata.version < fence.version)
+    }
+
     /// Whether the client that searched `name` may have this outcome.
     pub fn is_proved_by(&self, name: &str, outcome: Result<&Answer, &Error>) -> bool {
         let Some(metadata) = self.metadata.as_ref().filter(|_| self.needs_fence()) else {

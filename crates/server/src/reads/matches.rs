@@ -6,11 +6,10 @@
 //! - Otherwise a [scan](super::match_scan) reads the id of every match, and gives the least.
 
 use std::collections::VecDeque;
-use std::future::ready;
 use std::time::Instant;
 
 use tokio::time::timeout_at;
-use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time, parse_filter};
+use trellis_api::{Error, GivenFilter, Id, Result, limits, matching_time};
 use trellis_cluster::CollectionMetadata;
 use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_node::{Operation, WritePathReply};
@@ -74,19 +73,12 @@ impl<'a> Matches<'a> {
         deadline_ms: Option<u32>,
     ) -> Result<Self> {
         let ends_at = Instant::now() + limits::search_time(matching_time(deadline_ms)?);
-        let format = service.handle.metadata()?.format();
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
-            let first = first_key(from, id_type)?;
-            Ok((
-                stored.schema.dim,
-                id_type,
-                parse_filter(given, id_type, &stored.point_schema.fields, format)?,
-                first,
-            ))
+            Ok((stored.schema.dim, id_type, first_key(from, id_type)?))
         };
-        let found = service.resolve(name, 1, |stored| ready(check(stored)));
-        let (collection, (dim, id_type, filter, first)) =
+        let found = service.resolve_filter(name, (1, given), check);
+        let (collection, (dim, id_type, first), filter) =
             timeout_at(ends_at.into(), found).await.map_err(|_| late_lookup())??;
         let metadata = service.handle.metadata()?;
         if metadata.partitions_of(collection).any(|id| metadata.losses(id) > 0) {

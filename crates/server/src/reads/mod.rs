@@ -4,6 +4,7 @@ mod by_field;
 mod by_filter;
 pub mod by_terms;
 mod field_scan;
+mod filters;
 mod match_scan;
 pub mod matches;
 pub mod paced_filter;

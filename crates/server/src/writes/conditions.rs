@@ -1,13 +1,10 @@
 //! Upserts that are made only under a condition.
 
-use std::future::ready;
 use std::sync::Arc;
 
-use trellis_api::{Error, GivenFilter, Point, Result, WriteReply, parse_filter};
-use trellis_cluster::CollectionMetadata;
+use trellis_api::{Error, GivenFilter, Point, Result, WriteReply};
 use trellis_qdrant::UpdateMode;
 use trellis_replica::{Guard, Precondition, Write};
-use trellis_types::PointSchema;
 
 use super::{Validator, validate_points, vectors};
 use crate::gateway::call::Call;
@@ -25,12 +22,7 @@ impl Service {
         points: Vec<Point>,
         (mode, filter): (UpdateMode, &dyn GivenFilter),
     ) -> Result<WriteReply> {
-        let format = self.handle.metadata()?.format();
-        let parse = |stored: &CollectionMetadata| {
-            let PointSchema { id_type, fields, .. } = &stored.point_schema;
-            ready(parse_filter(filter, *id_type, fields, format))
-        };
-        let (_, filter) = self.resolve(name, 1, parse).await?;
+        let (.., filter) = self.resolve_filter(name, (1, filter), |_| Ok(())).await?;
         if filter.as_ref().is_some_and(|filter| filter.memory_bytes() > MAX_FILTER_BYTES) {
             return Err(Error::invalid(
                 "`update_filter` is too large; give it fewer conditions and values",

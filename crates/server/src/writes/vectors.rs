@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
-use trellis_api::{Error, GivenFilter, Result, Vectors, parse_filter, vectors};
+use trellis_api::{Error, GivenFilter, Result, Vectors, vectors};
 use trellis_cluster::{CollectionMetadata, MetadataCommand};
 use trellis_qdrant::VectorChange;
 use trellis_replica::{Guard, Precondition, StoredVector, Write};
@@ -121,16 +120,15 @@ impl Service {
         changes: Vec<VectorChange>,
         filter: &dyn GivenFilter,
     ) -> Result<()> {
-        let (changes, format) =
-            (Vec::from_iter(changes.into_iter().map(Arc::new)), self.handle.metadata()?.format());
+        let changes = Vec::from_iter(changes.into_iter().map(Arc::new));
         let check = |stored: &CollectionMetadata| {
-            let of = &stored.point_schema;
-            let checked = VectorEdits::new(Spaces::new(stored.schema, &for_qdrant(of)), &changes);
-            ready(checked.and_then(|edits| {
-                Ok((edits, parse_filter(filter, of.id_type, &of.fields, format)?))
-            }))
+            VectorEdits::new(
+                Spaces::new(stored.schema, &for_qdrant(&stored.point_schema)),
+                &changes,
+            )
         };
-        let (collection, (edit, filter)) = self.resolve(name, changes.len(), check).await?;
+        let (collection, edit, filter) =
+            self.resolve_filter(name, (changes.len(), filter), check).await?;
         let mut editor = Editor {
             service: self,
             call,

@@ -20,6 +20,10 @@ Rows with no payloads are then still sent as merges, so that a payload written a
 with a declared field and no payloads. Excusing only columns that are *all* null would have left a failed join of half the rows. Now columns play no part: with no flag, the import is refused if any stored member
 is missing or null in its row, and every row is sent as a merge.
 
-**Left.** Until format 9 is finalized, rows replace whatever was written after the check, as any upsert does. The check's cost was not measured.
+**In format 8,** rows still replaced whatever was written after the check. That format has no write that changes a vector and spares a payload, and its directories
+may be led by servers that know no other. A conditional delete and then an upsert would leave the point absent in between, and checking just before each batch only shortens
+the race. So there an append now needs `--drop-payloads`, which says that it replaces whole points. An older `import` sends plain upserts, and works as it did.
 
-**Tests.** `tests/test_old_payloads.py`, whose first two fail on 5b5237a6, and `a_merge_keeps_what_any_other_write_made_of_the_payload_whichever_comes_first`.
+The check's cost was not measured.
+
+**Tests.** `tests/test_old_payloads.py`, whose first two fail on 5b5237a6, and `a_merge_keeps_what_any_other_write_made_of_the_payload_whichever_comes_first`. For format 8, `test_an_append_in_format_8_replaces_payloads_only_if_it_is_told_to`.

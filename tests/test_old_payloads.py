@@ -72,3 +72,9 @@ def test_payloads_that_no_one_reply_holds_are_checked(client, load, target, tmp_
     points.upsert(range(200), np.zeros((200, 1)), [{"text": "x" * 60_000}] * 200)
     np.save(tmp_path / "rows.npy", np.ones((200, 1)))
     assert "would lose `text`" in load(tmp_path / "rows.npy", "--append", "--first-id=0", status=1)
+
+
+def test_a_structure_lacks_the_members_that_only_other_rows_have(load, target, ids, rows):
+    load(rows(seller=[{"name": "Bo"}, {"id": 9}]), "--append", "--payload", "--keep-payloads")
+    kept = {"price": 1, "seller": {"id": 7, "name": "Bo"}}
+    assert target.get(ids).payloads == [kept, {"seller": {"id": 9}}]

@@ -94,7 +94,7 @@ def documented(value: pa.Scalar) -> Any:
     if pa.types.is_map(kind):
         return {as_key(documented(entry[0])): documented(entry[1]) for entry in value.values}
     if pa.types.is_struct(kind):
-        return {name: documented(member) for name, member in value.items()}
+        return {name: documented(member) for name, member in value.items() if member.is_valid}
     if pa.types.is_nested(kind):
         return [documented(item) for item in value.values]
     if pa.types.is_floating(kind):

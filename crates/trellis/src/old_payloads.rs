@@ -35,11 +35,12 @@ impl OldPayloads {
     pub async fn must_merge(&self, client: &Client) -> Result<Merges> {
         let can_merge = client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0);
         ensure!(
-            can_merge || !self.keep_payloads,
-            "--keep-payloads needs the upgrade to be finalized"
+            can_merge || self.drop_payloads,
+            "nothing was imported, since payloads can be kept only once the upgrade is finalized; \
+             give --drop-payloads if each row is to replace its whole point"
         );
         // With no flag, a merge spares whatever is written after `check` has looked. So does a version.
-        Ok(Merges { unversioned: can_merge && !self.drop_payloads, versioned: self.keep_payloads })
+        Ok(Merges { unversioned: !self.drop_payloads, versioned: self.keep_payloads })
     }
 
     /// Unless a flag has decided, fails if a point would lose any member of its payload.

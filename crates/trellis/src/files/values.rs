@@ -59,6 +59,8 @@ pub fn to_json(array: &dyn Array, row: usize, leaves: &[Meaning]) -> Result<Json
                 }
                 leaves = &leaves[leaf_count(field.data_type())..];
             }
+            // Every row has the members of all the others, as nulls.
+            members.retain(|_, value| !matches!(value, Json::Null));
             Ok(Json::Object(members))
         }
         DataType::Map(..) => {

@@ -77,6 +77,11 @@ fn an_upgrade_to_format_8_that_was_never_finalized_opens_whole_after_power_cuts(
 }
 
 #[test]
+fn format_8_opens_whole_after_power_cuts() {
+    opens_whole(Some(IN_FORMAT_7_OR_8), Stop::PowerCuts);
+}
+
+#[test]
 fn the_recorded_builds_data_opens_whole_after_power_cuts() {
     opens_whole(None, Stop::PowerCuts);
 }
@@ -144,7 +149,7 @@ fn builds_leave_data_whole(commits: &[Option<&str>], stop: Stop) {
         }
     }
     cluster.start().unwrap();
-    assert_eq!(format_of(&cluster), 8);
+    assert_eq!(format_of(&cluster), old_format.max(8));
     assert_eq!(cluster.http(0).describe(GROWN).ok()["rebalancing"], true);
     clients.check_all();
     assert_holds(&cluster, GROWN, &grown);
@@ -154,7 +159,7 @@ fn builds_leave_data_whole(commits: &[Option<&str>], stop: Stop) {
     }
     cluster.down().unwrap();
     if old_format < 8 {
-        assert_refused(&old, &cluster, "its files are in format 9");
+        assert_refused(&old, &cluster, "its files are in format 10");
     }
 
     // The change of cells ends, and this build's checkpoints come to lie on the old ones.

@@ -1,4 +1,4 @@
-//! A rolling upgrade from the commit in `tests/upgrades-from`, under load, with a roll-back half way.
+//! A rolling upgrade from each commit in `tests/upgrades-from`, under load, with a roll-back half way.
 
 mod edits;
 mod load;
@@ -31,9 +31,21 @@ const WRITES_PER_STEP: u64 = 400;
 /// It is writes that make a checkpoint due, and not time. One takes about a quarter of these.
 const MOST_WRITES_PER_CHECKPOINT: u64 = 50_000;
 
+// scripts/test builds this ahead of the tests.
+const IN_FORMAT_8: &str = "5b5237a6";
+
 #[test]
 fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
-    let (old, new) = (recorded_build(None), PathBuf::from(BINARY));
+    rolls_from(None);
+}
+
+#[test]
+fn format_8_is_upgraded_under_load_after_a_roll_back_half_way() {
+    rolls_from(Some(IN_FORMAT_8));
+}
+
+fn rolls_from(commit: Option<&str>) {
+    let (old, new) = (recorded_build(commit), PathBuf::from(BINARY));
     // With little memory the log is short, so that checkpoints come soon.
     let flags = ["--finalize-after-s", "0"].map(String::from).to_vec();
     let options = ClusterOptions {

@@ -1,15 +1,13 @@
 //! Facets, and scrolling in the order of a field.
 
-use std::future::ready;
-
 use serde_json::Value;
 use trellis_api::{
     Error, ErrorCode, FacetReply, FacetRequest, FacetValue, GivenFilter, Id, Result, limits,
 };
-use trellis_cluster::CollectionMetadata;
 use trellis_filter::{Dialect, FieldKeys, Span};
 use trellis_query::{OrderBy, OrderedPage};
 use trellis_types::format::FormatVersion;
+use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{FieldType, PointKey};
 
 use super::by_filter::{MAX_PAGE_BYTES, held_bytes};
@@ -147,18 +145,13 @@ impl Service {
         (kinds, kinds_named): Kinds,
     ) -> Result<(String, FieldKeys)> {
         self.handle.require_format(FormatVersion::EVIDENCE, "there can be facets and orders")?;
-        let find = |stored: &CollectionMetadata| {
-            let field = FieldKeys::new(dialect, &stored.point_schema.fields, key);
-            let undeclared = || {
-                Error::invalid(format!(
-                    "first declare `{key:.128}` as a field of type {kinds_named}"
-                ))
-            };
-            let field = field.filter(|field| kinds.contains(&field.kind)).ok_or_else(undeclared);
-            ready(field.map(|field| (stored.name.clone(), field)))
-        };
-        let (id, (name, field)) = self.resolve(name, 1, find).await?;
-        Ok((format!("{name}@{}", id.0), field))
+        // This server's copy of the metadata may have the field's former type.
+        let (id, stored) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
+        let field = FieldKeys::new(dialect, &stored.point_schema.fields, key);
+        let field = field.filter(|field| kinds.contains(&field.kind)).ok_or_else(|| {
+            Error::invalid(format!("first declare `{key:.128}` as a field of type {kinds_named}"))
+        })?;
+        Ok((format!("{}@{}", stored.name, id.0), field))
     }
 }
 

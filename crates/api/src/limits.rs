@@ -161,6 +161,14 @@ fn for_each_field(
     Err(Error::invalid(format!("a list has too many items; send at most {MAX_BATCH} in one call")))
 }
 
+/// The most memory that a batch takes to hold so many vectors by their names, apart from their numbers.
+/// In a request a vector may have only a few bytes, but the smallest map has room for eleven.
+pub fn named_vector_bytes(vectors: usize) -> usize {
+    const MAP_BYTES: usize = 1 << 10;
+    const ENTRY_BYTES: usize = 2 * MAX_NAME_BYTES + 64;
+    MAP_BYTES * vectors.min(MAX_BATCH) + ENTRY_BYTES * vectors.min((MAX_VECTORS + 1) * MAX_BATCH)
+}
+
 /// The most memory that the vectors of a protobuf upsert take once they are decoded. Each grows by
 /// doubling.
 pub fn decoded_vector_bytes(mut upsert: &[u8]) -> usize {

@@ -254,8 +254,16 @@ pub fn by_name<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
         }
 
         fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Self::Value, A::Error> {
-            while let Some((name, value)) = members.next_entry()? {
-                if self.0.insert(name, value).is_some() || self.0.len() > MAX_VECTORS + 1 {
+            while let Some(name) = members.next_key::<String>()? {
+                // A name may be copied for each point of a batch.
+                if name.len() > MAX_NAME_BYTES {
+                    return Err(de::Error::custom(format!(
+                        "a vector's name has at most {MAX_NAME_BYTES} bytes"
+                    )));
+                }
+                if self.0.insert(name, members.next_value()?).is_some()
+                    || self.0.len() > MAX_VECTORS + 1
+                {
                     return Err(de::Error::custom(format!(
                         "name at most {MAX_VECTORS} vectors, each once"
                     )));

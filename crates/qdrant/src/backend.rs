@@ -163,6 +163,8 @@ pub trait Backend: Sync {
         deadline_ms: u32,
     ) -> impl Pending<Vec<(serde_json::Value, u64)>>;
 
+    /// Waits briefly until the server has room for what the call is about to allocate.
+    fn claim(&self, bytes: usize) -> impl Pending<()>;
     /// Charges for one more copy of a point that has been read.
     fn hold_copy(&self, point: &StoredPoint) -> Result<()>;
     /// Charges for a batch's parsed queries, of which so many are `running` at a time.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use trellis_api::limits::{MAX_BATCH, MAX_VECTORS};
+use trellis_api::limits::{MAX_BATCH, MAX_PAYLOAD_BYTES, MAX_VECTORS, named_vector_bytes};
 use trellis_api::{Error, ErrorCode, Id, Outcome, Point, Result, WriteResult, payload};
 use trellis_query::Selection;
 use trellis_types::patch;
@@ -17,6 +17,10 @@ use crate::route::WriteKind;
 use crate::values::{Checked, List, Unsupported};
 use crate::vectors::{ByName, Given};
 use crate::{Backend, JsonBody, PayloadEdit, Points, UpdateMode, VectorChange, unsupported};
+
+/// A `key` is spelt out before each member that is set there. This allows a key of 64 bytes before as
+/// many members as a payload can have.
+const MAX_SPELT_KEY_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 
 type Json = Box<RawValue>;
 type Members = BTreeMap<String, Option<Json>>;
@@ -153,6 +157,9 @@ impl<B: Backend> Points<'_, B> {
 
     async fn upsert(&self, mut upsert: Upsert) -> Result<()> {
         let (mode, filter) = (upsert.update_mode.unwrap_or_default(), upsert.update_filter.take());
+        if let Some(Columns { ids, vectors, .. }) = &upsert.batch {
+            self.backend.claim(named_vector_bytes(ids.0.len() * vectors.0.len())).await?;
+        }
         let (target, points) = (self.target, self.own_points(upsert.into_points()?).await?);
         let reply = match (mode, filter) {
             (UpdateMode::Upsert, None) => self.backend.upsert(target, points).await?,
@@ -331,6 +338,11 @@ impl Selected {
         };
         if set.is_empty() || set.keys().any(|name| name.contains('.')) {
             return Err(unsupported("setting nothing at a `key`, or a name with a dot,"));
+        }
+        if set.len() * key.len() > MAX_SPELT_KEY_BYTES {
+            return Err(Error::invalid(
+                "`key` is too long for so many members; set fewer in a call",
+            ));
         }
         let at_key = |(name, value)| Ok((plain_path(format!("{key}.{name}"))?, value));
         Ok((set.into_iter().map(at_key).collect::<Result<_>>()?, true))

@@ -503,6 +503,10 @@ impl Backend for OwnCalls<'_> {
         self.service.facet_of(self.call, &target.name, wanted, limit, Some(deadline_ms)).await
     }
 
+    async fn claim(&self, bytes: usize) -> Result<()> {
+        self.call.claim(bytes).await
+    }
+
     fn hold_copy(&self, point: &StoredPoint) -> Result<()> {
         self.hold([(point.numbers(), point.payload())].into_iter())
     }

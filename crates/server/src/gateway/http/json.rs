@@ -9,10 +9,10 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use memchr::{memchr_iter, memchr2};
+use memchr::{memchr_iter, memchr2, memmem};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use trellis_api::{Error, ErrorBody, Result};
+use trellis_api::{Error, ErrorBody, Result, limits};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};
 
@@ -123,9 +123,19 @@ pub async fn parse_body<T: DeserializeOwned + Send + 'static>(
     call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes, advice))).await?
 }
 
-/// Text is copied, and a number that took two bytes with its comma takes two more.
+/// Text is copied, and a number that took two bytes with its comma takes two more. Each named vector has a list.
 fn parsed_bytes(json: &[u8]) -> usize {
-    json.len() + 2 * memchr_iter(b',', json).count()
+    let lists = if names_vectors(json) { memchr_iter(b'[', json).count() } else { 0 };
+    json.len() + 2 * memchr_iter(b',', json).count() + limits::named_vector_bytes(lists)
+}
+
+/// Whether any member `vector` or `vectors` is an object.
+fn names_vectors(json: &[u8]) -> bool {
+    const NAME: &[u8] = b"\"vector";
+    memmem::find_iter(json, NAME).any(|at| {
+        let mut rest = json[at + NAME.len()..].iter();
+        rest.find(|byte| !b"s\": \t\r\n".contains(byte)) == Some(&b'{')
+    })
 }
 
 fn check_strings(json: &[u8]) -> Result<()> {

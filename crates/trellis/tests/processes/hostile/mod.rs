@@ -4,6 +4,7 @@
 mod browsers;
 mod lookups;
 mod memory;
+mod names;
 mod payloads;
 mod shedding;
 mod signals;

@@ -11,7 +11,7 @@ use crate::peaks::assert_within;
 const MEMORY_MIB: u64 = 256;
 
 impl Target {
-    fn small() -> Self {
+    pub(super) fn small() -> Self {
         Self::start(&[&format!("--memory={MEMORY_MIB}MiB")])
     }
 
@@ -54,7 +54,7 @@ impl Target {
     }
 
     #[track_caller]
-    fn has_stayed_small(&self) {
+    pub(super) fn has_stayed_small(&self) {
         assert_within(self.peak_mib(), MEMORY_MIB);
         self.serves_a_newcomer();
     }

@@ -1,10 +1,13 @@
 //! One server's last steps in a [scan](super::match_scan) for a facet or an order.
 //!
-//! It leaves out the vertices that have moved, since the caller gets those points itself.
+//! It leaves out the vertices that have moved, since the caller gets those points itself. What the columns
+//! could not tell is read from payloads, and added straight to the counts or to the best, so it takes no memory by the key.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use trellis_api::proto::ScanReply;
 use trellis_api::proto::scan_step::Name;
@@ -13,10 +16,12 @@ use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_store::{BlockCache, SlabKeys, SlotKey};
 use trellis_types::Address;
 
-use super::by_terms::{ScanThreads, Terms};
+use super::by_terms::{ScanThreads, Terms, key_of};
+use super::match_scan::BYTES_PER_KEY;
 use super::replica_scan::{begin_slice, failure, pack_keys};
-use super::summary::{BestValues, Facet, MOST_VALUES, Order};
+use super::summary::{BestValues, MOST_VALUES, Order, Position};
 use crate::gateway::call::Call;
+use crate::query::reply_memory::ReplyMemory;
 
 pub struct FieldScan {
     pub filter: Arc<Filter>,
@@ -25,37 +30,73 @@ pub struct FieldScan {
     pub slabs: Vec<SlabKeys>,
     /// Present if the field is a sparse vector.
     pub threads: Option<Arc<ScanThreads>>,
+    pub memory: ScanMemory,
+}
+
+/// All that a scan holds. The thread that allocates for it asks first, and keeps a clone until it has stopped.
+#[derive(Clone)]
+pub struct ScanMemory(Arc<Mutex<ReplyMemory>>);
+
+impl ScanMemory {
+    pub fn of(call: &Call) -> Self {
+        Self(Arc::new(ReplyMemory::of(call).into()))
+    }
+
+    pub fn grow(&self, more: usize) -> Result<()> {
+        if more == 0 { Ok(()) } else { self.0.lock().grow(more) }
+    }
+}
+
+/// How many matches have each key. If there are too many keys, it has just enough to show that.
+#[derive(Default)]
+struct Counts(FxHashMap<u64, u64>);
+
+impl Counts {
+    /// Returns whether the key is new.
+    fn add(&mut self, key: u64, count: usize) -> bool {
+        let is_overfull = self.0.len() > MOST_VALUES;
+        match self.0.entry(key) {
+            Entry::Occupied(mut known) => *known.get_mut() += count as u64,
+            Entry::Vacant(_) if is_overfull => {}
+            Entry::Vacant(new) => return *new.insert(count as u64) > 0,
+        }
+        false
+    }
 }
 
 /// What work on a slab is given: the filter with its field, the cache, and a test of whether it must pause.
 type Tools<'a> = ((&'a Filter, &'a FieldKeys), &'a BlockCache, &'a dyn Fn() -> bool);
 
 impl FieldScan {
-    /// Has every key of every match that has not moved.
-    pub async fn settle(&mut self, call: &Call, moved: BTreeSet<Address>) -> Result<()> {
-        self.each_slab(call, moved, |moved, slab, (wanted, cache, is_over)| {
+    pub async fn leave_out(&mut self, call: &Call, moved: BTreeSet<Address>) -> Result<()> {
+        let leave_out = |moved: &mut BTreeSet<Address>, slab: &mut SlabKeys, _: Tools| {
             slab.leave_out(moved);
-            slab.settle(wanted, cache, is_over)
-        })
-        .await
-        .map(drop)
-    }
-
-    /// Makes the keys those of the vertices' scores under these `weights`, or with none, those of their terms' indices.
-    pub async fn combine_terms(&mut self, call: &Call, weights: Option<Vec<f32>>) -> Result<()> {
-        let indices = Vec::from_iter(self.field.spans.iter().map(|span| term_of(span.first).0));
-        if weights.as_ref().is_some_and(|weights| weights.len() != indices.len()) {
-            return Err(Error::invalid("give each term a weight"));
-        }
-        let terms = weights.map(|weights| Terms { indices, weights });
-        let combine = |terms: &mut Option<Terms>, slab: &mut SlabKeys, _: Tools| {
-            match terms {
-                Some(terms) => terms.add_up(&mut slab.keys),
-                None => slab.keys.iter_mut().for_each(|it| it.key = term_of(it.key).0.into()),
-            }
             Ok(true)
         };
-        self.each_slab(call, terms, combine).await.map(drop)
+        self.each_slab(call, moved, leave_out).await.map(drop)
+    }
+
+    /// The first positions of the vertices' scores under these `weights`.
+    pub async fn rank_scores(
+        &mut self,
+        call: &Call,
+        order: Order,
+        weights: Vec<f32>,
+    ) -> Result<ScanReply> {
+        let indices = Vec::from_iter(self.field.spans.iter().map(|span| term_of(span.first).0));
+        if weights.len() != indices.len() {
+            return Err(Error::invalid("give each term a weight"));
+        }
+        let add_up = |terms: &mut Terms, slab: &mut SlabKeys, _: Tools| {
+            terms.add_up(&mut slab.keys);
+            Ok(true)
+        };
+        let terms = Arc::new(self.each_slab(call, Terms { indices, weights }, add_up).await?);
+        self.rank(call, order, move |keys| {
+            let score = terms.score(keys.drain(..).map(term_of));
+            keys.extend(score.map(key_of));
+        })
+        .await
     }
 
     pub async fn offload<T: Send + 'static>(
@@ -69,18 +110,25 @@ impl FieldScan {
         }
     }
 
-    /// If there are too many values, it gives just enough to show that.
+    /// Counts the keys, or a sparse vector's indices. The slabs keep each key once, so that it can be named.
     pub async fn count(&mut self, call: &Call) -> Result<ScanReply> {
-        let count = |facet: &mut Facet, slab: &mut SlabKeys, _: Tools| {
-            for run in slab.keys.chunk_by(|a, b| a.key == b.key) {
-                if !facet.is_overfull() {
-                    *facet.counts.entry(run[0].key).or_default() += run.len() as u64;
-                }
-            }
-            Ok(true)
+        let (is_for_terms, memory) = (self.threads.is_some(), self.memory.clone());
+        let counted = move |key| if is_for_terms { term_of(key).0.into() } else { key };
+        let in_columns = move |counts: &mut Counts, slab: &mut SlabKeys, _: Tools| {
+            let runs = slab.keys.chunk_by(|a, b| counted(a.key) == counted(b.key));
+            let new = runs.filter(|run| counts.add(counted(run[0].key), run.len()));
+            slab.keys = new.map(|run| run[0]).collect();
+            memory.grow(slab.keys.len() * BYTES_PER_KEY).map(|()| true)
         };
-        let counts = self.each_slab(call, Facet::default(), count).await?.counts;
-        let (field_keys, counts) = counts.into_iter().take(MOST_VALUES + 1).unzip();
+        let counts = self.each_slab(call, Counts::default(), in_columns).await?;
+        let memory = self.memory.clone();
+        let counts = self.each_slab(call, counts, move |counts, slab, (wanted, cache, is_over)| {
+            let had = slab.keys.len();
+            let add = |_, keys: &mut Vec<u64>| keys.retain(|&key| counts.add(counted(key), 1));
+            let is_done = slab.settle(wanted, cache, is_over, add).map_err(failure)?;
+            memory.grow((slab.keys.len() - had) * BYTES_PER_KEY).map(|()| is_done)
+        });
+        let (field_keys, counts) = counts.await?.0.into_iter().unzip();
         Ok(ScanReply { field_keys, counts, ..ScanReply::default() })
     }
 
@@ -97,7 +145,8 @@ impl FieldScan {
                         let own =
                             values.iter().filter(|it| it.0 == key).filter_map(|it| it.1.as_str());
                         own.for_each(|value| named.offer(key, count, value));
-                    })?;
+                    })
+                    .map_err(failure)?;
                     if is_over() {
                         return Ok(false);
                     }
@@ -111,7 +160,14 @@ impl FieldScan {
     }
 
     /// The first positions of an order. Only the ids of those are read, and of whatever ties with the first or the last.
-    pub async fn rank(&mut self, call: &Call, order: Order) -> Result<ScanReply> {
+    /// `convert` turns the keys that are read from a payload into those that the order is of.
+    pub async fn rank(
+        &mut self,
+        call: &Call,
+        order: Order,
+        convert: impl Fn(&mut Vec<u64>) + Clone + Send + 'static,
+    ) -> Result<ScanReply> {
+        self.memory.grow(order.most * BYTES_PER_KEY)?;
         let later_ranks = self.each_slab(call, Vec::new(), move |later, slab, _| {
             slab.keys.iter_mut().for_each(|it| it.key = order.rank_of(it.key));
             if !order.lists_each_value {
@@ -133,7 +189,19 @@ impl FieldScan {
                 slab.keys.iter().filter(|it| wanted.contains(&it.key)).copied().collect();
             slab.read(keys, (cache, false), |rank, id, _| order.offer((rank, id), best))
                 .map(|()| true)
+                .map_err(failure)
         });
+        let best = best.await?;
+        let in_payloads =
+            move |best: &mut BTreeSet<Position>, slab: &mut SlabKeys, tools: Tools| {
+                let offer = |id, keys: &mut Vec<u64>| {
+                    convert(keys);
+                    let ranks = order.ranks_of(keys.drain(..));
+                    ranks.into_iter().for_each(|rank| order.offer((rank, id), best));
+                };
+                slab.settle(tools.0, tools.1, tools.2, offer).map_err(failure)
+            };
+        let best = self.each_slab(call, best, in_payloads);
         let (field_keys, ids): (_, Vec<_>) = best.await?.into_iter().unzip();
         Ok(ScanReply { field_keys, keys: pack_keys(ids), ..ScanReply::default() })
     }
@@ -143,25 +211,23 @@ impl FieldScan {
         &mut self,
         call: &Call,
         mut state: T,
-        work: impl Fn(&mut T, &mut SlabKeys, Tools) -> trellis_store::Result<bool>
-        + Clone
-        + Send
-        + 'static,
+        work: impl Fn(&mut T, &mut SlabKeys, Tools) -> Result<bool> + Clone + Send + 'static,
     ) -> Result<T> {
         let mut done = 0;
         while done < self.slabs.len() {
             let (filter, field, cache) =
                 (self.filter.clone(), self.field.clone(), self.cache.clone());
-            let (mut slabs, work) = (std::mem::take(&mut self.slabs), work.clone());
+            let (mut slabs, work, memory) =
+                (std::mem::take(&mut self.slabs), work.clone(), self.memory.clone());
             let slice = move || {
                 let is_over = begin_slice();
                 while let Some(slab) = slabs.get_mut(done).filter(|_| !is_over()) {
                     done +=
                         usize::from(work(&mut state, slab, ((&filter, &field), &cache, &is_over))?);
                 }
-                Ok::<_, trellis_store::Error>((slabs, state, done))
+                Ok::<_, Error>((slabs, state, done, memory))
             };
-            (self.slabs, state, done) = self.offload(call, slice).await?.map_err(failure)?;
+            (self.slabs, state, done, _) = self.offload(call, slice).await??;
         }
         Ok(state)
     }

@@ -23,21 +23,22 @@ use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
-use trellis_api::{Error, Result};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_filter::Filter;
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, ServerId, format};
 
 use super::by_terms::Terms;
-use super::replica_scan::{self, failure, pack_keys, unpack_keys};
+use super::replica_scan::{self, pack_keys, unpack_keys};
 use super::summary::{Facet, Order, Position};
 use crate::gateway::call::Call;
+use crate::query::reply_memory::ReplyMemory;
 use crate::service::Service;
 
 /// A listing gives at most so many keys.
 pub const MOST_KEYS: usize = 20_000;
 /// The memory for a key in a reply and in a set.
-const BYTES_PER_KEY: usize = 64;
+pub(super) const BYTES_PER_KEY: usize = 64;
 const TRIES: usize = 4;
 /// How often a server that is reading is checked for being down.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
@@ -87,8 +88,18 @@ struct Part {
     replies: BoxStream<'static, Result<ScanReply>>,
 }
 
+/// The server that a scan failed at, and its refusal if it had no room.
+struct Failure(ServerId, Option<Error>);
+
+impl Failure {
+    fn of(server: ServerId, error: Error) -> Self {
+        Self(server, (error.code == ErrorCode::Overloaded).then_some(error))
+    }
+}
+
 impl Service {
-    /// `None` if the replicas cannot tell.
+    /// `None` if the replicas cannot tell. If they have no room it fails, since reading every point instead would
+    /// only add to their load. But keys can be listed a page at a time, so a full server can still delete.
     pub async fn scan_matches(
         &self,
         call: &Call,
@@ -96,20 +107,27 @@ impl Service {
         wanted: Sought,
     ) -> Result<Option<Scanned>> {
         self.await_replicas(id).await;
-        let mut failed = Vec::new();
+        let (mut failed, mut full, mut refusal) = (Vec::new(), Vec::new(), None);
         for _ in 0..TRIES {
             let Some(parts) = self.share_out(call, (id, filter), &wanted, &failed)? else { break };
-            match self.run_scan(parts, wanted.clone()).await {
+            if parts.iter().any(|part| full.contains(&part.server)) {
+                break;
+            }
+            match self.run_scan(call, parts, wanted.clone()).await {
                 Ok(scanned) => {
                     let keys =
                         scanned.keys.len() + scanned.moved.len() + scanned.facet.counts.len();
                     call.new_charge().resize(keys * BYTES_PER_KEY)?;
                     return Ok(Some(scanned));
                 }
-                Err(server) => failed.push(server),
+                Err(Failure(server, no_room)) => {
+                    failed.push(server);
+                    full.extend(no_room.is_some().then_some(server));
+                    refusal = no_room.or(refusal);
+                }
             }
         }
-        Ok(None)
+        refusal.filter(|_| !matches!(wanted, Sought::KeysFrom(..))).map_or(Ok(None), Err)
     }
 
     /// Waits briefly until every partition has a replica in sight. A server that has just woken, or has just
@@ -189,14 +207,18 @@ impl Service {
             let opened = async move {
                 Ok::<_, tonic::Status>(client.scan_replicas(sent).await?.into_inner())
             };
-            let replies = opened.try_flatten_stream().map_err(failure).boxed();
+            let replies = opened.try_flatten_stream().map_err(Error::from).boxed();
             Some(Part { server, steps, replies })
         };
         Ok(shares.into_iter().map(part).collect())
     }
 
-    /// The error is the server that failed.
-    async fn run_scan(&self, mut parts: Vec<Part>, wanted: Sought) -> Result<Scanned, ServerId> {
+    async fn run_scan(
+        &self,
+        call: &Call,
+        mut parts: Vec<Part>,
+        wanted: Sought,
+    ) -> Result<Scanned, Failure> {
         self.take_step(&mut parts, None, LEASE).await?;
         self.take_step(&mut parts, Some(Step::Select(Empty {})), 2 * REQUEST_TIMEOUT).await?;
         let moves = Some(Step::Moves(Empty {}));
@@ -216,10 +238,10 @@ impl Service {
         let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
         let by_field = match wanted {
             Sought::Facet { limit, has_hashes } => {
-                self.finish_facet(&mut parts, finish, limit, has_hashes).await?
+                self.finish_facet(call, &mut parts, finish, limit, has_hashes).await?
             }
             Sought::Order(order) => self.finish_order(&mut parts, finish, order).await?,
-            Sought::Frequencies => self.finish_facet(&mut parts, finish, 0, false).await?,
+            Sought::Frequencies => self.finish_facet(call, &mut parts, finish, 0, false).await?,
             Sought::Best(order, terms) => {
                 let finish = Finish { weights: terms.weights.clone(), ..finish };
                 self.finish_order(&mut parts, finish, order).await?
@@ -231,12 +253,14 @@ impl Service {
 
     async fn finish_facet(
         &self,
+        call: &Call,
         parts: &mut [Part],
         finish: Finish,
         limit: usize,
         has_hashes: bool,
-    ) -> Result<Scanned, ServerId> {
+    ) -> Result<Scanned, Failure> {
         let (mut facet, mut holders) = (Facet::default(), FxHashMap::default());
+        let mut memory = ReplyMemory::of(call);
         for (at, reply) in self
             .take_step(parts, Some(Step::Finish(finish)), Duration::MAX)
             .await?
@@ -249,6 +273,8 @@ impl Service {
                     holders.insert(key, at);
                 }
             }
+            let more = holders.len() * BYTES_PER_KEY - memory.bytes();
+            memory.grow(more).map_err(|error| Failure::of(parts[at].server, error))?;
         }
         if has_hashes && !facet.is_overfull() {
             // Any other key can be among the commonest only through a moved point, which has its value.
@@ -261,7 +287,7 @@ impl Service {
             for (part, name) in parts.iter().zip(wanted) {
                 part.steps
                     .unbounded_send(ScanStep { step: Some(Step::Name(name)) })
-                    .map_err(|_| part.server)?;
+                    .map_err(|_| Failure(part.server, None))?;
             }
             for ScanReply { field_keys, values, .. } in
                 self.take_step(parts, None, Duration::MAX).await?
@@ -280,7 +306,7 @@ impl Service {
         parts: &mut [Part],
         finish: Finish,
         order: Order,
-    ) -> Result<Scanned, ServerId> {
+    ) -> Result<Scanned, Failure> {
         let Order { is_descending: descending, lists_each_value, first: (first_rank, first), most } =
             order;
         let sent = scan_step::Order { descending, lists_each_value, first_rank };
@@ -304,7 +330,7 @@ impl Service {
         finish: Finish,
         wanted: Sought,
         (first, moved): (PointKey, BTreeSet<PointKey>),
-    ) -> Result<Scanned, ServerId> {
+    ) -> Result<Scanned, Failure> {
         let (mut scanned, most) = (Scanned::default(), finish.most_keys as usize);
         for reply in self.take_step(parts, Some(Step::Finish(finish)), Duration::MAX).await? {
             scanned.unnamed += reply.count;
@@ -322,20 +348,23 @@ impl Service {
         parts: &mut [Part],
         step: Option<Step>,
         patience: Duration,
-    ) -> Result<Vec<ScanReply>, ServerId> {
+    ) -> Result<Vec<ScanReply>, Failure> {
         let step = &step;
         let replies = parts.iter_mut().map(|Part { server, steps, replies }| async move {
             if step.is_some() {
-                steps.unbounded_send(ScanStep { step: step.clone() }).map_err(|_| *server)?;
+                steps
+                    .unbounded_send(ScanStep { step: step.clone() })
+                    .map_err(|_| Failure(*server, None))?;
             }
             let mut waited = Duration::ZERO;
             while waited < patience && self.handle.view().loads.contains_key(server) {
                 match timeout(CHECK_PERIOD, replies.next()).await {
-                    Ok(reply) => return reply.and_then(Result::ok).ok_or(*server),
+                    Ok(Some(reply)) => return reply.map_err(|error| Failure::of(*server, error)),
+                    Ok(None) => break,
                     Err(_) => waited += CHECK_PERIOD,
                 }
             }
-            Err(*server)
+            Err(Failure(*server, None))
         });
         try_join_all(replies).await
     }

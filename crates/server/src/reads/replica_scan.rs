@@ -17,12 +17,11 @@ use trellis_store::{SharedIndex, SlabKeys, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
-use super::field_scan::FieldScan;
+use super::field_scan::{FieldScan, ScanMemory};
 use super::summary::Order;
 use crate::backup::catch_up;
-use crate::gateway::call::{Call, no_room};
+use crate::gateway::call::Call;
 use crate::handle::Handle;
-use crate::host::memory::Claim;
 
 /// A scan keeps a thread, which other calls need too, for about this long at a time.
 const SLICE: Duration = Duration::from_millis(20);
@@ -39,9 +38,9 @@ struct ReplicaScan {
     watches: Vec<Arc<WriteWatch>>,
     slabs: VecDeque<SlabMatches>,
     partitions: Vec<PartitionId>,
-    /// For a facet or an order it takes the place of `slabs`, and `claim` is for its keys.
+    /// For a facet or an order it takes the place of `slabs`.
     by_field: Option<FieldScan>,
-    claim: Claim,
+    memory: ScanMemory,
 }
 
 /// Replies to each step, until one fails.
@@ -59,7 +58,7 @@ pub fn serve(
         let Some(ScanStep { step }) = steps.next().await else { return Ok(None) };
         let reply = match (step, &mut scan) {
             (Some(Step::Begin(begin)), None) => {
-                scan = Some(ReplicaScan::begin(&handle, begin).await?);
+                scan = Some(ReplicaScan::begin(&handle, &call, begin).await?);
                 ScanReply::default()
             }
             (Some(Step::Select(_)), Some(scan)) => scan.select(&handle, &call).await?,
@@ -76,7 +75,7 @@ pub fn serve(
 }
 
 impl ReplicaScan {
-    async fn begin(handle: &Handle, begin: Begin) -> Result<Self> {
+    async fn begin(handle: &Handle, call: &Call, begin: Begin) -> Result<Self> {
         let Begin {
             collection,
             generation,
@@ -98,14 +97,15 @@ impl ReplicaScan {
         if replicas.iter().any(|replica| replica.applied() == u64::MAX) {
             return Err(Error::unavailable("a sealed collection may have two vectors of an id"));
         }
+        let memory = ScanMemory::of(call);
         let by_field = FieldKeys::ending(&filter).filter(|_| by_field).map(|field| FieldScan {
             filter: filter.clone(),
             field: field.into(),
             cache: handle.memory.cache.clone(),
             slabs: Vec::new(),
             threads: is_for_terms.then(|| handle.scan_threads.clone()),
+            memory: memory.clone(),
         });
-        let (slabs, claim) = (VecDeque::new(), handle.memory.empty_claim());
         let mut scan = Self {
             filter,
             generation,
@@ -113,10 +113,10 @@ impl ReplicaScan {
             is_facet,
             replicas,
             watches: Vec::new(),
-            slabs,
+            slabs: VecDeque::new(),
             partitions,
             by_field,
-            claim,
+            memory,
         };
         // A replica that lags would report old writes, whose slots other points may have by now.
         scan.catch_up(handle).await?;
@@ -132,9 +132,7 @@ impl ReplicaScan {
 
     async fn select(&mut self, handle: &Handle, call: &Call) -> Result<ScanReply> {
         self.catch_up(handle).await?;
-        let live = self.replicas.iter().map(|replica| replica.read().graph.counts().live());
-        call.claim(live.sum::<usize>() * size_of::<u32>()).await?;
-        let (field, mut key_bytes) = (self.by_field.as_ref().map(|scan| scan.field.clone()), 0);
+        let field = self.by_field.as_ref().map(|scan| scan.field.clone());
         let slabs_of = |(at, replica): (usize, &Arc<SharedIndex>)| {
             let ids = Vec::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
             Vec::from_iter(ids.chunks(SLABS_AT_ONCE).map(|some| (at, some.to_vec())))
@@ -142,30 +140,39 @@ impl ReplicaScan {
         let mut ids = VecDeque::from_iter(self.replicas.iter().enumerate().flat_map(slabs_of));
         let Self { is_count, is_facet, .. } = *self;
         while !ids.is_empty() {
-            let (replicas, filter, field) =
-                (self.replicas.clone(), self.filter.clone(), field.clone());
+            let (replicas, filter, field, memory) =
+                (self.replicas.clone(), self.filter.clone(), field.clone(), self.memory.clone());
             let slice = move || {
                 let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
                 while let Some((at, some)) = ids.pop_front_if(|_| !is_over()) {
                     let replica = &replicas[at];
                     match &field {
                         Some(field) => {
-                            keyed.extend(SlabKeys::of(replica, &some, (&filter, field), is_facet))
+                            let claim = |bytes| memory.grow(bytes);
+                            keyed.extend(SlabKeys::of(
+                                replica,
+                                &some,
+                                (&filter, field),
+                                is_facet,
+                                claim,
+                            )?)
                         }
-                        None => slabs.extend(SlabMatches::of(replica, &some, &filter, is_count)),
+                        None => {
+                            let found = SlabMatches::of(replica, &some, &filter, is_count);
+                            memory.grow(found.iter().map(SlabMatches::memory_bytes).sum())?;
+                            slabs.extend(found)
+                        }
                     }
                 }
-                (ids, slabs, keyed)
+                Ok::<_, Error>((ids, slabs, keyed))
             };
             let (slabs, keyed);
             (ids, slabs, keyed) = match &self.by_field {
-                Some(scan) => scan.offload(call, slice).await?,
-                None => call.offload(slice).await?,
+                Some(scan) => scan.offload(call, slice).await??,
+                None => call.offload(slice).await??,
             };
             self.slabs.extend(slabs);
             if let Some(scan) = &mut self.by_field {
-                key_bytes += keyed.iter().map(SlabKeys::memory_bytes).sum::<usize>();
-                self.claim.grow_to(key_bytes as u64).map_err(|spare| no_room(key_bytes, spare))?;
                 scan.slabs.extend(keyed);
             }
         }
@@ -207,14 +214,15 @@ impl ReplicaScan {
         let moved = addresses.into_iter().map(unpack_address).collect();
         let first = unpack_keys(&first_key).next().unwrap_or(PointKey::FIRST);
         if let Some(scan) = &mut self.by_field {
-            scan.settle(call, moved).await?;
-            if scan.threads.is_some() {
-                scan.combine_terms(call, order.map(|_| weights)).await?;
-            }
+            scan.leave_out(call, moved).await?;
             let Some(order) = order else { return scan.count(call).await };
             let (is_descending, lists_each_value) = (order.descending, order.lists_each_value);
             let (first, most) = ((order.first_rank, first), most_keys.max(1) as usize);
-            return scan.rank(call, Order { is_descending, lists_each_value, first, most }).await;
+            let order = Order { is_descending, lists_each_value, first, most };
+            return match scan.threads {
+                Some(_) => scan.rank_scores(call, order, weights).await,
+                None => scan.rank(call, order, |_| {}).await,
+            };
         }
         self.slabs.iter_mut().for_each(|slab| slab.leave_out(&moved));
         let (mut count, mut keys) = (0, Vec::new());

@@ -33,8 +33,12 @@ impl Order {
 
     /// The ranks at which a point comes.
     pub fn ranks(&self, field: &FieldKeys, stored: &[u8]) -> Vec<u64> {
-        let mut ranks =
-            Vec::from_iter(field.values(stored).iter().map(|&(key, _)| self.rank_of(key)));
+        self.ranks_of(field.values(stored).iter().map(|&(key, _)| key))
+    }
+
+    /// The same, given the point's keys.
+    pub fn ranks_of(&self, keys: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut ranks = Vec::from_iter(keys.map(|key| self.rank_of(key)));
         ranks.sort_unstable();
         ranks.truncate(if self.lists_each_value { usize::MAX } else { 1 });
         ranks
@@ -42,7 +46,8 @@ impl Order {
 
     /// Adds a position to the first few, if it is one of them.
     pub fn offer(&self, position: Position, best: &mut BTreeSet<Position>) {
-        if position >= self.first && best.insert(position) && best.len() > self.most {
+        let is_late = best.len() >= self.most && best.last().is_some_and(|&last| last < position);
+        if position >= self.first && !is_late && best.insert(position) && best.len() > self.most {
             best.pop_last();
         }
     }

@@ -15,7 +15,7 @@ use crate::{BlockCache, Result, SharedIndex};
 pub struct SlabKeys {
     slab: SlabId,
     records: Arc<Records>,
-    /// One for each distinct key of each match.
+    /// One for each distinct key that the columns have of each match.
     pub keys: Vec<SlotKey>,
     /// The vertices that may match, and whose payloads have yet to be read. Their keys mean nothing.
     unread: Vec<SlotKey>,
@@ -31,43 +31,53 @@ pub struct SlotKey {
 
 impl SlabKeys {
     /// Of those of some slabs in which anything can match. `filter` must end with the [field's](FieldKeys::filter).
-    /// For a facet, a key's place is that of any record that has it.
-    pub fn of(
+    /// For a facet, a key's place is that of any record that has it. It asks `claim` for all bytes before it
+    /// allocates them, and stops at the first refusal.
+    pub fn of<E>(
         replica: &SharedIndex,
         ids: &[SlabId],
         (filter, field): (&Filter, &FieldKeys),
         is_facet: bool,
-    ) -> Vec<Self> {
+        mut claim: impl FnMut(usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Vec<Self>, E> {
         let (index, test) = (replica.read(), field.test());
         let (matcher, records) = (index.columns.matcher(filter), Arc::new(index.records.clone()));
-        let of_slab = |&id: &SlabId| {
-            let slab = index.graph.slab(id)?;
+        let mut found = Vec::new();
+        for slab in ids.iter().filter_map(|&id| index.graph.slab(id)) {
             let (sure, doubts) = matcher.select_live(slab);
             if sure.is_empty() && doubts.is_empty() {
-                return None;
+                continue;
             }
+            claim(size_of::<Self>() + (sure.len() + doubts.len()) * size_of::<SlotKey>())?;
+            let (mut keys, mut unread) =
+                (Vec::with_capacity(sure.len()), Vec::with_capacity(doubts.len()));
             let of_slot = |key, slot| SlotKey { key, place: slab.place(slot), slot: slot as u16 };
-            let (mut keys, mut unread) = (Vec::with_capacity(sure.len()), Vec::new());
-            index.columns.for_each_key((&test, field.counted_spans()), id, |key, slots| {
-                let mut slots = slots.iter().copied().filter(|&slot| sure.contains(slot.into()));
-                let Some(first) = slots.next().map(|slot| of_slot(key, slot.into())) else {
-                    return;
-                };
-                keys.push(first);
-                match is_facet {
-                    true => keys.extend(slots.map(|slot| SlotKey { slot, ..first })),
-                    false => keys.extend(slots.map(|slot| of_slot(key, slot.into()))),
+            let mut claimed = Ok(());
+            index.columns.for_each_key((&test, field.counted_spans()), slab.id(), |key, slots| {
+                let mut first = None;
+                for &slot in slots.iter().filter(|&&slot| sure.contains(slot.into())) {
+                    if keys.len() == keys.capacity() {
+                        let more = keys.len() / 4 + 1;
+                        if claimed.is_ok() {
+                            claimed = claim(more * size_of::<SlotKey>());
+                        }
+                        if claimed.is_err() {
+                            return;
+                        }
+                        keys.reserve_exact(more);
+                    }
+                    keys.push(match first {
+                        Some(first) if is_facet => SlotKey { slot, ..first },
+                        _ => *first.insert(of_slot(key, slot.into())),
+                    });
                 }
             });
+            claimed?;
             doubts.for_each(|slot| unread.push(of_slot(0, slot)));
             unread.sort_unstable_by_key(|it| std::cmp::Reverse(it.place));
-            Some(Self { slab: id, records: records.clone(), keys, unread })
-        };
-        ids.iter().filter_map(of_slab).collect()
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        (self.keys.capacity() + self.unread.capacity()) * size_of::<SlotKey>()
+            found.push(Self { slab: slab.id(), records: records.clone(), keys, unread });
+        }
+        Ok(found)
     }
 
     pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {
@@ -81,18 +91,23 @@ impl SlabKeys {
     }
 
     /// Reads the payloads of the vertices that are in doubt, until it `must_pause`. Returns whether none is left.
+    /// `visit` is given each match's id and keys, in order. Only the keys that it leaves there are kept.
     pub fn settle(
         &mut self,
         (filter, field): (&Filter, &FieldKeys),
         cache: &BlockCache,
         must_pause: impl Fn() -> bool,
+        mut visit: impl FnMut(PointKey, &mut Vec<u64>),
     ) -> Result<bool> {
         let mut reader = PlaceReader::new(&self.records, cache, self.unread.len());
         while let Some(vertex) = self.unread.pop() {
-            let values =
-                |id, payload: &[u8]| filter.matches(id, payload).then(|| field.values(payload));
-            let values = reader.read(vertex.place, true, values)?.into_iter().flatten();
-            self.keys.extend(values.map(|(key, _)| SlotKey { key, ..vertex }));
+            reader.read(vertex.place, true, |id, payload| {
+                if filter.matches(id, payload) {
+                    let mut keys = field.values(payload).iter().map(|&(key, _)| key).collect();
+                    visit(id, &mut keys);
+                    self.keys.extend(keys.into_iter().map(|key| SlotKey { key, ..vertex }));
+                }
+            })?;
             if must_pause() {
                 break;
             }

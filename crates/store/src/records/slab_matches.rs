@@ -52,7 +52,7 @@ impl SlabMatches {
             }
             let (counted, listed) =
                 if is_count { (sure, SlotMask::EMPTY) } else { (SlotMask::EMPTY, sure) };
-            let mut unread = Vec::new();
+            let mut unread = Vec::with_capacity(listed.len() + doubts.len());
             for (slots, is_sure) in [(listed, true), (doubts, false)] {
                 let of_slot = |slot| Unread { place: slab.place(slot), slot: slot as u16, is_sure };
                 slots.for_each(|slot| unread.push(of_slot(slot)));
@@ -61,6 +61,10 @@ impl SlabMatches {
             Some(Self { slab: id, records: records.clone(), is_count, counted, unread })
         };
         ids.iter().filter_map(of_slab).collect()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.unread.capacity() * size_of::<Unread>()
     }
 
     pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {

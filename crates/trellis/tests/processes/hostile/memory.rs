@@ -67,14 +67,36 @@ impl Target {
         })
     }
 
+    /// Makes a collection `ballast`.
+    fn import_ballast(&self, rows: usize) {
+        let file = self.dir.path().join("ballast.fbin");
+        std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; rows] }.fbin()).unwrap();
+        let url = format!("http://{}", self.address);
+        succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
+    }
+
+    /// Makes a collection `lists`, whose points have the same numbers in a field and in a sparse vector.
+    fn save_lists(&self, count: u32, list_of: impl Fn(u32) -> Vec<u32>) {
+        let settings =
+            json!({"dim": 2, "fields": {"n": "integer"}, "sparse_vectors": {"terms": {}}});
+        self.http().create("lists", settings).ok();
+        let point = |&id: &u32| {
+            let list = list_of(id);
+            let terms = json!({"indices": list, "values": vec![id + 1; list.len()]});
+            json!({"id": id, "vector": [id, 0], "payload": {"n": list}, "vectors": {"terms": terms}})
+        };
+        for ids in Vec::from_iter(0..count).chunks(50) {
+            let points = json!({"points": Vec::from_iter(ids.iter().map(point))});
+            let reply = self.http().post("lists", "upsert", points).ok();
+            assert!(reply["results"].as_array().unwrap().iter().all(|it| it["outcome"] == "saved"));
+        }
+    }
+
     /// Fills the server, and restarts it with 20 MiB more than it takes. Returns that budget too.
     ///
     /// Its size is measured, since a quarter is the program's pages, which vary with the build and the kernel.
     fn crowded(self) -> (Self, u64) {
-        let file = self.dir.path().join("ballast.fbin");
-        std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 760_000] }.fbin()).unwrap();
-        let url = format!("http://{}", self.address);
-        succeed(trellis(["import", "--url", &url, "--collection", "ballast"]).arg(file));
+        self.import_ballast(760_000);
         let mut target = self.restart(&["--memory=128MiB"]);
         assert_within(target.peak_mib(), 128);
         // One start may take 3 MiB more than the last, so the size is measured again at the final budget.
@@ -244,6 +266,58 @@ fn a_server_with_little_memory_takes_an_import_one_batch_at_a_time() {
     let url = format!("http://{}", target.address);
     succeed(trellis(["import", "--url", &url, "--collection", "rows"]).arg(file));
     assert_eq!(target.http().describe("rows").ok()["count"], 30_000);
+}
+
+/// The columns cannot hold such lists, so the payloads are read. Each call's keys would take 5 MB or more.
+#[test]
+fn facets_orders_and_sparse_searches_of_long_lists_keep_no_key_that_they_have_read() {
+    let target = Target::start(&["--memory=160MiB"]);
+    target.save_lists(300, |id| (id..id + 1000).collect());
+    let all_terms = json!({"using": "terms", "indices": Vec::from_iter(0..1000), "vector": vec![1; 1000], "k": 1});
+    for (call, mut body, pointer, expected) in [
+        (
+            "facet",
+            json!({"field": "n", "limit": 1}),
+            "/values/0",
+            json!({"value": 299, "count": 300}),
+        ),
+        (
+            "scroll",
+            json!({"order_by": "n", "descending": true, "limit": 1}),
+            "/points/0/id",
+            json!(299),
+        ),
+        ("search", all_terms, "/hits/0/id", json!(299)),
+    ] {
+        body["deadline_ms"] = PATIENT_MS.into();
+        let statuses = target.crowd(&post(&format!("lists/{call}"), &body.to_string()));
+        assert_within(target.peak_mib(), 160);
+        assert!(
+            statuses.contains(&200) && statuses.iter().all(|s| [200, 429].contains(s)),
+            "{statuses:?}"
+        );
+        assert_eq!(target.http().post("lists", call, body).ok().pointer(pointer), Some(&expected));
+    }
+}
+
+#[test]
+fn a_full_server_makes_small_scans_and_refuses_large_ones_until_it_has_room() {
+    let target = Target::start(&[]);
+    target.save_lists(400, |id| (250 * id..250 * (id + 1)).collect());
+    target.import_ballast(1_100_000);
+    let target = target.restart(&["--memory=128MiB"]);
+    assert!(target.peak_mib() > 128, "it has room, at {} MiB", target.peak_mib());
+    let facet = |end: u32| {
+        let filter = json!({"must": {"key": "n", "range": {"lt": end}}});
+        target.http().post("lists", "facet", json!({"field": "n", "filter": filter, "limit": 1}))
+    };
+    let first = json!([{"value": 0, "count": 1}]);
+    eventually("it makes a small scan", || facet(1000).status == 200);
+    assert_eq!(facet(1000).ok()["values"], first);
+    facet(100_000).fails(429, "raise --memory");
+    target.http().send("DELETE", "/v1/collections/ballast", "").ok();
+    eventually("it has room again", || facet(100_000).status == 200);
+    assert_eq!(facet(100_000).ok()["values"], first);
 }
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";

@@ -17,6 +17,7 @@ mod peeks;
 mod reclaiming;
 mod repeated_ids;
 mod server;
+mod stamps;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

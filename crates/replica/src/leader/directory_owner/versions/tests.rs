@@ -258,3 +258,21 @@ fn a_write_that_contradicts_its_own_version_is_stale_as_a_whole() {
     assert_eq!(id.write(2, &Event::Change(json!({"s": {}, "stock": 2}))), Ok(()));
     assert_eq!(id.point(), Some((1, json!({"price": 15, "s": {"n": 3}, "stock": 2}))));
 }
+
+#[test]
+#[should_panic(expected = "known issue 3401")]
+fn known_issue_3401_a_change_that_fits_only_after_a_late_removal_is_not_refused_for_good() {
+    let (mut id, half) = (Id::new(Form::Hashed), "x".repeat(40_000));
+    id.follow(vec![(1, Event::Upsert(json!({"old": half})))]);
+    let early = id.write(3, &Event::Change(json!({"new": half})));
+    assert!(early != Err(Refusal::PayloadTooLarge), "known issue 3401");
+}
+
+#[test]
+#[should_panic(expected = "known issue 3403")]
+fn known_issue_3403_in_format_9_a_delete_keeps_the_changes_that_overtook_it() {
+    let (mut id, listed) = (Id::new(Form::Spelt), Event::Upsert(json!({})));
+    let changed = Event::Change(json!({"p": 7}));
+    id.follow(vec![(1, listed.clone()), (7, changed), (5, Event::Delete), (6, listed)]);
+    assert!(id.point() == Some((6, json!({"p": 7}))), "known issue 3403");
+}

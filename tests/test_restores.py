@@ -201,3 +201,29 @@ def test_a_restore_that_is_stopped_at_any_step_is_whole_or_absent(cluster, kind,
     # Some rows, the deletes, and the word to publish.
     assert len(list(stops)) >= 3
     assert not cluster.panics()
+
+
+def test_a_backup_has_an_ids_delete_or_the_write_that_replaced_it(cluster):
+    def upsert(name: str, ids: range, version: int) -> set[str]:
+        points = [{"id": id, "vector": [id, 1], "version": version} for id in ids]
+        return write(cluster, f"{name}/upsert", {"points": points})
+
+    def run(*words: str) -> None:
+        flags = ["--collection=feed", f"--url={cluster.urls[0]}"]
+        subprocess.run([TRELLIS, "backup", *words, *flags], check=True, env=cluster.env)
+
+    def bring_back(ids: range, has_ended: threading.Event) -> None:
+        for at in itertools.takewhile(lambda _: not has_ended.is_set(), range(0, len(ids), 2)):
+            upsert("feed", ids[at : at + 2], 3)
+
+    call(cluster, "PUT", "feed", {"dim": 2})
+    for round in range(4):
+        ids, has_ended = range(2000 * round, 2000 * (round + 1)), threading.Event()
+        write(cluster, "feed/delete", {"ids": [*ids], "versions": [2] * len(ids)})
+        with ThreadPoolExecutor(8) as threads:
+            feeds = [threads.submit(bring_back, ids[first::8], has_ended) for first in range(8)]
+            run("create")
+            has_ended.set()
+        assert not any(feed.exception() for feed in feeds)
+        run("restore", f"--as=feed-{round}")
+        assert upsert(f"feed-{round}", ids, 1) == {"stale"}

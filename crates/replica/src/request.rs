@@ -54,6 +54,8 @@ pub enum Operation {
     Check,
     /// Copies the graves of this server's replica of a partition.
     Graves(PartitionId),
+    /// Lists the absent ids of which a write has begun, as this server's replica of a partition has them.
+    Inserts(PartitionId),
 }
 
 /// The points that a read is for.
@@ -319,6 +321,7 @@ pub enum WritePathReply {
     Listed(IdPage),
     Report(CheckSummary),
     Graves(Graves),
+    Inserts(Vec<PointKey>),
 }
 
 /// Why a request failed, in words that say what to change.

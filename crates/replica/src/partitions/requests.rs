@@ -54,6 +54,16 @@ impl Partitions {
                     graves.map(crate::WritePathReply::Graves).ok_or_else(Error::not_served),
                 )
             }
+            Operation::Inserts(partition) => {
+                let inserts = self.replicas.get(&partition).map(|replica| {
+                    let intents = replica.state.protocol.intents.iter();
+                    intents.filter(|(_, it)| it.old.is_none()).map(|(&id, _)| id).collect()
+                });
+                cx.reply(
+                    id,
+                    inserts.map(crate::WritePathReply::Inserts).ok_or_else(Error::not_served),
+                )
+            }
             Operation::Check if self.checks.len() >= MAX_CHECKS => {
                 cx.reply(id, Err(Error::Overloaded))
             }

@@ -1,5 +1,5 @@
-//! Takes a backup through its steps, in *rounds*. A round has every partition watched, then cut, and
-//! then copied. Cuts of different rounds do not add up to a whole, so if any server fails there is
+//! Takes a backup through its steps, in *rounds*. A round has every partition watched, its graves copied,
+//! and then has it cut and copied. Cuts of different rounds do not add up to a whole, so if any server fails there is
 //! another round. That builds on the parts that were written, and so writes little of them again.
 
 use std::cell::RefCell;
@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::channel::oneshot;
-use futures::future::{join_all, ready};
+use futures::channel::mpsc;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -162,8 +162,23 @@ struct Coordinator<'a> {
 struct Share {
     server: ServerId,
     partitions: Vec<PartitionId>,
-    cut: oneshot::Sender<Step>,
+    copies_graves_first: bool,
+    steps: mpsc::UnboundedSender<Step>,
     events: Streaming<CopyEvent>,
+}
+
+impl Share {
+    async fn copy_graves(mut self) -> Result<Self> {
+        if self.copies_graves_first {
+            let _ = self.steps.unbounded_send(Step::CopyGraves(Empty {}));
+            let event = timeout(START_TIMEOUT, next(&mut self.events)).await.ok();
+            ensure!(
+                matches!(event.context(STALLED)??, copy_event::Event::HasGraves(_)),
+                OUT_OF_TURN
+            );
+        }
+        Ok(self)
+    }
 }
 
 impl Coordinator<'_> {
@@ -251,6 +266,9 @@ impl Coordinator<'_> {
         self.ask_about_place().await?;
         let watch = |(server, share)| self.blaming(server, self.watch_in_time(server, share));
         let shares = join_all(self.deal(&partitions)?.into_iter().map(watch)).await;
+        let shares = shares.into_iter().collect::<Result<Vec<_>>>()?;
+        let copy_graves = |share: Share| self.blaming(share.server, share.copy_graves());
+        let shares = join_all(shares.into_iter().map(copy_graves)).await;
         let shares = shares.into_iter().collect::<Result<_>>()?;
         // A point may have left for a partition that nobody watches.
         ensure!(self.partitions().await? == partitions, "the collection has new partitions");
@@ -292,15 +310,15 @@ impl Coordinator<'_> {
             .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
             .connect_lazy();
-        let (cut, second) = oneshot::channel();
-        let steps = stream::iter([Step::Watch(self.order(&partitions))])
-            .chain(stream::once(second).filter_map(|step| ready(step.ok())));
-        let mut request = Request::new(steps.map(|step| CopyStep { step: Some(step) }));
+        let (steps, later) = mpsc::unbounded();
+        let all = stream::iter([Step::Watch(self.order(&partitions))]).chain(later);
+        let mut request = Request::new(all.map(|step| CopyStep { step: Some(step) }));
         request.metadata_mut().insert(CLUSTER_HEADER, metadata.cluster.to_string().parse()?);
         let reply = BackupClient::new(channel).copy(request).await;
         let mut events = reply.map_err(Error::from)?.into_inner();
-        let copy_event::Event::Watching(_) = next(&mut events).await? else { bail!(OUT_OF_TURN) };
-        Ok(Share { server, partitions, cut, events })
+        let CopyEvent { event, copies_graves_first } = next_message(&mut events).await?;
+        ensure!(matches!(event, Some(copy_event::Event::Watching(_))), OUT_OF_TURN);
+        Ok(Share { server, partitions, copies_graves_first, steps, events })
     }
 
     fn order(&self, partitions: &[PartitionId]) -> CopyOrder {
@@ -332,9 +350,10 @@ impl Coordinator<'_> {
         outcomes.into_iter().collect()
     }
 
-    async fn copy(&self, Share { mut partitions, cut, mut events, .. }: Share) -> Result<()> {
+    async fn copy(&self, Share { mut partitions, steps, mut events, .. }: Share) -> Result<()> {
         // If the call has ended, its events say why.
-        let _ = cut.send(Step::Cut(Empty {}));
+        let _ = steps.unbounded_send(Step::Cut(Empty {}));
+        drop(steps);
         while !partitions.is_empty() {
             match next(&mut events).await? {
                 copy_event::Event::Rows(rows) => {
@@ -355,7 +374,9 @@ impl Coordinator<'_> {
                     manifest.rows += copied.rows;
                     manifest.new_bytes += copied.new_bytes;
                 }
-                copy_event::Event::Watching(_) => bail!(OUT_OF_TURN),
+                copy_event::Event::Watching(_) | copy_event::Event::HasGraves(_) => {
+                    bail!(OUT_OF_TURN)
+                }
             }
         }
         Ok(())
@@ -375,7 +396,10 @@ const OUT_OF_TURN: &str = "it spoke out of turn";
 const STALLED: &str = "its disk, or the place for backups, does not answer";
 
 async fn next(events: &mut Streaming<CopyEvent>) -> Result<copy_event::Event> {
+    next_message(events).await?.event.context(OUT_OF_TURN)
+}
+
+async fn next_message(events: &mut Streaming<CopyEvent>) -> Result<CopyEvent> {
     let message = timeout(PROGRESS_TIMEOUT, events.message()).await.ok().context(STALLED)?;
-    let message = message.map_err(Error::from)?;
-    message.and_then(|message| message.event).context("it ended the call early")
+    message.map_err(Error::from)?.context("it ended the call early")
 }

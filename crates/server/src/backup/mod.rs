@@ -6,6 +6,7 @@
 
 mod coordinator;
 mod deletes;
+mod graves;
 mod worker;
 
 pub use self::worker::catch_up;

@@ -12,12 +12,12 @@ use trellis_api::proto::copy_event::Event;
 use trellis_api::proto::copy_step::Step;
 use trellis_api::proto::{CopiedPart, CopyEvent, CopyStep, Empty};
 use trellis_backup::{Copied, Host, Place};
-use trellis_replica::{Chore, Operation, WritePathReply};
+use trellis_replica::Chore;
 use trellis_store::{SharedIndex, Watch};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, PartitionId};
 
-use super::{Events, while_wanted};
+use super::{Events, graves, while_wanted};
 use crate::Handle;
 use crate::host::clock;
 use crate::host::memory::Claim;
@@ -64,17 +64,25 @@ impl Worker<'_> {
         catch_up(&replicas).await?;
         let watches = Vec::from_iter(replicas.iter().cloned().map(Watch::new));
         self.tell(Event::Watching(Empty {})).await?;
-        let Step::Cut(_) = next(&mut steps).await? else { bail!("it is watching already") };
+        let partitions = Vec::from_iter(order.partitions.keys().copied().map(PartitionId));
+        let (mut step, mut graves) = (next(&mut steps).await?, None);
+        if let Step::CopyGraves(_) = step {
+            catch_up(&replicas).await?;
+            graves = Some(graves::copy(self.handle, id, &partitions).await?);
+            graves::await_inserts(self.handle, id, &partitions).await?;
+            self.tell(Event::HasGraves(Empty {})).await?;
+            step = next(&mut steps).await?;
+        }
+        let Step::Cut(_) = step else { bail!("it is watching already") };
         // Otherwise the cut could lack a point that had left its last partition before that was watched.
         catch_up(&replicas).await?;
         let cuts = Vec::from_iter(watches.into_iter().map(Watch::cut));
         drop(replicas);
-        let mut graves = Vec::new();
-        for &partition in order.partitions.keys() {
-            let copied = self.handle.operate(id, Operation::Graves(PartitionId(partition))).await?;
-            let WritePathReply::Graves(copied) = copied else { unreachable!() };
-            graves.push(copied);
-        }
+        let graves = match graves {
+            Some(graves) => graves,
+            // The coordinator is of format 9's release.
+            None => graves::copy(self.handle, id, &partitions).await?,
+        };
 
         for (((partition, earlier), cut), graves) in
             order.partitions.into_iter().zip(cuts).zip(graves)
@@ -97,7 +105,8 @@ impl Worker<'_> {
     }
 
     async fn tell(&self, event: Event) -> Result<()> {
-        Ok(self.events.send(Ok(CopyEvent { event: Some(event) })).await?)
+        let copies_graves_first = matches!(event, Event::Watching(_));
+        Ok(self.events.send(Ok(CopyEvent { event: Some(event), copies_graves_first })).await?)
     }
 }
 

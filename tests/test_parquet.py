@@ -52,6 +52,26 @@ def test_a_column_that_would_be_misread_is_refused(cluster, tmp_path, name):
     assert reason in result.stderr
 
 
+def test_a_column_is_taken_for_only_one_thing(client, target, load, tmp_path):
+    shop = client.create(target.name, 4, vectors={"title": {"dim": 4}})
+    titles = [{"title": row.tolist()} for row in VECTORS]
+    path = write(tmp_path / "rows.parquet", {"id": IDS, "trellis_vectors": titles})
+    for flag in ["--vector-column=trellis_vectors", "--version-column=id"]:
+        assert "can give only one of" in load(path, flag, status=1)
+    load(path)
+    assert len(shop.search(VECTORS[0], deadline=20).ids) == 0
+    assert shop.search(VECTORS[0], k=1, using="title", deadline=20).ids[0] == IDS[0]
+
+
+def test_of_an_ids_rows_the_newest_is_kept(target, load, tmp_path):
+    rows = [(1, 3), (1, 2), (2, 1), (2, 5), (2, 4), (3, 6), (3, 6)]
+    ids, versions = zip(*rows, strict=True)
+    vectors = [[float(number), 1.0] for number in range(len(rows))]
+    path = write(tmp_path / "rows.parquet", {"id": ids, "vector": vectors, "at": versions})
+    assert "has a newer version" in load(path, "--version-column=at", "--skip-bad-rows")
+    assert target.get([1, 2, 3]).vectors[:, 0].tolist() == [0, 3, 6]
+
+
 def test_whole_decimals_are_ids_and_a_list_of_strings_is_not_taken_for_vectors(cluster, tmp_path):
     columns = {"id": decimals(0), "embedding": FLOATS, "tags": [["a"], [], ["b", "c"]]}
     path = write(tmp_path / "rows.parquet", columns, write_page_checksum=True)

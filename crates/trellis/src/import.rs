@@ -43,7 +43,7 @@ pub struct Args {
     append: bool,
     #[command(flatten)]
     old_payloads: OldPayloads,
-    /// Leave out rows that cannot be saved, and of rows with one id all but the last
+    /// Leave out rows that cannot be saved, and of rows with one id all but the last, or the newest by version
     #[arg(long)]
     skip_bad_rows: bool,
     /// Be the Kth of N machines that import together, each with files of its own

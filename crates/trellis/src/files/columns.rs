@@ -77,6 +77,8 @@ pub enum VectorColumns {
     List(usize),
     /// The first of [`SPARK_FIELDS`].
     Spark(usize),
+    /// The file has only named vectors.
+    Absent,
 }
 
 /// One of Parquet's leaf columns, under the name of the top-level field that it is part of.
@@ -135,8 +137,11 @@ impl ColumnChoice {
         }
         leaves.retain(|leaf| !self.is_ignored(leaf.name));
 
-        let vectors @ (VectorColumns::List(first) | VectorColumns::Spark(first)) =
-            self.find_vectors(&leaves)?;
+        let vectors = self.find_vectors(&leaves)?;
+        let vectors_name = match vectors {
+            VectorColumns::List(first) | VectorColumns::Spark(first) => Some(name(first)),
+            VectorColumns::Absent => None,
+        };
         let ids = self.find_ids(&leaves)?;
         ensure!(
             ids.is_some() || self.row_ids || schema.root_schema().get_fields().len() == 1,
@@ -146,11 +151,17 @@ impl ColumnChoice {
         let versions = self.find_versions(&leaves)?;
         let named_vectors =
             named(&leaves, VECTORS_NAME).ok().map(|it| schema.get_column_root_ptr(it.index));
+        let (ids_name, versions_name) = (ids.map(|(index, _)| name(index)), versions.map(name));
+        let used = [Some(VECTORS_NAME), vectors_name, ids_name, versions_name];
+        let used = Vec::from_iter(used.into_iter().flatten());
+        for (at, name) in used.iter().enumerate() {
+            ensure!(
+                !used[..at].contains(name),
+                "`{name}` can give only one of the ids, the versions, the vectors and the named vectors"
+            );
+        }
         let is_accounted_for = |leaf: &Leaf| {
-            leaf.name == VECTORS_NAME
-                || leaf.name == name(first)
-                || versions == Some(leaf.index)
-                || ids.is_some_and(|(index, _)| index == leaf.index)
+            used.contains(&leaf.name)
                 || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
         };
         leaves.retain(|leaf| !is_accounted_for(leaf));
@@ -198,10 +209,12 @@ impl ColumnChoice {
 
     fn find_vectors(&self, leaves: &[Leaf]) -> Result<VectorColumns> {
         // Lists that cannot be imported count too, since one of them may be what the user means.
-        let lists: Vec<_> = leaves.iter().filter(|leaf| is_number_list(leaf.descriptor)).collect();
+        let is_list = |leaf: &&Leaf| leaf.name != VECTORS_NAME && is_number_list(leaf.descriptor);
+        let lists: Vec<_> = leaves.iter().filter(is_list).collect();
         let name = match (self.vector_column.as_deref(), &lists[..]) {
             (Some(wanted), _) => wanted,
             (None, _) if named(leaves, DEFAULT_VECTOR_NAME).is_ok() => DEFAULT_VECTOR_NAME,
+            (None, []) if named(leaves, VECTORS_NAME).is_ok() => return Ok(VectorColumns::Absent),
             (None, []) => bail!("none of its columns is a list of numbers"),
             (None, [first, ..]) if lists.iter().all(|leaf| leaf.name == first.name) => first.name,
             (None, _) => bail!(

@@ -45,6 +45,7 @@ pub fn point_bytes(point: &Point) -> usize {
         + size_of::<f32>() * trellis_api::vectors::numbers(&point.vector, &point.vectors)
         + point.string_id().len()
         + point.payload().len()
+        + point.stamps().len()
 }
 
 impl GoodRows {

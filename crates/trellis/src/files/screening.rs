@@ -107,7 +107,8 @@ impl Rules {
     }
 }
 
-/// Finds the bad rows. Of several with one id, all but the last are bad.
+/// Finds the bad rows. Of several with one id, all are bad but the one that would stand if they were written in
+/// order: the last, unless it has an older version.
 ///
 /// It keeps only a hash of each id, and reads the files again if two of those are equal.
 pub(super) fn screen(inputs: &Inputs, rules: &Rules, progress: &ProgressBar) -> Result<BadRows> {
@@ -135,19 +136,27 @@ pub(super) fn screen(inputs: &Inputs, rules: &Rules, progress: &ProgressBar) -> 
         let suspects = Mutex::new(Vec::new());
         for_each_batch(inputs, |first, rows| {
             let good = (first..).zip(rows).filter_map(|(number, row)| {
-                Some((rules.check(row, inputs.is_exported(number)).ok()?, number))
+                let version = row.as_ref().ok()?.version;
+                Some((rules.check(row, inputs.is_exported(number)).ok()?, number, version))
             });
             let own = Vec::from_iter(
-                good.filter(|&((_, key), _)| repeated.binary_search(&hash(key)).is_ok()),
+                good.filter(|&((_, key), ..)| repeated.binary_search(&hash(key)).is_ok()),
             );
             suspects.lock().extend(own);
         })?;
         let mut suspects = suspects.into_inner();
-        suspects.par_sort_unstable_by_key(|&((_, key), number)| (key, number));
-        for [((id, key), number), ((_, next_key), next)] in suspects.array_windows() {
-            if key == next_key {
-                let (place, again) = (inputs.place_of(*number), inputs.place_of(*next));
-                bad.add(*number, format!("{place}, id {id:.80}: the id comes again in {again}"));
+        suspects.par_sort_unstable_by_key(|&((_, key), number, _)| (key, number));
+        for rows in suspects.chunk_by(|((_, key), ..), ((_, next_key), ..)| key == next_key) {
+            let ((id, _), mut kept, mut kept_version) = rows[0].clone();
+            for &(_, next, version) in &rows[1..] {
+                let (number, other, reason) = if version.is_some() && version < kept_version {
+                    (next, kept, "has a newer version")
+                } else {
+                    kept_version = version;
+                    (std::mem::replace(&mut kept, next), next, "comes again")
+                };
+                let (place, other) = (inputs.place_of(number), inputs.place_of(other));
+                bad.add(number, format!("{place}, id {id:.80}: the id {reason} in {other}"));
             }
         }
     }

@@ -18,6 +18,7 @@ pub const EMPTY: &str = "the vector is null or empty";
 pub enum VectorReader {
     List(Box<NumberReader>),
     Spark(Vec<NumberReader>),
+    Absent,
 }
 
 impl VectorReader {
@@ -27,6 +28,7 @@ impl VectorReader {
             Ok(NumberReader { column: group.get_column_reader(index)?, descriptor })
         };
         match columns {
+            VectorColumns::Absent => Ok(Self::Absent),
             VectorColumns::List(index) => open(index).map(Box::new).map(Self::List),
             VectorColumns::Spark(first) => {
                 (first..first + 4).map(open).collect::<Result<_>>().map(Self::Spark)
@@ -36,6 +38,7 @@ impl VectorReader {
 
     pub fn read(&mut self, rows: usize) -> Result<Vec<Vector>> {
         match self {
+            Self::Absent => Ok(vec![Err(EMPTY); rows]),
             Self::List(column) => Ok(column.read(rows)?.into_iter().map(filled).collect()),
             Self::Spark(columns) => {
                 let [kinds, sizes, indices, values] = [0, 1, 2, 3].map(|at| columns[at].read(rows));

@@ -176,7 +176,8 @@ def test_what_needs_format_9_is_refused_or_done_without_it_beside_older_servers(
     assert status == 400 and "finalized" in json.dumps(reply)
     assert lab.call("PUT", "/v1/collections/d", {"dim": 2, "fields": {"owner": "uuid"}})[0] == 400
     lab.ok("PUT", "/collections/c/index", {"field_name": "a[].b", "field_schema": "integer"})
-    assert lab.ok("GET", C, via=1)["fields"] == {"a.b": "integer"}
+    lab.ok("PUT", "/collections/c/index", {"field_name": "owner", "field_schema": "uuid"})
+    assert lab.ok("GET", C, via=1)["fields"] == {"a.b": "integer", "owner": "keyword"}
     lab.ok("DELETE", "/v1/aliases/live")
     lab.ok("DELETE", C)
     assert not any("cannot be decoded" in lab.log(server).read_text() for server in range(3))

@@ -26,6 +26,7 @@ use trellis_qdrant::{
 };
 use trellis_query::{Found, OrderBy, OrderedPage, Query, Selection};
 use trellis_replica::Edit;
+use trellis_types::FieldType;
 use trellis_types::format::FormatVersion;
 use trellis_types::patch;
 use trellis_types::{CollectionId, PointSchema};
@@ -315,10 +316,13 @@ impl Catalog for Service {
         name: &str,
         mut update: CollectionUpdate,
     ) -> Result<Collection> {
-        // Until then an index cannot keep the `[]` in its name, which does not change what it does.
+        // Until then an index cannot keep the `[]` in its name, which does not change what it does. And a
+        // `uuid` index is a `keyword` one, as it was in format 8's release.
         if self.handle.metadata()?.format() < FormatVersion::EVIDENCE {
             let fields = update.fields.into_iter();
-            update.fields = fields.map(|(path, kind)| (path.replace("[]", ""), kind)).collect();
+            let known = |kind| if kind == FieldType::Uuid { FieldType::Keyword } else { kind };
+            update.fields =
+                fields.map(|(path, kind)| (path.replace("[]", ""), kind.map(known))).collect();
         }
         self.update_collection(name, update).await
     }

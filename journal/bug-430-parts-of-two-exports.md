@@ -26,5 +26,18 @@ Yesterday's part, left by a failed job, passed for today's: deleted points came 
 
 Senders compare their runs through the server (`api/src/export_runs.rs`), which also catches a sender with another collection's part. At first only the later sender was refused, and the earlier waited for an hour.
 Either may have the stale part, so now both fail. Senders that fill a collection that exists never meet, so they need `import --run`. That flag also lets an operator vouch for an older release's parts.
-The name is the operator's word: two runs that are given one name are one run.
 The tests are `parts_of_different_runs_are_not_imported_as_one` and `parts_with_no_run_are_neither_written_nor_imported_unless_vouched_for`.
+
+## Two runs with one name
+
+A job with a fixed name, such as `--run nightly`, still let yesterday's part pass for today's. At import, nothing tells that from a part that was rightly run again. So the cluster now
+refuses to export a part twice under one name. It records a hash of the name, the part and the API key (`MetadataCommand::Exported`) just before the file gets its name, so a part that failed
+can be repeated. A name then has one file for each part, and those files are an export that began with the earliest of them.
+
+Numbering the copies instead of refusing them was rejected: one failed part puts the numbers out of step, and then the wrong parts match.
+
+**Cost.** An export in parts now needs the metadata's majority, unless it has `--allow-partial`, and a read-only key can add these records. If a written part is lost, all must be exported anew.
+
+**Left.** The record holds a collection's last 512 parts, and needs format 10 and this release's `export`. Parts that different keys wrote are not compared. `--allow-partial` leaves no record.
+
+**Test.** `parts_of_different_runs_are_not_imported_as_one`.

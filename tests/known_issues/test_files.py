@@ -26,6 +26,19 @@ def test_an_older_export_drops_no_payload_silently(lab):
         promised("payload" in pq.read_schema(lab.directory / "old.parquet").names)
 
 
+def test_an_export_of_format_8_is_refused_only_where_it_would_drop_something(lab):
+    lab.up(1)
+    for name, settings in [("plain", {}), ("feed", {}), ("named", {"vectors": {"a": {"dim": 1}}})]:
+        lab.create(name, **settings)
+        lab.save("upsert", points(range(1000)), name)
+    lab.save("upsert", [{"id": 999, "vector": [1, 2], "version": 7}], "feed")
+    for name in ["plain", "feed", "named"]:
+        is_written = lab.succeeds("export", name, name=name, program=old_build("5b5237a6"))
+        promised(is_written == (name == "plain"), name)
+        promised(lab.succeeds("export", "new.parquet", name=name))
+    promised(pq.read_table(lab.directory / "plain").num_rows == 1000)
+
+
 def test_a_column_with_a_dot_in_its_name_can_be_matched(lab):
     lab.up(1)
     file = write(lab, "rows.parquet", **{"seller.id": ["a"]})

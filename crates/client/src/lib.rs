@@ -54,6 +54,7 @@ pub use trellis_api::{
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
@@ -205,7 +206,7 @@ impl Client {
 
     /// A page of ids, integers in ascending order. `from` is 0, or the last page's [`IdPage::next_from`].
     pub async fn list_ids(&self, collection: &str, from: impl Into<Id>) -> Result<IdPage> {
-        self.list(collection, from.into(), false).await
+        self.list(collection, from.into(), false, 0).await
     }
 
     /// As [`list_ids`](Self::list_ids), even if the collection has lost a partition for good. The page
@@ -215,10 +216,36 @@ impl Client {
         collection: &str,
         from: impl Into<Id>,
     ) -> Result<IdPage> {
-        self.list(collection, from.into(), true).await
+        self.list(collection, from.into(), true, 0).await
     }
 
-    async fn list(&self, collection: &str, from: Id, allow_partial: bool) -> Result<IdPage> {
+    /// As those, for a caller that copies the points whole. It is refused if the cluster's format is newer than
+    /// this library, since points may then hold more than a get returns.
+    pub async fn list_ids_to_copy(
+        &self,
+        collection: &str,
+        from: Id,
+        allow_partial: bool,
+    ) -> Result<IdPage> {
+        self.list(collection, from, allow_partial, FormatVersion::NEWEST.0.into()).await
+    }
+
+    /// Fails with `AlreadyExists` if that part of a run has been exported with another `attempt`.
+    pub async fn note_export(&self, part: proto::ExportedPart) -> Result<()> {
+        // An older server lacks the call, and its cluster could not keep the record.
+        if self.cluster().await?.format >= FormatVersion::WHOLE_WRITES.0.into() {
+            call!(self, note_export(part), Always, CALL_TIMEOUT)?;
+        }
+        Ok(())
+    }
+
+    async fn list(
+        &self,
+        collection: &str,
+        from: Id,
+        allow_partial: bool,
+        copies_format: u32,
+    ) -> Result<IdPage> {
         let (from, cursor) = from.into_fields();
         let cursor = cursor.or((from == 0).then(String::new));
         let request = proto::ListIdsRequest {
@@ -226,6 +253,7 @@ impl Client {
             from,
             allow_partial,
             cursor,
+            copies_format: Some(copies_format),
         };
         Ok(call!(self, list_ids(request), Always, READ_TIMEOUT)?)
     }

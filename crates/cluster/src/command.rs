@@ -116,6 +116,8 @@ pub enum MetadataCommand {
     BackedUp(CollectionId, u64),
     /// As `CreateNew`, for an import by upserts. The name is only reserved until `Publish`. Since format 10.
     CreateHidden { settings: Settings, placement: Vec<ServerId>, origin: PartitionOrigin },
+    /// Records the hash of an export's `part`, and fails if another `attempt` has. Since format 10.
+    Exported { collection: CollectionId, part: u64, attempt: u64 },
 }
 
 impl MetadataCommand {
@@ -210,6 +212,9 @@ impl Metadata {
             Drop(id) | DropUnaliased(id) => self.begin_drop(id)?,
             AllowBare(id) => self.visible_collection_mut(id)?.point_schema.has_bare = true,
             BackedUp(id, began_s) => self.visible_collection_mut(id)?.last_backup_s = Some(began_s),
+            Exported { collection, part, attempt } => {
+                self.visible_collection_mut(collection)?.note_export(part, attempt)?
+            }
             Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
             Forget(id) => self.remove(id, |collection| collection.is_dropping)?,
             Reserve(settings) => collection = Some(self.add(settings, Some(ticket))?),

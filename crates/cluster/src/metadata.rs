@@ -12,10 +12,13 @@ use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, PointSchema, Schema, ServerId};
 
 use crate::balance::TargetPlacement;
-use crate::{Aliases, Build, ProposalTicket};
+use crate::{Aliases, Build, ProposalTicket, Rejection};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
+
+/// Every server has a copy of them. It is enough for a week of nightly exports from 64 machines.
+const MAX_EXPORTED_PARTS: usize = 512;
 
 /// The Raft group that orders changes to the metadata. No partition has this id.
 pub const METADATA_GROUP: PartitionId = PartitionId(0);
@@ -148,6 +151,9 @@ pub struct CollectionMetadata {
     /// so that it takes writes and grows, but its name stands for nothing. The import calls it `NAME@ID`.
     #[serde(with = "Since::<10>")]
     pub filler: Option<ProposalTicket>,
+    /// The hashes of the latest parts of exports, oldest first, each with the attempt that wrote it.
+    #[serde(with = "Since::<10>")]
+    pub(crate) exported_parts: Vec<(u64, u64)>,
 }
 
 impl CollectionMetadata {
@@ -165,7 +171,19 @@ impl CollectionMetadata {
             head: None,
             last_backup_s: None,
             filler: None,
+            exported_parts: Vec::new(),
         }
+    }
+
+    pub(crate) fn note_export(&mut self, part: u64, attempt: u64) -> Result<(), Rejection> {
+        if let Some(&(_, first)) = self.exported_parts.iter().find(|&&(known, _)| known == part) {
+            return if first == attempt { Ok(()) } else { Err(Rejection::NameTaken) };
+        }
+        if self.exported_parts.len() == MAX_EXPORTED_PARTS {
+            self.exported_parts.remove(0);
+        }
+        self.exported_parts.push((part, attempt));
+        Ok(())
     }
 
     /// The request of the import, in bulk or by upserts, that has yet to publish the collection.

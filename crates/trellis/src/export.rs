@@ -5,6 +5,7 @@
 //! temporary file, which gets its checksum and then its name only when all of them have been read.
 
 use std::cell::Cell;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Instant;
@@ -15,7 +16,7 @@ use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_api::proto::ExportRun;
+use trellis_api::proto::{ExportRun, ExportedPart};
 use trellis_client::{Access, Client, Collection, Error, Id, IdPage, Part};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,6 +79,20 @@ pub async fn run(mut args: Args) -> Result<()> {
         copied = copy(&client, &args, &collection, &draft) => copied.context("nothing was exported")?,
         () = interrupted => anyhow::bail!("interrupted; nothing was exported"),
     };
+    // This comes last, so that a part that fails can be run again. Rescuing what is left must
+    // not need the metadata's majority.
+    if args.part.count > 1 && !args.allow_partial {
+        let part = ExportedPart {
+            collection: format!("{}@{}", collection.name, collection.id),
+            run: args.run.clone().unwrap_or_default(),
+            part: args.part.index,
+            parts: args.part.count,
+            attempt: RandomState::new().hash_one(()),
+        };
+        insist(args.patience_s, || client.note_export(part.clone()))
+            .await
+            .context("nothing was exported")?;
+    }
     draft.persist(&file).with_context(unwritable)?;
     std::fs::File::open(dir)?.sync_all()?;
     let rows = HumanCount(rows);
@@ -209,15 +224,8 @@ async fn list(
     from: Id,
     is_partial: &Cell<bool>,
 ) -> Result<IdPage, Error> {
-    let page = match args.allow_partial {
-        true => {
-            insist(args.patience_s, || client.list_surviving_ids(&args.collection, from.clone()))
-                .await?
-        }
-        false => {
-            insist(args.patience_s, || client.list_ids(&args.collection, from.clone())).await?
-        }
-    };
+    let list = || client.list_ids_to_copy(&args.collection, from.clone(), args.allow_partial);
+    let page = insist(args.patience_s, list).await?;
     is_partial.set(is_partial.get() || page.partial());
     Ok(page)
 }

@@ -111,6 +111,19 @@ fn golden_commands_of_formats_7_to_9_give_the_same_metadata_as_ever() {
 }
 
 #[test]
+fn golden_a_part_of_an_export_is_refused_a_second_time_until_512_others_have_followed() {
+    let mut cluster = Cluster::in_zones("abc");
+    let (settings, placement) = (settings("photos"), servers(&[0, 1, 2]));
+    let create = MetadataCommand::CreateNew { settings, placement, origin: origin() };
+    let collection = cluster.apply(create).unwrap().unwrap();
+    let mut note = |part, attempt| {
+        cluster.apply(MetadataCommand::Exported { collection, part, attempt }).is_ok()
+    };
+    assert!((0..512).all(|part| note(part, 1)));
+    assert_eq!([note(0, 1), note(0, 2), note(512, 1), note(0, 2)], [true, false, true, true]);
+}
+
+#[test]
 fn golden_a_hidden_family_has_no_name_until_it_is_published_and_is_aborted_whole() {
     let mut cluster = Cluster::in_zones("aabbcc");
     let create = |name| {

@@ -106,7 +106,8 @@ fn heeds_scope(method: &Method, path: &str) -> bool {
             "CreateCollection" | "GetCollection" | "UpdateCollection" | "DeleteCollection"
             | "ListCollections" | "SwitchAliases" | "ListAliases" | "Upsert" | "Merge" | "Delete"
             | "SetPayload" | "Get" | "ListIds" | "Scroll" | "Count" | "Facet" | "DeleteByFilter"
-            | "Search" | "BatchSearch" | "SearchStream" | "GetCluster" | "Check" | "GetRoutes",
+            | "Search" | "BatchSearch" | "SearchStream" | "GetCluster" | "Check" | "GetRoutes"
+            | "NoteExport",
         ] => true,
         ["trellis.v1.Import", "Run" | "SendRows"]
         | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => true,
@@ -172,7 +173,7 @@ fn needed(method: &Method, path: &str) -> Trust {
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
             | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
-            | "ListAliases" | "Scroll" | "Count" | "Facet",
+            | "ListAliases" | "Scroll" | "Count" | "Facet" | "NoteExport",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"]
         | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => Trust::Writer,

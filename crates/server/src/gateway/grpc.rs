@@ -13,6 +13,7 @@ use trellis_api::{Error, Id, Result, limits};
 use super::call::Call;
 use super::pieces::{self, MAX_WHOLE_FLOATS};
 use super::stream::Answers;
+use crate::reads::exports::Copier;
 use crate::reads::replica_scan;
 use crate::service::Service;
 
@@ -47,17 +48,21 @@ fn open<T>(request: Request<T>) -> (Call, T) {
     (extensions.remove().expect("its connection adds one"), message)
 }
 
-/// A `trellis export` from before payloads would drop them unseen, and report success. Its first call
-/// for ids has no cursor, which the Rust client has given ever since.
-fn refuse_client_without_payloads(request: &Request<ListIdsRequest>) -> Result<()> {
+/// What a caller that lists ids can keep of their points. A `trellis export` of format 9 or before does not say.
+/// One from before payloads is known by its first call, which has no cursor.
+fn copier(request: &Request<ListIdsRequest>) -> Result<Copier> {
     let agent = request.metadata().get("user-agent");
     let is_rust = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"tonic/"));
-    if is_rust && matches!(request.get_ref(), ListIdsRequest { from: 0, cursor: None, .. }) {
-        return Err(trellis_api::Error::invalid(
-            "this client is from before payloads, and would leave them out; use the `trellis` that the servers run, or begin with an empty `cursor`",
-        ));
+    match request.get_ref() {
+        &ListIdsRequest { copies_format: Some(format @ 1..), .. } => Ok(Copier::OfFormat(format)),
+        ListIdsRequest { copies_format: None, from: 0, cursor: None, .. } if is_rust => {
+            Err(Error::invalid(
+                "this client is from before payloads, and would leave them out; use the `trellis` that the servers run, or begin with an empty `cursor`",
+            ))
+        }
+        ListIdsRequest { copies_format: None, .. } if is_rust => Ok(Copier::Unstated),
+        _ => Ok(Copier::None),
     }
-    Ok(())
 }
 
 /// A decoded name keeps the room of any longer one that came before it in its message. Use this in
@@ -149,10 +154,15 @@ impl Trellis for Grpc {
     }
 
     async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {
-        refuse_client_without_payloads(&request)?;
-        let (call, ListIdsRequest { collection, from, allow_partial, cursor }) = open(request);
+        let copier = copier(&request)?;
+        let (call, ListIdsRequest { collection, from, allow_partial, cursor, .. }) = open(request);
         let from = (cursor.as_deref() != Some("")).then(|| Id::of(from, cursor));
-        reply(self.0.list_ids(&call, &collection, from, allow_partial).await)
+        reply(self.0.list_ids(&call, &collection, from, allow_partial, copier).await)
+    }
+
+    async fn note_export(&self, request: Request<ExportedPart>) -> GrpcResult<Empty> {
+        let (call, part) = open(request);
+        reply(self.0.note_export(&call, part).await.map(|()| Empty {}))
     }
 
     async fn scroll(&self, request: Request<ScrollRequest>) -> GrpcResult<PointPage> {

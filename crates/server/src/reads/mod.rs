@@ -3,6 +3,7 @@
 mod by_field;
 mod by_filter;
 pub mod by_terms;
+pub mod exports;
 mod field_scan;
 mod filters;
 mod match_scan;
@@ -24,6 +25,7 @@ use trellis_replica::{StoredVector, Wanted};
 use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, IdType, PointKey, Schema};
 
+use self::exports::Copier;
 use self::paid_reads::PaidReads;
 use crate::gateway::call::{Call, REPLY_PATIENCE};
 use crate::gateway::connections::Charge;
@@ -87,6 +89,7 @@ impl Service {
         name: &str,
         from: Option<Id>,
         allow_partial: bool,
+        copier: Copier,
     ) -> Result<IdPage> {
         let check = |stored: &CollectionMetadata| {
             let id_type = stored.point_schema.id_type;
@@ -98,6 +101,7 @@ impl Service {
         if page.is_partial && !allow_partial {
             return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));
         }
+        self.admit_copier(call, copier, id, &mut page).await.map_err(about(name))?;
         let empty = IdPage { partial: page.is_partial.then_some(true), ..IdPage::default() };
         if id_type == IdType::Integer {
             let ids = page.ids.into_iter().map(PointKey::to_integer).collect();

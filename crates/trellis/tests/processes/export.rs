@@ -67,6 +67,9 @@ fn parts_of_different_runs_are_not_imported_as_one() {
         file
     };
     let [stale, first, second] = [export("2/2", "old"), export("1/2", "new"), export("2/2", "new")];
+    let again = ["--part", "1/2", "--run", "new"];
+    fail(cluster.command("export", "c").arg(cluster.path("again")).args(again), "a new name");
+    assert!(!cluster.path("again").exists());
     fail(cluster.command("import", "copy").args([&first, &stale]), "different runs");
     succeed(cluster.command("import", "mixed").args([&first, &stale]).arg("--allow-partial"));
 

@@ -149,3 +149,18 @@ async fn the_client_sends_each_search_to_a_server_that_holds_its_neighbourhood()
         before = after;
     }
 }
+
+#[tokio::test]
+async fn a_client_that_copies_points_must_know_the_clusters_format() {
+    let cluster = Cluster::up(1);
+    let format = two_points(&cluster).await.cluster().await.unwrap().format;
+    let mut stub = TrellisClient::connect(cluster.url(0).to_owned()).await.unwrap();
+    for (copies_format, is_served) in [(0, true), (format - 1, false), (format, true)] {
+        let (collection, copies_format) = ("c".into(), Some(copies_format));
+        let request = proto::ListIdsRequest { collection, copies_format, ..Default::default() };
+        match stub.list_ids(request).await {
+            Ok(page) => assert!(is_served && page.get_ref().ids == [1, 2]),
+            Err(refusal) => assert!(!is_served && refusal.message().contains("is older")),
+        }
+    }
+}

@@ -33,6 +33,7 @@ use self::json::{Deletion, Failed, Failures, JsonBody, Name, Since};
 use super::call::Call;
 use super::pieces::{self, MAX_INLINE_FLOATS, MAX_WHOLE_FLOATS};
 use super::{qdrant, qdrant_grpc};
+use crate::reads::exports::Copier;
 use crate::service::Service;
 
 type ServiceState = State<Arc<Service>>;
@@ -234,7 +235,13 @@ async fn list_ids(
     let from = request.from.filter(|from| *from != Id::Integer(0));
     Ok(Json(
         service
-            .list_ids(&call, &name.collection, from, request.allow_partial.unwrap_or(false))
+            .list_ids(
+                &call,
+                &name.collection,
+                from,
+                request.allow_partial.unwrap_or(false),
+                Copier::None,
+            )
             .await?,
     ))
 }

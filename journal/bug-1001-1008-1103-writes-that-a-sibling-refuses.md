@@ -12,7 +12,7 @@
 **Fix.** The head's directory admits a write for every graph (`directory_owner/admission.rs`), from the old and the new record. A sibling takes a sync whatever its memory says.
 A write that began just before a fault can still be stuck. Then its id's later writes are refused at once, with the sibling's reason, and the hand-over lets go of its range. Retries have rounds of their own, and deletes pass the cap on unsynced ids.
 
-**Tests.** In `node/tests/scenarios/families.rs`: `a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room`, `a_write_whose_old_second_vector_is_out_of_reach_is_refused` and `writes_behind_one_that_is_stuck_are_refused_at_once`.
+**Tests.** `it_is_the_head_that_refuses_an_overwrite_which_is_an_insert_in_a_sibling`, `a_write_whose_old_second_vector_is_out_of_reach_is_refused` and `writes_behind_one_that_is_stuck_are_refused_at_once`.
 The hand-over's release has no test of its own.
 
 **Cost.** While any partition of the cluster lacks a leader, disk space or memory, an overwrite or a delete in such a collection first fetches the old record. Otherwise it costs nothing. Syncs that are under way when memory fills are stored beyond the limit.

@@ -48,6 +48,19 @@ def test_no_search_goes_back_behind_a_get_or_a_search_by_the_same_vector(lab: La
     assert count_steps_back(lab, earlier) == 0
 
 
+def test_no_search_returns_a_point_that_a_count_has_shown_to_be_deleted(lab: Lab) -> None:
+    lab.up(3)
+    lab.ok("PUT", COLLECTION, TWO_VECTORS)
+    with ThreadPoolExecutor(1) as pool:
+        for id in range(60):
+            lab.save("upsert", [whole(id)])
+            deleting = pool.submit(lab.save, "delete", [id], via=1)
+            while lab.ask("count", **PATIENT)["count"] and not deleting.done():
+                pass
+            assert search(lab, "title") == []
+            deleting.result()
+
+
 @known_issue(902)
 def test_no_search_goes_back_behind_a_search_by_another_vector(lab: Lab) -> None:
     promised(count_steps_back(lab, [lambda: search(lab, "photo")]) == 0)
@@ -101,6 +114,9 @@ def test_only_a_call_that_stores_a_point_with_no_vector_makes_vectors_optional(l
     assert not lab.ok("GET", COLLECTION).get("optional_vector")
     lab.ok("PUT", QDRANT_POINTS, {"points": [bare]})
     eventually(lambda: lab.ok("GET", COLLECTION).get("optional_vector"))
+    lab.ok("PUT", QDRANT_POINTS, {"points": [{"id": 2, "vector": [9, 9]}]})
+    found = lab.ok("POST", f"{QDRANT_POINTS}/query", {"query": [0, 0], "with_vector": True})
+    assert [hit["id"] for hit in found["result"]["points"]] == [2]
 
 
 def test_points_with_no_vector_are_saved_and_left_out_without_the_metadata(lab: Lab) -> None:
@@ -114,7 +130,7 @@ def test_points_with_no_vector_are_saved_and_left_out_without_the_metadata(lab: 
     via = min(set(holders) - set(victims))
     eventually(lambda: not lab.ok("GET", "/v1/cluster", via=via).get("metadata_has_leader"))
     lab.save("upsert", [{"id": id} for id in range(1, 50)], via=via)
-    for more in [{}, {"with_vector": True}, {"exact": True}] * 5:
+    for more in [{}, {"exact": True}] * 5:
         assert [hit["id"] for hit in search(lab, "photo", via=via, **more)] == [0]
 
 

@@ -188,14 +188,14 @@ fn a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room(
     save(&mut cluster, head, (0..200).map(|id| upsert(id, 0)));
     let (mut end, is_full) =
         (200, |it: &_| matches!(it, WriteOutcome::Refused(Refusal::MemoryFull(_))));
-    while !write(&mut cluster, head, (end..end + 100).map(|id| upsert(id, 512))).iter().all(is_full)
+    while !write(&mut cluster, head, (end..end + 20).map(|id| upsert(id, 512))).iter().any(is_full)
     {
-        end += 100;
+        end += 20;
         cluster.run_for(1);
     }
     let outcomes = write(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
     assert!(outcomes.iter().all(is_full), "{outcomes:?}");
-    for first in (0..end).step_by(100) {
+    for first in (0..end + 20).step_by(100) {
         save(&mut cluster, head, (first..first + 100).map(delete));
     }
     cluster.run_for(20);

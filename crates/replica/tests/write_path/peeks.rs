@@ -123,13 +123,17 @@ fn a_peek_is_not_repeated_at_whichever_step_of_a_write_it_comes() {
 #[test]
 fn an_id_is_listed_for_as_long_as_a_search_may_return_it() {
     let mut cluster = cluster();
-    for id in 0..20 {
+    for id in 0..300 {
         crate::insert(&mut cluster, [id]);
+        // A list overtakes a delete whose message is lost.
+        cluster.loss = 0.05;
         let delete = cluster.begin_write(ServerId(3), crate::deletes([id]));
-        (0..id).for_each(|_| cluster.step());
+        (0..id % 10).for_each(|_| cluster.step());
+        cluster.loss = 0.0;
         let is_listed = cluster.list().unwrap().contains(&id);
         assert!(is_listed || copies(&cluster, id).is_empty(), "id {id}");
         cluster.wait(delete).unwrap();
+        save(&mut cluster, crate::deletes([id]));
         assert_eq!(cluster.list(), Some([].into()));
     }
 }

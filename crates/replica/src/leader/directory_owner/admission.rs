@@ -57,3 +57,49 @@ pub(super) fn siblings_have_room(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use trellis_store::NoGate;
+    use trellis_types::vectors::{Entry, Kind, with_entries};
+    use trellis_types::{CollectionId, Moment, ServerId};
+
+    use super::*;
+    use crate::context::WriteContext;
+    use crate::leader::Proposals;
+    use crate::state::PartitionState;
+    use crate::{KnownPlacement, Topology};
+
+    /// Runs `test` in a member of a family, on a server that has memory only for overwrites.
+    fn with_full_memory(family: Family, test: impl FnOnce(&LeaderTurn)) {
+        let (me, mut state) = (ServerId(1), PartitionState::empty(PartitionId(1)));
+        Arc::get_mut(&mut state.layout).unwrap().family = family;
+        let cx = &mut WriteContext::new(me, 1, Arc::new(NoGate));
+        cx.layouts.insert(CollectionId(2), PartitionState::empty(PartitionId(1)).layout);
+        let placed = |&id| (id, KnownPlacement { replicas: vec![me], leader: Some(me) });
+        let topology = Topology {
+            partitions: state.layout.partitions.iter().map(placed).collect(),
+            up: [me].into(),
+            memory_full: [me].into(),
+            takes_overwrites: [me].into(),
+            ..Topology::default()
+        };
+        cx.topology.set_topology(topology, Moment::ZERO);
+        test(&LeaderTurn { cx, state: &state, proposals: &mut Proposals::default(), epoch: 1 });
+    }
+
+    #[test]
+    fn it_is_the_head_that_refuses_an_overwrite_which_is_an_insert_in_a_sibling() {
+        let titled = with_entries(&[], [Entry { name: "title", kind: Kind::F32, data: &[0; 4] }]);
+        with_full_memory(Family::Head(vec![(CollectionId(2), "title".into())]), |turn| {
+            let admit = |old, new| siblings_have_room(turn, 7.into(), [old, new]);
+            assert_eq!(admit(&[], &titled), Err(Refusal::MemoryFull(ServerId(1))));
+            assert_eq!((admit(&titled, &titled), admit(&titled, &[])), (Ok(()), Ok(())));
+        });
+        with_full_memory(Family::Sibling(CollectionId(2), "title".into()), |turn| {
+            assert_eq!(has_memory(turn, None, PartitionId(2)), Ok(()));
+        });
+    }
+}

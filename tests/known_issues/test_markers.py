@@ -15,8 +15,8 @@ def home(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
 
 
-def up(lab, count=3, marker_dir: str | None = None):
-    lab.marker_dir = marker_dir
+def up(lab, count=3):
+    lab.marker_dir = None
     for server in range(count):
         lab.add_volume(server, mib=384)
     lab.up(count)
@@ -145,13 +145,17 @@ def test_an_operator_can_go_on_from_snapshots_of_all_volumes(lab):
 
 
 def test_a_marker_counts_though_its_device_stalls_at_the_start(lab: Lab) -> None:
+    up(lab)
     lab.add_volume("markers", mib=64)
-    up(lab, marker_dir=str(lab.volume("markers")))
+    place = f"--marker-dir={lab.volume('markers')}/folder"
+    lab.restart(0, place)
+    lab.await_whole()
     save_a_point_and_roll_server_0_back(lab)
     lab.wipe(1)
     with lab.hung("markers"):
-        for server in range(3):
-            lab.start(server)
+        lab.start(0, place)
+        lab.start(1)
+        lab.start(2)
         assert not within(8, lambda: found(lab) == [])
         eventually(lambda: "older than its marker" in str(lab.status(via=2)["warnings"]))
         assert "does not answer" in lab.status()["servers"][0]["no_marker"]

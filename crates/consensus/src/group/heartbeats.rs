@@ -70,7 +70,13 @@ pub(super) struct Timers {
 }
 
 impl Group {
-    pub fn tick(&mut self, slow: Vec<ServerId>, now: Moment, effects: &mut Effects) {
+    pub fn tick(
+        &mut self,
+        slow: Vec<ServerId>,
+        is_syncing: &dyn Fn(ServerId) -> bool,
+        now: Moment,
+        effects: &mut Effects,
+    ) {
         let had_slow_leader = self.has_slow_leader();
         if std::mem::replace(&mut self.slow, slow) != self.slow {
             tracing::info!(group = %self.id, servers = ?self.slow, "the servers that are too slow to wait for");
@@ -93,7 +99,7 @@ impl Group {
             *ticks > 0
         });
         self.heartbeat_soon();
-        let is_prolonged = self.prolongs_election(effects);
+        let is_prolonged = self.prolongs_election(is_syncing, effects);
         self.repeat_vote(effects);
         if self.node.raft.state == StateRole::Leader {
             self.timers.leader_silent_ticks = 0;
@@ -215,6 +221,10 @@ impl Group {
             self.timers.failing_term = Some(request.term);
             self.timers.failing_ticks = if self.has_led && !is_split { RETRY_TICKS - 1 } else { 0 };
         }
+    }
+
+    pub(super) fn is_election_failing(&self) -> bool {
+        self.timers.failing_term == Some(self.node.raft.term)
     }
 
     /// Stands out of turn if such an election has not ended by this tick. The rival waits out its

@@ -425,6 +425,7 @@ impl Group {
             }
             MsgHeartbeat => self.is_ignoring(from),
             MsgTimeoutNow => !self.may_campaign(),
+            MsgRequestPreVote => self.is_electing(),
             MsgRequestVoteResponse => !message.reject,
             _ => false,
         };

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
+use trellis_types::ServerId;
 
 use super::Group;
 use crate::effects::Effects;
@@ -16,8 +17,37 @@ use crate::membership::MemberId;
 use crate::wire::{GroupMessage, Vote};
 use crate::witness::BootId;
 
-/// The most that an election is prolonged for notaries. Slow ones would otherwise make every one time out.
+/// The most that an election is at first prolonged for disks and notaries. Slow ones would otherwise make every one time out.
 const PATIENCE_TICKS: u32 = 30;
+/// After an election that has used it all up, the next has four times as much, up to this.
+const MAX_PATIENCE_TICKS: u32 = 300;
+
+/// For how long one term's election may be prolonged.
+#[derive(Default)]
+struct Patience {
+    term: u64,
+    ticks: u32,
+    spent_ticks: u32,
+    /// How many other voters were heard as it began.
+    heard: usize,
+}
+
+impl Patience {
+    fn next(&self, term: u64, heard: usize, leader_term: u64) -> Self {
+        let ticks = match leader_term >= self.term {
+            true => PATIENCE_TICKS,
+            false if self.spent_ticks > self.ticks => MAX_PATIENCE_TICKS.min(4 * self.ticks),
+            false => self.ticks,
+        };
+        Self { term, ticks, spent_ticks: 0, heard }
+    }
+
+    /// A voter that has returned cuts a long wait short, since an election with all voters needs no notary.
+    fn spend_tick(&mut self, heard: usize) -> bool {
+        self.spent_ticks = self.spent_ticks.saturating_add(1);
+        self.spent_ticks <= if heard > self.heard { PATIENCE_TICKS } else { self.ticks }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Ballots {
@@ -25,8 +55,9 @@ pub(super) struct Ballots {
     given: Option<(u64, BootId)>,
     /// The latest term in which each voter has voted for this boot, and whether that is notarised.
     received: BTreeMap<MemberId, (u64, bool)>,
-    /// The term of the last election that was prolonged, and by how many ticks.
-    prolonged: (u64, u32),
+    patience: Patience,
+    /// The term whose election was prolonged at the last tick.
+    awaited: Option<u64>,
 }
 
 impl Group {
@@ -84,27 +115,44 @@ impl Group {
         self.membership.voters().count() > 2 && self.other_voters().all(agrees)
     }
 
-    /// Whether this tick is kept off the election time-out, because the election waits only for notaries.
+    /// Whether this tick is kept off the election time-out, because the election waits only for disks and notaries.
     /// Ask before the tick repeats the vote, since a repeat is always held for a moment.
-    pub(super) fn prolongs_election(&mut self, effects: &Effects) -> bool {
+    pub(super) fn prolongs_election(
+        &mut self,
+        is_syncing: &dyn Fn(ServerId) -> bool,
+        effects: &Effects,
+    ) -> bool {
         let (term, Ballots { given, received, .. }) = (self.node.raft.term, &self.ballots);
-        let backs_me = |id| {
-            id == self.me
-                || self.is_heard(id) && received.get(&id).is_some_and(|vote| vote.0 == term)
+        let is_busy = |id: MemberId| is_syncing(id.server) && !self.slow.contains(&id.server);
+        let is_unsynced = self.vote_batch.is_some_and(|batch| !effects.log.is_synced(batch));
+        let may_back_me = |id| {
+            let has_voted = received.get(&id).is_some_and(|vote| vote.0 == term);
+            let is_undecided = (is_unsynced || is_busy(id)) && !self.is_election_failing();
+            id == self.me || self.is_heard(id) && (has_voted || is_undecided)
         };
         let is_waiting = match self.node.raft.state {
-            StateRole::Candidate => self.membership.majority_value(backs_me),
+            StateRole::Candidate => self.membership.majority_value(may_back_me),
             _ => {
                 self.timers.leader_term < term
                     && given.is_some_and(|vote| vote.0 == term)
                     && self.is_heard(MemberId::from_raft(self.node.raft.vote))
-                    && effects.holds_vote(self.id)
+                    && (is_unsynced || effects.holds_vote(self.id))
             }
         };
-        let prolonged = &mut self.ballots.prolonged;
-        *prolonged = (term, 0).max(*prolonged);
-        prolonged.1 = prolonged.1.saturating_add(is_waiting.into());
-        is_waiting && prolonged.1 <= PATIENCE_TICKS
+        let heard = self.other_voters().filter(|&id| self.is_heard(id)).count();
+        let patience = &mut self.ballots.patience;
+        if patience.term < term {
+            *patience = patience.next(term, heard, self.timers.leader_term);
+        }
+        let is_prolonged = is_waiting && patience.spend_tick(heard);
+        self.ballots.awaited = is_prolonged.then_some(term);
+        is_prolonged
+    }
+
+    /// Whether this replica has voted in an election that only needs time. It then helps no rival to begin another.
+    pub(super) fn is_electing(&self) -> bool {
+        let term = self.node.raft.term;
+        self.ballots.awaited == Some(term) && self.timers.leader_term < term
     }
 
     /// Gives Raft the votes that count by now.

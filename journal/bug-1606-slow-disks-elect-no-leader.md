@@ -1,0 +1,19 @@
+# 1606: slow disks never elected a leader
+
+**Found by** an independent test of replication and storage.
+
+**How it showed.** All three servers' syncs took 0.7 s, and writes were saved. Then the leader was paused, restarted or killed. No leader was elected in the 45 s watched.
+
+**Cause.** The time-out of about a second began before the candidate's vote was synced. An election needs two syncs in a row, or four with notaries, and only the wait for notaries prolonged it. Nothing backed off.
+
+**Fix** (`consensus/src/group/votes.rs`).
+
+- The time-out also stands still while the replica's own vote is being synced, and while a candidate's majority lacks only voters whose heartbeats show a sync under way.
+- A replica that waits like that grants no pre-vote. Without this, the first change alone still elected nobody: the third voter knew nothing of the wait, and began a new term each time that a leader was about to win.
+- An election is prolonged by 3 s at most, as before. If it uses that up, the next gets 12 s, and then 30 s. A voter that returns meanwhile ends the longer wait.
+
+**Rejected.** To add the disks' recent waits to the time-out. Idle disks have none, so the first election after a quiet time would always fail. To back off after every failed election would slow those that fail for a lost packet.
+
+**Cost.** None on quick disks, where no vote is unsynced for more than a tick. A split vote beside a voter whose disk has just stalled can take 3 s longer.
+
+**Test.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s.

@@ -16,8 +16,8 @@
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
 //!
 //! A second disk may be old too, and be that of a witness. So each write quorum needs a **spare**: a second server
-//! that vouches, unless the first has run without a break since it last heard this one take part. If no such
-//! server is silent, none is waited for. And all peers are given a moment, counting from the first reply.
+//! that vouches, unless the first has run without a break since it last heard this one take part, or has
+//! embargoed it (see `notaries`). If no such server is silent, none is waited for. And all peers are given a moment, counting from the first reply.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -206,6 +206,7 @@ impl Probation {
                     self.word_of(id, of).is_some(),
                     of.members.contains_key(&id),
                     of.large_zone.contains(&id),
+                    of.absent.contains(&id),
                 )
             };
             Vec::from_iter(jury.committees.into_iter().flat_map(Committees::both).map(role_in))
@@ -216,8 +217,13 @@ impl Probation {
 
     /// Whether the disk is sure to have all that was notarised, without any word from an operator.
     pub fn is_proven(&self, jury: Jury) -> bool {
+        self.is_proven_without(None, jury)
+    }
+
+    /// Whether it is, even if the `doubted` witness's disk is old.
+    pub fn is_proven_without(&self, doubted: Option<ServerId>, jury: Jury) -> bool {
         let jury = Jury { required: &RequiredWitnesses::default(), ..jury };
-        jury.committees.is_some() && self.lacking(&jury, None, |_| false).is_empty()
+        jury.committees.is_some() && self.lacking(&jury, doubted, |_| false).is_empty()
     }
 
     /// Whether it is, whatever has happened to any other disk.

@@ -138,7 +138,7 @@ pub(crate) struct ServerHeartbeat {
     /// What the sender remembers of the addressee's log.
     #[serde(with = "Since::<9>")]
     pub digest: Option<Digest>,
-    /// The sender has heard the addressee take part since its own start, so its verdict rests on no old disk.
+    /// The sender has heard the addressee take part since its own start, or had embargoed it, so its verdict rests on no old disk.
     #[serde(with = "Since::<9>")]
     pub is_firsthand: bool,
 }

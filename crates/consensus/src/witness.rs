@@ -86,7 +86,7 @@ pub(crate) struct Witness {
     unsaved: BTreeSet<ServerId>,
     digests: BTreeMap<ServerId, Digest>,
     unsaved_digests: BTreeSet<ServerId>,
-    /// The incarnation in which each peer was last heard taking part during this boot.
+    /// The incarnation in which each peer was last heard taking part during this boot, or has an embargo that counts.
     heard_running: BTreeMap<ServerId, Incarnation>,
 }
 
@@ -170,6 +170,15 @@ impl Witness {
 
     pub fn has_heard_run(&self, server: ServerId, incarnation: Incarnation) -> bool {
         self.heard_running.get(&server) == Some(&incarnation)
+    }
+
+    pub fn known_at_first_hand(&self) -> impl Iterator<Item = (ServerId, Incarnation)> {
+        self.heard_running.iter().map(|(&server, &incarnation)| (server, incarnation))
+    }
+
+    /// The disk is sure to have every position of this incarnation that this server has given a receipt for.
+    pub fn trust_embargo(&mut self, server: ServerId, incarnation: Incarnation) {
+        self.heard_running.entry(server).or_insert(incarnation);
     }
 
     pub fn begin_boot(&mut self) {

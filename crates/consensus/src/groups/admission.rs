@@ -160,6 +160,7 @@ impl Groups {
         }
         let receipt = Receipt { boot_id: claim.boot_id, position: claim.synced };
         if notes.wants_receipt
+            && !self.notaries.has_embargoed(from)
             && self.owed_receipts.len() < MAX_HELD_MESSAGES
             && self.owed_receipts.iter().all(|&(.., owed)| owed != receipt)
         {
@@ -223,6 +224,11 @@ impl Groups {
             );
             return self.begin_new_incarnation();
         }
+        for (server, incarnation) in self.notaries.embargoes() {
+            if probation.is_proven_without(Some(server), self.jury()) {
+                self.witness.trust_embargo(server, incarnation);
+            }
+        }
         // A witness that is away may know of a later position, but nothing rested on that. Were it
         // believed on its return, this server would lose its replicas at a time that nobody chose.
         if probation.is_proven(self.jury()) {
@@ -267,6 +273,8 @@ impl Groups {
             required,
             is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
             outages,
+            witness: &self.witness,
+            format: self.format,
             is_leaving,
         };
         self.notaries.revise(&candidates, &mut self.effects.log);

@@ -4,12 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::SILENCE_TICKS;
 
-use super::committee::{Committee, FULL_SIZE};
+use super::committee::{Committee, Committees, FULL_SIZE};
 use crate::outages::Outages;
 use crate::peers::Peers;
 use crate::probation::RequiredWitnesses;
+use crate::witness::Witness;
 
 /// A committee has deputies if it has at least this many members. It is of full size only if that leaves one,
 /// so that any minority of the cluster may still die.
@@ -20,9 +22,10 @@ const SPARES_A_ZONE_FROM: usize = 12;
 const MAX_LOST_TOGETHER: usize = 2;
 /// A notary that is down gives way to a running server after this long.
 const BRIEF_TICKS: u32 = 2;
-/// A deputy is dropped after this long. That is more than a power cut takes to reach every server.
+/// A notary or a deputy that has been down for this long is absent.
 const AWAY_TICKS: u32 = 5;
-/// With nobody to take its place a notary is kept for this long, since it may return as another fails.
+/// A deputy, or a notary with nobody to take its place, is kept for this long. It may return as another fails, as when a
+/// power cut takes a few seconds to reach every server.
 const LONG_TICKS: u32 = 100;
 
 /// What is known of the other servers at one tick.
@@ -36,8 +39,16 @@ pub(crate) struct Candidates<'a> {
     /// Whether a server has been removed, or an operator says that it is gone for good.
     pub is_gone: &'a dyn Fn(ServerId) -> bool,
     pub outages: &'a Outages,
+    pub witness: &'a Witness,
+    pub format: FormatVersion,
     /// This server is about to stop.
     pub is_leaving: bool,
+}
+
+impl Candidates<'_> {
+    fn may_return(&self, server: ServerId) -> bool {
+        self.outages.down_ticks(server) < LONG_TICKS
+    }
 }
 
 /// For how many ticks a notary has been down, and unable to save, while this server has taken part.
@@ -53,7 +64,7 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    pub fn tick(&mut self, current: &Committee, peers: &Peers) {
+    pub fn tick(&mut self, committees: &Committees, peers: &Peers) {
         let count = |server| {
             let Outage { down_ticks, unable_ticks } = self.outage(server);
             let next = |is_over, ticks: u32| if is_over { 0 } else { ticks.saturating_add(1) };
@@ -63,18 +74,23 @@ impl Choice {
                 Outage { down_ticks, unable_ticks: next(peers.can_save(server), unable_ticks) },
             )
         };
-        let ailing = current.everyone().filter(|&server| !peers.can_save(server));
+        let everyone = committees.both().flat_map(Committee::everyone);
+        let ailing = everyone.filter(|&server| !peers.can_save(server));
         self.outages = ailing.map(count).collect();
     }
 
-    /// The best committee to follow `current`.
-    pub fn successor(&mut self, current: &Committee, candidates: &Candidates) -> Committee {
+    /// The best committee to follow `current`, which may be on its way to `next`.
+    pub fn successor(
+        &mut self,
+        current: &Committee,
+        next: Option<&Committee>,
+        candidates: &Candidates,
+    ) -> Committee {
         let peers = candidates.peers;
         let returned = self.outages.iter_mut().filter(|(server, _)| peers.is_up(**server));
         returned.for_each(|(_, outage)| outage.down_ticks = 0);
-        let mut chosen = self.best(current, candidates);
-        // Only notaries that can save could take a dropped one back.
-        if current.has_write_quorum(|server| peers.can_save(server)) {
+        let mut chosen = self.best(current, next, candidates);
+        if current.has_write_quorum(|server| peers.is_up(server)) {
             while let Some(at) = chosen
                 .iter()
                 .rposition(|&server| self.is_given_up(server, chosen.len(), candidates))
@@ -89,13 +105,35 @@ impl Choice {
         let mut best = Committee::of(chosen.iter().copied().map(incarnation).collect());
         if chosen.len() >= LEAST_WITH_DEPUTIES {
             let running = peers.listed().filter(|&server| peers.is_up(server));
-            let others = running.chain(current.everyone().filter(|&server| !self.is_away(server)));
+            let others = running.chain(current.everyone().filter(|&id| candidates.may_return(id)));
             let deputies = others.filter(|id| !chosen.contains(id) && !(candidates.is_gone)(*id));
             best.deputies = deputies.map(incarnation).collect();
             leave_out_tying_deputy(&mut best, peers);
             best.large_zone = large_zone(&best, peers);
         }
+        if candidates.format >= FormatVersion::WHOLE_WRITES {
+            best.absent = self.absent(&best, peers);
+            let is_dropped =
+                |id| peers.is_listed(id) && !peers.is_up(id) && best.incarnation_of(id).is_none();
+            best.embargoed =
+                candidates.witness.known_at_first_hand().filter(|it| is_dropped(it.0)).collect();
+        }
         best
+    }
+
+    /// The servers that are away, if they and one more would be a write quorum, and the rest could bear a further loss.
+    fn absent(&self, committee: &Committee, peers: &Peers) -> BTreeSet<ServerId> {
+        let away = BTreeSet::from_iter(committee.everyone().filter(|&id| self.is_away(id)));
+        let (size, members_away) =
+            (committee.everyone().count(), committee.count(|id| away.contains(&id)));
+        let is_nearly_a_quorum =
+            members_away + 1 >= committee.write_quorum.into() || 2 * (away.len() + 1) >= size;
+        let spares_each_zone = size + 1 < SPARES_A_ZONE_FROM
+            || zones_of(committee, peers).all(|zone| size - zone.union(&away).count() >= 2);
+        let is_bearable = committee.members.len() >= LEAST_WITH_DEPUTIES
+            && committee.members.len() - members_away >= 2
+            && spares_each_zone;
+        if is_nearly_a_quorum && is_bearable { away } else { BTreeSet::new() }
     }
 
     fn is_away(&self, server: ServerId) -> bool {
@@ -107,12 +145,16 @@ impl Choice {
     }
 
     /// The best of the present notaries and the running servers, in order.
-    fn best(&self, current: &Committee, candidates: &Candidates) -> Vec<ServerId> {
+    fn best(
+        &self,
+        current: &Committee,
+        next: Option<&Committee>,
+        candidates: &Candidates,
+    ) -> Vec<ServerId> {
         let Candidates { peers, partners, required, is_gone, .. } = candidates;
         let RequiredWitnesses { draining, dispensable, .. } = required;
         // The first committee takes silent servers too, lest all depend on the first that is heard.
-        let is_expected =
-            |id| current.members.is_empty() && candidates.outages.down_ticks(id) < LONG_TICKS;
+        let is_expected = |id| current.members.is_empty() && candidates.may_return(id);
         let others = peers.listed().filter(|&id| peers.is_up(id) || is_expected(id));
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
         // A draining notary is a spare for as long as it runs. It goes sooner if its removal would leave no
@@ -123,11 +165,17 @@ impl Choice {
         let stays = |id| partners.contains(&id) || is_kept && current.members.contains_key(&id);
         pool.retain(|&id| !is_gone(id) && (!draining.contains(&id) || stays(id)));
 
-        let size = if pool.len() > FULL_SIZE { FULL_SIZE } else { LEAST_WITH_DEPUTIES };
+        let is_kept_deputy =
+            |&&id: &&ServerId| !peers.is_up(id) && !is_gone(id) && candidates.may_return(id);
+        let kept_deputies = current.deputies.keys().filter(is_kept_deputy).count();
+        let size =
+            if pool.len() + kept_deputies > FULL_SIZE { FULL_SIZE } else { LEAST_WITH_DEPUTIES };
         // Partners give way to other servers only if that lets the dispensable ones be lost.
         let spared = pool.difference(dispensable).count();
         let allowances = [MAX_LOST_TOGETHER, 0].into_iter();
-        let pick = |allowance| self.pick(pool.clone(), size, allowance, current, candidates);
+        // A new notary's disk is busy with the very change that adds it, which is no reason to pick another.
+        let incumbents = next.unwrap_or(current);
+        let pick = |allowance| self.pick(pool.clone(), size, allowance, incumbents, candidates);
         (allowances.filter(|_| spared >= size - MAX_LOST_TOGETHER).map(pick))
             .find(|chosen| count_among(chosen, dispensable) <= MAX_LOST_TOGETHER)
             .unwrap_or_else(|| pick(size))
@@ -139,7 +187,7 @@ impl Choice {
         mut pool: BTreeSet<ServerId>,
         size: usize,
         allowance: usize,
-        current: &Committee,
+        incumbents: &Committee,
         candidates: &Candidates,
     ) -> Vec<ServerId> {
         let Candidates { me, peers, partners, required, .. } = candidates;
@@ -149,7 +197,7 @@ impl Choice {
             let at_risk = count_among(&chosen, dispensable);
             let drawbacks = |server: &ServerId| {
                 let Outage { down_ticks, unable_ticks } = self.outage(*server);
-                let is_new = !current.members.contains_key(server);
+                let is_new = !incumbents.members.contains_key(server);
                 let in_zone = chosen.iter().filter(|&&other| peers.are_together(other, *server));
                 let gravest_first = [
                     down_ticks >= LONG_TICKS,
@@ -181,7 +229,7 @@ impl Choice {
             // connection has closed has probably stopped.
             2..=4 if candidates.is_leaving => !peers.is_heard(server),
             2..=4 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
-            _ => candidates.outages.down_ticks(server) >= LONG_TICKS,
+            _ => !candidates.may_return(server),
         }
     }
 }

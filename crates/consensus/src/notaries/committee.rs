@@ -27,6 +27,14 @@ pub(crate) struct Committee {
     /// restart must be able to do without.
     #[serde(with = "Since::<8>")]
     pub large_zone: BTreeSet<ServerId>,
+    /// These are down, but may return. If there are any, a write quorum must have two servers that are not among
+    /// them. So a restart has a witness to spare without them.
+    #[serde(with = "Since::<10>")]
+    pub absent: BTreeSet<ServerId>,
+    /// Servers that were dropped, and get no receipts from this one. The log has all that it ever saved of each one's
+    /// incarnation. An embargo with the default incarnation is void: it only withholds receipts.
+    #[serde(with = "Since::<10>")]
+    pub embargoed: BTreeMap<ServerId, Incarnation>,
 }
 
 impl Committee {
@@ -63,7 +71,12 @@ impl Committee {
     }
 
     pub fn has_quorum_of_members(&self, has_saved: impl Fn(ServerId) -> bool) -> bool {
-        self.count(has_saved) >= self.write_quorum.max(1).into()
+        self.has_enough_present(self.servers().filter(|&server| has_saved(server)))
+            && self.count(has_saved) >= self.write_quorum.max(1).into()
+    }
+
+    fn has_enough_present(&self, savers: impl Iterator<Item = ServerId>) -> bool {
+        self.absent.is_empty() || savers.filter(|id| !self.absent.contains(id)).count() >= 2
     }
 
     pub fn has_quorum_with_deputies(&self, has_saved: impl Fn(ServerId) -> bool) -> bool {
@@ -71,6 +84,7 @@ impl Committee {
         !self.deputies.is_empty()
             && 2 * savers().count() >= self.members.len() + self.deputies.len()
             && savers().any(|server| !self.large_zone.contains(&server))
+            && self.has_enough_present(savers())
     }
 
     /// The servers of which more must vouch for the disk after a restart. If the excused ones leave too few,
@@ -83,7 +97,9 @@ impl Committee {
         let owes = |&server: &ServerId| !has_vouched(server) && !is_excused(server);
         if self.has_quorum_with_deputies(|server| !has_vouched(server)) {
             self.everyone().filter(owes).collect()
-        } else if self.count(&has_vouched) < self.read_quorum() {
+        } else if self.count(&has_vouched) < self.read_quorum()
+            && self.has_enough_present(self.servers().filter(|&server| !has_vouched(server)))
+        {
             self.servers().filter(owes).collect()
         } else {
             Vec::new()
@@ -101,7 +117,7 @@ impl Committee {
             || self.has_write_quorum(has_saved)
     }
 
-    /// Whether every write quorum of `next` is one of this committee too.
+    /// Whether every write quorum of `next` is one of this committee too, and it lifts no embargo.
     pub fn covers(&self, next: &Self) -> bool {
         let has_same_deputies = next.deputies.keys().eq(self.deputies.keys())
             && next.members.len() == self.members.len()
@@ -109,6 +125,8 @@ impl Committee {
         next.write_quorum >= self.write_quorum
             && next.servers().all(|server| self.members.contains_key(&server))
             && (next.deputies.is_empty() || has_same_deputies)
+            && next.absent == self.absent
+            && self.embargoed.keys().all(|server| next.embargoed.contains_key(server))
     }
 }
 

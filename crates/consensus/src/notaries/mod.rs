@@ -12,6 +12,9 @@
 //! either has every later notarised position, or knows of the record that replaced it. That holds for
 //! removed notaries too: one that was cut off knows nothing of its removal, and would vouch for an old disk.
 //!
+//! A server that is dropped is also **embargoed**: it gets no receipt until a change has lifted the embargo. So a disk that
+//! is proven not to be old, and has the embargo, knows as much of that server as a witness that has kept running.
+//!
 //! journal/notaries.md has the whole argument, and what the rule costs.
 
 mod choice;
@@ -27,7 +30,7 @@ use self::choice::Choice;
 pub(crate) use self::committee::{Committee, Committees};
 use crate::log::{LogBatcher, LogRecord};
 use crate::peers::Peers;
-use crate::witness::BootId;
+use crate::witness::{BootId, Incarnation};
 
 /// After this long without a quorum, even the notaries that seem unable to save are asked.
 const OVERDUE_TICKS: u32 = 2;
@@ -88,13 +91,30 @@ impl Notaries {
         self.notarised
     }
 
+    /// Whether this server must give that one no receipt.
+    pub fn has_embargoed(&self, server: ServerId) -> bool {
+        self.committees.as_ref().is_some_and(|both| both.current.embargoed.contains_key(&server))
+    }
+
+    /// The embargoes that are not void, and that no change is lifting.
+    pub fn embargoes(&self) -> impl Iterator<Item = (ServerId, Incarnation)> {
+        self.committees.iter().flat_map(|committees| {
+            let embargoes =
+                committees.current.embargoed.iter().map(|(&server, &life)| (server, life));
+            embargoes.filter(|(server, life)| {
+                *life != Incarnation::default()
+                    && committees.both().all(|of| of.embargoed.get(server) == Some(life))
+            })
+        })
+    }
+
     fn saved_by(&self, notary: ServerId) -> u64 {
         self.progress.get(&notary).map_or(0, |progress| progress.saved)
     }
 
     /// Has the requests repeated, in case one or its receipt was lost.
     pub fn tick(&mut self, is_awaited: bool, peers: &Peers) {
-        self.committees.iter().for_each(|both| self.choice.tick(&both.current, peers));
+        self.committees.iter().for_each(|both| self.choice.tick(both, peers));
         self.waited_ticks = if is_awaited { self.waited_ticks.saturating_add(1) } else { 0 };
         self.progress.values_mut().for_each(|progress| progress.asked = progress.saved);
     }
@@ -109,15 +129,23 @@ impl Notaries {
     /// Begins, redirects or abandons a change of committee.
     pub fn revise(&mut self, candidates: &Candidates, log: &mut LogBatcher) {
         let is_up = |server| candidates.peers.is_up(server);
-        let current = self.committees.as_ref().map(|both| both.current.clone()).unwrap_or_default();
-        let best = self.choice.successor(&current, candidates);
+        let Committees { mut current, next, .. } = self.committees.clone().unwrap_or_default();
+        let best = self.choice.successor(&current, next.as_ref(), candidates);
+        // This may have been lifted in a part of the log that is lost, and must not count again if the change is given up.
+        for (server, life) in &mut current.embargoed {
+            if best.embargoed.get(server) != Some(life) {
+                *life = Incarnation::default();
+            }
+        }
         self.waived = candidates.required.waived.iter().copied().filter(|&id| !is_up(id)).collect();
 
         // A change that cannot end would only give a restart more servers to wait for.
         let can_end = best.has_write_quorum(is_up) && current.may_retire(is_up, &self.waived);
         // To drop a notary in one step may be safe, but only two show that the rest have working disks.
         let is_immediate = current.covers(&best)
-            && (best.members.len() == current.members.len() || candidates.is_leaving);
+            && (best.members.len() == current.members.len()
+                || candidates.is_leaving
+                    && current.has_write_quorum(|server| candidates.peers.can_save(server)));
         let revised = match &self.committees {
             None if !can_end => return,
             None => {

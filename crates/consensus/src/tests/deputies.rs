@@ -1,13 +1,11 @@
 //! Half of all servers stand in for a server's notaries, and a restart asks over half.
 
-use std::collections::BTreeMap;
-
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
-use super::majorities::{LONG, RESUMES_WITHIN, at_rest};
+use super::majorities::{RESUMES_WITHIN, at_rest};
 use super::random::seeds;
 
 /// Every way to choose `count` of `size` servers that takes server 2, and spares servers 0 and 1.
@@ -18,26 +16,17 @@ fn choices(size: usize, count: usize) -> impl Iterator<Item = Vec<usize>> {
 
 #[test]
 fn two_replicas_serve_after_any_minority_dies_and_after_a_power_cut_that_follows() {
-    let mut waits = BTreeMap::new();
     for (size, zones) in [(7, None), (8, Some(3)), (9, None), (9, Some(3)), (11, Some(3))] {
         for (seed, dead) in (3..=(size - 1) / 2).flat_map(|count| choices(size, count)).enumerate()
         {
-            let waits_after = |pause| {
-                let mut cluster = at_rest(size, zones, seed as u64);
-                dead.iter().for_each(|&server| cluster.kill(server));
-                assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");
-                cluster.run_for(pause);
-                cluster.cut_power(|_| false);
-                cluster.serves_or_says_why(&format!("{dead:?} of {size}"))
-            };
-            // Until its dead notaries have been given up, a server may have no witness to spare.
-            if waits_after(ms(3000)) {
-                *waits.entry(size).or_insert(0) += 1;
-                assert!(!waits_after(LONG), "{dead:?} of {size}");
-            }
+            let mut cluster = at_rest(size, zones, seed as u64);
+            dead.iter().for_each(|&server| cluster.kill(server));
+            assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");
+            cluster.run_for(ms(3000));
+            cluster.cut_power(|_| false);
+            assert!(cluster.try_write(GROUP, RESUMES_WITHIN).is_some(), "{dead:?} of {size}");
         }
     }
-    assert_eq!(Vec::from_iter(waits), [(7, 6), (8, 6), (9, 8), (11, 10)]);
 }
 
 #[test]

@@ -112,10 +112,8 @@ fn end_in_turn(cluster: &mut Cluster, first: usize, last: usize, pause: Duration
 
 #[test]
 fn it_serves_without_the_last_of_servers_that_ended_in_turn() {
-    assert_serves(&[6], end_in_turn);
-    assert_serves(&[9], |cluster, a, b, pause| end_in_turn(cluster, a, b, pause.min(ms(600))));
-    // The last of nine to stop have by then given up the first, and are a small cluster.
-    assert_some_wait(&[(4, 36), (5, 60), (9, 2)], end_in_turn);
+    assert_serves(&[6, 9], end_in_turn);
+    assert_some_wait(&[(4, 36), (5, 60)], end_in_turn);
 }
 
 #[test]

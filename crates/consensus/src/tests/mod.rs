@@ -1,10 +1,12 @@
 //! Whole clusters in virtual time, and a model of the lease protocol.
 
+mod absences;
 mod ambushes;
 mod cluster;
 mod deputies;
 mod dilemmas;
 mod disks;
+mod embargoes;
 mod failover;
 mod garbage;
 mod halting;
@@ -17,5 +19,6 @@ mod quorums;
 mod random;
 mod replication;
 mod revival;
+mod slow_elections;
 mod unnoticed_disks;
 mod witnesses;

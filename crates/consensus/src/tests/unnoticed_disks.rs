@@ -356,3 +356,21 @@ fn only_an_operator_retires_a_committee_that_has_lost_its_quorum_to_removals() {
     cluster.write();
     assert_eq!(Vec::from_iter(cluster.groups(1).notaries()), ids(&[0, 2]));
 }
+
+/// Server 1 has only two notaries left, and either is a quorum.
+#[test]
+#[should_panic(expected = "would answer")]
+fn known_issue_3602_two_old_disks_lose_no_write_in_a_cluster_that_has_given_servers_up() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.isolate(0);
+    cluster.run_for(ms(14_000));
+    let snapshots = [1, 3].map(|server| (server, cluster.servers[server].disk.clone()));
+    cluster.cuts.clear();
+    cluster.isolate(2);
+    cluster.write();
+    [0, 1, 3].into_iter().for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    cluster.cuts.clear();
+    snapshots.into_iter().for_each(|(server, disk)| cluster.restart_with(server, disk));
+    assert_eq!(cluster.try_write(GROUP, ms(8000)), None);
+}

@@ -258,12 +258,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
             ..Calm::default()
         });
     }
-    world.workload.is_running = false;
-    world.run_for(LAST_REPLIES);
-    let open = world.history.operations.iter().filter(|operation| operation.responses.is_empty());
-    if let Some(due) = open.map(|operation| operation.sent + operation.deadline).max() {
-        world.run_for(due.saturating_sub(world.now()) + LAST_REPLIES);
-    }
+    await_last_replies(world);
     audit(world, world.workload.collection)?;
     checks::no_vertex_without_edges(&world.leased_graphs())?;
     if world.scenario.schema.metric == Metric::Dot {
@@ -279,6 +274,16 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
             None => Ok(()),
         },
         other => Rule::Recovers.broken(format!("a lookup ended in {other:?}")),
+    }
+}
+
+/// Stops the clients, and waits until all of their deadlines have passed.
+pub(crate) fn await_last_replies(world: &mut World) {
+    world.workload.is_running = false;
+    world.run_for(LAST_REPLIES);
+    let open = world.history.operations.iter().filter(|operation| operation.responses.is_empty());
+    if let Some(due) = open.map(|operation| operation.sent + operation.deadline).max() {
+        world.run_for(due.saturating_sub(world.now()) + LAST_REPLIES);
     }
 }
 

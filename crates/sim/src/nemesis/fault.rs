@@ -124,7 +124,7 @@ impl Fault {
 }
 
 impl Nemesis {
-    pub(super) fn inflict(&mut self, world: &mut World, fault: Fault, server: usize) {
+    pub(crate) fn inflict(&mut self, world: &mut World, fault: Fault, server: usize) {
         tracing::info!(time = ?world.now(), machine = server, "{fault:?} begins");
         self.faults += 1;
         let servers = world.scenario.servers;
@@ -239,7 +239,7 @@ impl Nemesis {
     }
 }
 
-pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<(), Breach> {
+pub(crate) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<(), Breach> {
     tracing::info!(time = ?world.now(), machine = server, "{fault:?} ends");
     let disk = world.machines[server].disk.clone();
     match fault {

@@ -122,6 +122,42 @@ fn expect_service_without(
     Ok(true)
 }
 
+/// Every partition that has two replicas on other machines than the `troubled` ones must serve in time, and go on doing so.
+#[cfg(test)]
+pub(crate) fn expect_service(world: &mut World, troubled: &[usize]) -> Result<(), Breach> {
+    let sound = Vec::from_iter((0..world.scenario.servers).filter(|at| !troubled.contains(at)));
+    let limit = world.now() + RESUMES_WITHIN;
+    let lost = loop {
+        world.run_for(POLL_EVERY);
+        let waiting = Vec::from_iter(sound.iter().filter(|&&at| !is_admitted(world, at)));
+        let reply = world.ask(sound[0], Request::Status)?;
+        let mut down = Vec::new();
+        if let (Reply::Status(status), true) = (reply, waiting.is_empty()) {
+            let count = |ids: &[_]| {
+                let machines = ids.iter().map(|id| &status.metadata.servers[id].endpoint);
+                machines.filter(|at| sound.contains(&crate::world::machine_at(at))).count()
+            };
+            let (kept, lost): (Vec<_>, Vec<_>) =
+                status.partitions.iter().partition(|it| count(&it.replicas) >= 2);
+            let is_down =
+                |it: &&PartitionStatus| count(it.leader.as_slice()) == 0 || count(&it.serving) < 2;
+            down.extend(kept.into_iter().filter(is_down).map(|it| it.id));
+            if down.is_empty() {
+                break Vec::from_iter(lost.iter().map(|it| it.id));
+            }
+        }
+        if world.now() > limit {
+            return Rule::Recovers.broken(format!(
+                "at {limit:?}, without {troubled:?}: {waiting:?} take no part, and {down:?} are down"
+            ));
+        }
+    };
+    // Leaderships go back to restarted servers meanwhile.
+    world.run_for(RESUMES_WITHIN / 3);
+    super::expect_calm(world, Calm { troubled: troubled.into(), lost, ..Calm::default() });
+    Ok(())
+}
+
 fn boot_ids(world: &World) -> Vec<Option<u64>> {
     let boot_id =
         |at: usize| Some(world.machines[at].process.as_ref()?.node.inspect()?.0.boot_id());

@@ -19,7 +19,9 @@ use trellis_store::MemoryDisk;
 use trellis_types::{PartitionId, ServerId};
 
 pub use self::fault::Fault;
-use self::fault::relieve;
+pub(crate) use self::fault::relieve;
+#[cfg(test)]
+pub(crate) use self::liveness::expect_service;
 use crate::checks::Breach;
 use crate::history::Calm;
 use crate::run::wait_until_whole;

@@ -29,6 +29,8 @@ pub enum Behaviour {
     CutOff,
     /// Is healthy, and has a map of this version, which takes twice the usual time-out to send.
     SlowMap(u64),
+    /// Is healthy, but never has the cluster's status, for which it waits on a slow peer.
+    SlowStatus,
 }
 
 pub struct Fake {
@@ -165,7 +167,7 @@ impl Fake {
     fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
         let hits = vec![Hit { id: self.id.into(), distance: 0.0, ..Hit::default() }];
         let result = match self.take(batch.searches.len()) {
-            Behaviour::Healthy | Behaviour::SlowMap(_) => {
+            Behaviour::Healthy | Behaviour::SlowMap(_) | Behaviour::SlowStatus => {
                 Ok(SearchReply { hits, ..Default::default() })
             }
             Behaviour::Frozen => return None,
@@ -231,10 +233,23 @@ impl Trellis for Service {
         Ok(Response::new(Box::pin(request.into_inner().filter_map(answer))))
     }
 
+    async fn search(
+        &self,
+        _: Request<proto::SearchRequest>,
+    ) -> Result<Response<proto::SearchReply>, Status> {
+        if matches!(self.0.take(1), Behaviour::Frozen) {
+            return future::pending().await;
+        }
+        Ok(Response::new(proto::SearchReply::default()))
+    }
+
     async fn get_cluster(
         &self,
         _: Request<proto::Empty>,
     ) -> Result<Response<proto::ClusterStatus>, Status> {
+        if matches!(self.0.take(0), Behaviour::SlowStatus) {
+            return future::pending().await;
+        }
         Ok(Response::new(proto::ClusterStatus {
             format: self.0.format.load(Ordering::Relaxed),
             ..Default::default()
@@ -278,7 +293,10 @@ impl Trellis for Service {
             .into()
         };
         match self.0.take(1) {
-            Behaviour::Healthy | Behaviour::CutOff | Behaviour::SlowMap(_) => {
+            Behaviour::Healthy
+            | Behaviour::CutOff
+            | Behaviour::SlowMap(_)
+            | Behaviour::SlowStatus => {
                 let results = request.into_inner().ids.into_iter().map(saved).collect();
                 Ok(Response::new(proto::WriteReply { results }))
             }

@@ -1,6 +1,7 @@
 //! What the client does when servers die, freeze, shed load or break connections.
 
 mod fake;
+mod named_vectors;
 mod recovery;
 
 use std::collections::BTreeSet;

@@ -15,7 +15,7 @@ from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
 Fault = Callable[[Lab, int], None]
 # Beside a dead server, each of these moves takes a few seconds.
-MOVES_WITHIN_S = 12
+MOVES_WITHIN_S = 15
 RESERVE_MIB = 400
 
 

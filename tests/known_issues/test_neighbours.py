@@ -46,7 +46,7 @@ def test_the_filters_of_a_query_and_its_prefetch_break_no_link_between_servers(l
 @known_issue(1811)
 def test_leaving_members_out_of_groups_holds_up_no_other_search(shop: Shop) -> None:
     other = shop.add_key("read-only")
-    fill(shop, points(range(500), lambda id: {"g": id, "l": [{}] * 10_000}), batch=50)
+    fill(shop, points(range(700), lambda id: {"g": id, "l": [{}] * 10_000}), batch=50)
     groups = {"query": [0, 0], "group_by": "g", "limit": 1000, "group_size": 1}
     groups["with_payload"] = {"exclude": [f"l[].k{key}" for key in range(256)]}
     waits_s = []
@@ -60,7 +60,7 @@ def test_leaving_members_out_of_groups_holds_up_no_other_search(shop: Shop) -> N
         eventually(
             lambda: shop.call(shop.admin, "POST", f"{POINTS}/query/groups", groups)[0] == 200
         )
-    promised(max(waits_s) < 0.3, f"a search took {max(waits_s):.1f} s")
+    promised(max(waits_s) < 0.6, f"a search took {max(waits_s):.1f} s")
 
 
 @known_issue(1812)

@@ -79,8 +79,12 @@ def test_searches_go_round_a_server_with_a_slow_link(
     lab.start(3, f"--advertise={link.address}")
     lab.await_whole()
     spread_documents(lab)
-    # The server keeps its leases, which it would lose at 30 ms a round trip.
-    link.delay_s = 0.012
-    time.sleep(3)
-    failed = sum(not is_full_reply(lab, search(n) | {"deadline_ms": 30}, n % 3) for n in range(300))
-    promised(failed <= 3, f"{failed} of 300 failed")
+    # The bug needs a delay that is too short to cost the server its leases. A busy host adds to it.
+    for _ in range(5):
+        link.delay_s = 0
+        eventually(lambda: any(one["leader"] == 3 for one in lab.status()["partitions"]))
+        link.delay_s = 0.012
+        time.sleep(2)
+        searches = [search(n) | {"deadline_ms": 30} for n in range(150)]
+        failed = sum(not is_full_reply(lab, one, n % 3) for n, one in enumerate(searches))
+        promised(failed <= 7, f"{failed} of 150 failed")

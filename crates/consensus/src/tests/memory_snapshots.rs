@@ -55,6 +55,18 @@ fn it_neither_votes_nor_grants_for_a_replica_that_missed_a_write() {
     }
 }
 
+#[test]
+#[should_panic(expected = "would answer at")]
+fn known_issue_120_a_snapshot_from_a_moment_ago_is_found_out_too() {
+    let [mut cluster, snapshot] = [(); 2].map(|()| at_rest(3, None, 1));
+    cluster.isolate(2);
+    cluster.write();
+    cluster.kill(1);
+    cluster.revert(0, snapshot, Revert::WithClock);
+    cluster.cuts.clear();
+    assert_eq!(cluster.try_write(GROUP, ms(8000)), None);
+}
+
 /// It is asked to write before it has heard anybody, and its followers have had other entries in that place.
 #[test]
 fn a_leader_that_has_gone_back_forks_no_log() {

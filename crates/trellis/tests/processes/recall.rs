@@ -96,3 +96,20 @@ fn every_server_shows_the_recall_which_a_client_that_saves_each_query_afterwards
         "{status}"
     );
 }
+
+#[test]
+fn queries_that_are_repeated_through_every_server_count_once_each() {
+    const DISTINCT: u64 = 16;
+    let cluster = Cluster::up(3);
+    cluster.import("photos", &Vectors::base(5000, 16), &[]);
+    let queries = Vectors::queries(DISTINCT, 16);
+    // So narrow a margin takes several batches of trials.
+    eventually("many searches have been checked", || {
+        for (server, (_, query)) in (0..3).cycle().zip(queries.rows()) {
+            cluster.http(server).search("photos", query, 10);
+        }
+        metric(&cluster, 0, "measured_recall_error").is_some_and(|error| error < 0.02)
+    });
+    let counted = trials(&cluster, 0);
+    assert!(0.0 < counted && counted <= DISTINCT as f64, "{counted}");
+}

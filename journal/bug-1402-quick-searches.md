@@ -30,6 +30,7 @@ Where a collection is too large for that, their replies are partial.
 
 **What is left.** A search that looks just like a stored row takes the floor. On real servers 14 of 800 queries with a faint style did, and had 0.88, where all had 0.995.
 A deadline that only those can meet still leaves poor replies full. Only a check of every search would end that, at the cost in the table's fourth row.
+`known_issue_1402_...` shows it.
 
 **Tests.** `triggered_searches_do_not_make_up_for_quick_ones`. In `faint_and_rare_styles_...` the quickest fifth of the queries with no style had 0.924, where all had 0.972. They now have 0.984.
 The `hard` example prints the recall of each kind's quickest tenth.

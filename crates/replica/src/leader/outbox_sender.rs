@@ -150,11 +150,7 @@ impl OutboxSender {
             if batch.messages.iter().any(|it| it.id().is_some() && !it.begins_write()) {
                 turn.proposals.keep_short_beat(turn.cx);
             }
-            if batch.messages.iter().any(OutboxMessage::is_urgent) {
-                turn.proposals.push_step(PartitionCommand::Deliver { from, batch }, turn.cx);
-            } else if !batch.messages.is_empty() {
-                turn.propose_lazily(PartitionCommand::Deliver { from, batch });
-            }
+            turn.proposals.push_delivery(turn.cx, turn.state, from, batch);
             let is_due = |early: &Early| early.from == from && early.batch.first <= *accepted;
             next = self.early.iter().position(is_due).map(|at| self.early.remove(at).batch);
         }

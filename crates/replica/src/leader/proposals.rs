@@ -9,7 +9,7 @@ use trellis_types::{Moment, PartitionId};
 
 use crate::context::WriteContext;
 use crate::message::ItemTicket;
-use crate::state::{BackEdge, PartitionCommand};
+use crate::state::{BackEdge, OutboxBatch, OutboxMessage, PartitionCommand, PartitionState};
 
 /// How long a command that no client waits for is held, in the hope of sharing an entry with
 /// others.
@@ -19,6 +19,8 @@ const LINGER: Duration = Duration::from_millis(50);
 const MAX_UNAPPLIED_ENTRIES: usize = 2;
 /// An entry is applied in one go, so its size bounds a pause of the control thread.
 const MAX_ENTRY_BYTES: usize = 256 << 10;
+/// So do the keys that it takes out of the columns. A message of a few bytes can remove thousands.
+const MAX_ENTRY_KEYS: usize = 16 << 10;
 const BACKED_UP_COMMANDS: usize = 1024;
 /// Walks wait while one command's back-edges are added.
 const BACK_EDGES_PER_COMMAND: usize = 64;
@@ -30,9 +32,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Proposals {
-    /// The commands that have not been proposed. This needs no bound of its own, since each source
-    /// of commands limits how many it has outstanding.
-    commands: VecDeque<PartitionCommand>,
+    /// The commands that have not been proposed, each with how many keys it takes out of the columns. This
+    /// needs no bound of its own, since each source of commands limits how many it has outstanding.
+    commands: VecDeque<(PartitionCommand, usize)>,
     /// Back-edges that have yet to be put in commands.
     back_edges: Vec<BackEdge>,
     /// When the commands must be proposed. `None` if there are none.
@@ -51,13 +53,13 @@ pub(crate) struct Proposals {
 impl Proposals {
     /// Adds a command that a client is waiting for.
     pub fn push(&mut self, command: PartitionCommand) {
-        self.commands.push_back(command);
+        self.commands.push_back((command, 0));
         self.hurry();
     }
 
     /// Adds a command that can wait a little.
     pub fn push_lazily(&mut self, command: PartitionCommand, now: Moment) {
-        self.commands.push_back(command);
+        self.commands.push_back((command, 0));
         self.due.get_or_insert(now + LINGER);
     }
 
@@ -74,7 +76,7 @@ impl Proposals {
 
     #[cfg(test)]
     pub fn pop(&mut self) -> Option<PartitionCommand> {
-        self.commands.pop_front()
+        self.commands.pop_front().map(|(command, _)| command)
     }
 
     pub fn hurry(&mut self) {
@@ -85,6 +87,31 @@ impl Proposals {
     pub fn push_step(&mut self, command: PartitionCommand, cx: &WriteContext) {
         self.push(command);
         self.is_late |= cx.entry_pace.is_just_past(cx.now);
+    }
+
+    /// Adds the delivery of a batch, in parts that each fit an entry.
+    pub fn push_delivery(
+        &mut self,
+        cx: &WriteContext,
+        state: &PartitionState,
+        from: PartitionId,
+        batch: OutboxBatch,
+    ) {
+        let columns = &state.index.read().columns;
+        let mut rest = Some(batch).filter(|batch| !batch.messages.is_empty());
+        while let Some(mut batch) = rest {
+            let (mut count, mut keys) = (0, 0);
+            while let Some(message) = batch.messages.get(count).filter(|_| keys < MAX_ENTRY_KEYS) {
+                keys += message.replaced_vertex().map_or(0, |vertex| columns.key_count(vertex));
+                count += 1;
+            }
+            rest = batch.split_off(count);
+            match batch.messages.iter().any(OutboxMessage::is_urgent) {
+                true => self.push_step(PartitionCommand::Deliver { from, batch }, cx),
+                false => self.push_lazily(PartitionCommand::Deliver { from, batch }, cx.now),
+            }
+            self.commands.back_mut().expect("it has just been added").1 = keys;
+        }
     }
 
     /// Proposes the waiting commands on the next short beat. An overwrite takes six entries in a row, and
@@ -99,7 +126,7 @@ impl Proposals {
 
     /// Whether such a command has yet to be proposed.
     pub fn has(&self, is_such: impl Fn(&PartitionCommand) -> bool) -> bool {
-        self.commands.iter().any(is_such)
+        self.commands.iter().any(|(command, _)| is_such(command))
     }
 
     /// Whether so many commands are waiting that background work should be put off.
@@ -113,7 +140,7 @@ impl Proposals {
 
     /// The writes that have not been proposed.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
-        self.commands.iter().flat_map(PartitionCommand::tickets)
+        self.commands.iter().flat_map(|(command, _)| command.tickets())
     }
 
     /// Proposes an entry if one is due, and returns its index and the writes that it begins.
@@ -145,8 +172,12 @@ impl Proposals {
             PartitionCommand::AddBackEdges(some.to_vec()).encode(&mut entry);
             back_edges += some.len();
         }
-        while let Some(command) = self.commands.get(count).filter(|_| entry.len() < MAX_ENTRY_BYTES)
+        let mut keys = 0;
+        while let Some((command, own_keys)) = self.commands.get(count)
+            && entry.len() < MAX_ENTRY_BYTES
+            && keys < MAX_ENTRY_KEYS
         {
+            keys += own_keys;
             command.encode(&mut entry);
             if command.must_settle_promptly() {
                 urgency = Urgency::Prompt;
@@ -164,7 +195,7 @@ impl Proposals {
         self.has_begun_epoch |= begins_epoch;
         self.unapplied.push_back(index);
         let tickets =
-            self.commands.iter().take(count).flat_map(PartitionCommand::tickets).collect();
+            self.commands.iter().take(count).flat_map(|(command, _)| command.tickets()).collect();
         self.commands.drain(..count);
         self.back_edges.drain(..back_edges);
         self.has_overflowed = self.has_waiting();

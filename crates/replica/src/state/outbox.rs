@@ -99,6 +99,17 @@ impl OutboxMessage {
         }
     }
 
+    /// The vertex that the message removes, or gives another payload. A `Put` may name one of another partition.
+    pub fn replaced_vertex(&self) -> Option<Address> {
+        match *self {
+            Self::Put(Put { replaces, .. }) => replaces,
+            Self::Amend { address, .. }
+            | Self::Remove { address, .. }
+            | Self::Supersede { address, .. } => Some(address),
+            _ => None,
+        }
+    }
+
     /// Whether the message is the first step of a write, which its intent enqueues.
     pub fn begins_write(&self) -> bool {
         matches!(self, Self::Put(_) | Self::Remove { .. } | Self::Amend { .. })
@@ -151,6 +162,12 @@ impl OutboxBatch {
         let known = next.checked_sub(self.first).map_or(usize::MAX, |known| known as usize);
         self.messages.drain(..known.min(self.messages.len()));
         Self { first: next, ..self }
+    }
+
+    /// Keeps the first `count` messages, and returns the others if there are any.
+    pub fn split_off(&mut self, count: usize) -> Option<Self> {
+        let messages = (count < self.messages.len()).then(|| self.messages.split_off(count))?;
+        Some(Self { first: self.first + count as u64, messages, ..*self })
     }
 }
 

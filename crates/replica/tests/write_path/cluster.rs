@@ -15,7 +15,7 @@ use trellis_replica::{
 use trellis_search::KeyTag;
 use trellis_store::{MemoryDisk, SharedIndex};
 use trellis_types::{
-    CollectionId, Datatype, Metric, Moment, PartitionId, PointKey, Schema, ServerId,
+    CollectionId, Datatype, Fields, Metric, Moment, PartitionId, PointKey, Schema, ServerId,
 };
 use trellis_vector::Space;
 
@@ -76,6 +76,14 @@ impl Cluster {
 
     /// To every replica, the other partitions look as new ones do to a replica that is behind.
     pub fn whose_logs_know_of(first_partitions: usize, seed: u64) -> Self {
+        Self::start(first_partitions, Fields::new(), seed)
+    }
+
+    pub fn with_fields(fields: Fields, seed: u64) -> Self {
+        Self::start(SERVERS as usize, fields, seed)
+    }
+
+    fn start(first_partitions: usize, fields: Fields, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let space = Space::new(Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 });
         let sample: Vec<_> = (0..500).flat_map(|_| space.point(&random_vector(&mut rng))).collect();
@@ -87,7 +95,7 @@ impl Cluster {
         let version = Default::default();
         let layout = Arc::new(WriteLayout {
             family: Default::default(),
-            fields: Default::default(),
+            fields,
             collection: COLLECTION,
             space: space.into(),
             router,

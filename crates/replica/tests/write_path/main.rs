@@ -9,6 +9,7 @@ mod forgotten_pointers;
 mod golden;
 mod hot_ids;
 mod keys;
+mod large_payloads;
 mod linking;
 mod lookups;
 mod lost_partitions;

@@ -68,7 +68,7 @@ impl VectorIndex {
         ColumnBuild { columns, graph: self.graph.clone(), records: self.records.clone() }
     }
 
-    /// Returns the former columns, which take a while to free.
+    /// Returns the former columns, which are best dropped once the index is unlocked.
     pub fn install_columns(&mut self, mut columns: Columns) -> Arc<Columns> {
         let changes = self.changes_since_build.take().expect("a build has begun");
         Arc::unwrap_or_clone(changes).move_to(&mut columns);
@@ -117,11 +117,12 @@ impl ColumnBuild {
                 }
             }
             for (field, (mut entries, odd)) in columns.fields.iter_mut().zip(found) {
-                let column = Column::of(&mut entries, &odd);
-                let coarse = column.all_keys().filter_map(|key| coarse_key(field.kind, key));
+                entries.sort_unstable();
+                let coarse = entries.iter().filter_map(|&(key, _)| coarse_key(field.kind, key));
                 let mut last = None;
                 let distinct = coarse.filter(|&key| last.replace(key) != Some(key));
                 field.holders.extend(distinct.map(|key| (key, number)));
+                let column = Column::of(entries, &odd);
                 field.odd_slabs.extend(odd.first().map(|_| number));
                 field.filled += column.filled_slots();
                 field.columns[number as usize] = column;

@@ -1,7 +1,7 @@
 //! One field of one slab: the slab's distinct keys in order, and for each slot the *rank* of its key.
 //!
 //! So any comparison becomes a run of ranks, which is found by one search and tested on two bytes a
-//! slot. An empty run rules the slab out at once. Slots with several keys are listed apart.
+//! slot. An empty run rules the slab out at once. Slots with several keys are kept apart, in [`Lists`].
 //!
 //! The slots are also kept in the order of their ranks, so that a short run leads straight to its few slots.
 
@@ -10,6 +10,8 @@ use std::ops::Range;
 use trellis_filter::{Span, covers};
 use trellis_vector::{prefetch, widest};
 
+use super::Verdict;
+use super::lists::{Counts, Lists};
 use super::mask::{SlotMask, word_of};
 use super::postings::Postings;
 
@@ -34,35 +36,26 @@ pub(super) struct Column {
     /// Its length is a multiple of 64. Slots beyond it have no key.
     ranks: Vec<u16>,
     postings: Postings,
-    /// The keys of the slots that have several, in order.
-    listed: Box<Listed>,
+    lists: Box<Lists>,
     odd_slots: u32,
     listed_slots: u32,
 }
 
-#[derive(Clone, Default)]
-struct Listed {
-    keys: Vec<u64>,
-    slots: Vec<u16>,
-}
-
 impl Column {
-    pub const EMPTY_BYTES: usize = size_of::<(Self, Listed)>();
+    pub const EMPTY_BYTES: usize = size_of::<(Self, Lists)>();
 
-    /// Makes a column at once, from each key with its slot.
-    pub fn of(entries: &mut Vec<(u64, u16)>, odd: &[u16]) -> Self {
+    /// Makes a column at once, from each key with its slot, in order.
+    pub fn of(mut entries: Vec<(u64, u16)>, odd: &[u16]) -> Self {
         let mut column = Self { odd_slots: odd.len() as u32, ..Self::default() };
         let last = entries.iter().map(|entry| entry.1).chain(odd.iter().copied()).max();
         last.inspect(|&last| column.make_room(last.into()));
         let mut counts = vec![0u16; column.ranks.len()];
         entries.iter().for_each(|&(_, slot)| counts[usize::from(slot)] += 1);
-        column.listed_slots = counts.iter().filter(|&&count| count > 1).count() as u32;
+        let owners = Vec::from_iter((0..).zip(counts.iter().copied()).filter(|it| it.1 > 1));
+        column.listed_slots = owners.len() as u32;
         odd.iter().for_each(|&slot| column.ranks[usize::from(slot)] = ODD);
-        entries.sort_unstable();
-        for (key, slot) in entries.drain(..) {
+        for &(key, slot) in &entries {
             column.ranks[usize::from(slot)] = if counts[usize::from(slot)] > 1 {
-                column.listed.keys.push(key);
-                column.listed.slots.push(slot);
                 SEVERAL
             } else {
                 column.keys.extend((column.keys.last() != Some(&key)).then_some(key));
@@ -72,8 +65,8 @@ impl Column {
         }
         column.keys.shrink_to_fit();
         column.postings.shrink_to_fit();
-        column.listed.keys.shrink_to_fit();
-        column.listed.slots.shrink_to_fit();
+        entries.retain(|&(_, slot)| counts[usize::from(slot)] > 1);
+        *column.lists = Lists::of(&entries, &owners);
         column
     }
 
@@ -113,13 +106,21 @@ impl Column {
         (0..).zip(ranks).filter(|&(_, &rank)| rank == ODD || rank == SEVERAL).map(|at| at.0)
     }
 
-    /// Whether a slot has just these keys. It says no for any that has several.
+    /// Whether a slot has just these keys.
     pub fn has_exactly(&self, slot: usize, keys: &[u64]) -> bool {
         let rank = self.rank(slot);
         match keys {
             [] => rank == NONE,
             [key] => self.keys.get(usize::from(rank)) == Some(key),
-            _ => false,
+            _ => rank == SEVERAL && self.lists.keys_of(slot).eq(keys.iter().copied()),
+        }
+    }
+
+    pub fn key_count(&self, slot: usize) -> usize {
+        match self.rank(slot) {
+            NONE | ODD => 0,
+            SEVERAL => self.lists.keys_of(slot).len(),
+            _ => 1,
         }
     }
 
@@ -129,10 +130,7 @@ impl Column {
         match self.rank(slot) {
             NONE => {}
             ODD => return None,
-            SEVERAL => {
-                let listed = self.listed.keys.iter().zip(&self.listed.slots);
-                keys.extend(listed.filter(|&(_, &owner)| owner == slot as u16).map(|(key, _)| key));
-            }
+            SEVERAL => keys.extend(self.lists.keys_of(slot)),
             rank => keys.push(self.keys[usize::from(rank)]),
         }
         Some(keys)
@@ -140,23 +138,16 @@ impl Column {
 
     /// Empties a slot, and appends the keys that the slab may thereby have lost. Returns how many it had.
     pub fn clear(&mut self, slot: usize, lost: &mut Vec<u64>) -> usize {
+        let had = self.key_count(slot);
         let Some(rank) = self.ranks.get_mut(slot) else { return 0 };
-        let mut had = 0;
         match std::mem::replace(rank, NONE) {
             NONE => {}
             ODD => self.odd_slots -= 1,
             SEVERAL => {
-                let (Listed { keys, slots }, slot) = (&mut *self.listed, slot as u16);
-                let mut owners = slots.iter();
-                lost.extend(keys.extract_if(.., |_| owners.next() == Some(&slot)));
-                had = slots.len() - keys.len();
-                slots.retain(|&owner| owner != slot);
-                release(keys);
-                release(slots);
+                self.lists.remove(slot as u16, lost);
                 self.listed_slots -= 1;
             }
             rank => {
-                had = 1;
                 if self.postings.remove(rank.into(), slot as u16) {
                     lost.push(self.keys.remove(rank.into()));
                     release(&mut self.keys);
@@ -182,7 +173,7 @@ impl Column {
                 rank
             }) as u16,
             Some(keys) => {
-                self.listed.add(keys, slot as u16);
+                self.lists.add(slot as u16, keys);
                 self.listed_slots += 1;
                 SEVERAL
             }
@@ -207,19 +198,10 @@ impl Column {
         self.odd_slots as usize
     }
 
-    /// Every key of the slab, some of them more than once.
-    pub fn all_keys(&self) -> impl Iterator<Item = u64> {
-        self.keys.iter().chain(&self.listed.keys).copied()
-    }
-
-    /// The keys next to where `key` is or would be.
-    pub fn keys_around(&self, key: u64) -> impl Iterator<Item = u64> {
-        [&self.keys, &self.listed.keys].into_iter().flat_map(move |keys| {
-            keys[keys.partition_point(|&other| other < key).saturating_sub(1)..]
-                .iter()
-                .take(2)
-                .copied()
-        })
+    /// Whether any slot has a key that `is_like` this one. Such keys must lie around it, with no others between.
+    pub fn has_like(&self, key: u64, is_like: impl Fn(u64) -> bool) -> bool {
+        let from = self.keys.partition_point(|&other| other < key).saturating_sub(1);
+        self.keys[from..].iter().copied().take(2).any(&is_like) || self.lists.has_like(key, is_like)
     }
 
     #[inline]
@@ -243,20 +225,32 @@ impl Column {
         match self.rank(slot) {
             NONE => Some(false),
             ODD => None,
-            SEVERAL => {
-                let Listed { keys, slots } = &*self.listed;
-                Some(runs(keys, spans).any(|run| slots[run].contains(&(slot as u16))))
-            }
+            SEVERAL => Some(self.lists.keys_within(slot, spans).next().is_some()),
             rank => Some(covers(spans, self.keys[usize::from(rank)])),
         }
     }
 
-    /// Adds the slots that pass [`Self::test`], and the odd ones too if those are wanted.
-    pub fn select(&self, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
+    /// Adds the slots `among` these that pass [`Self::test`], and the odd ones too if those are wanted. It may add
+    /// other such slots. If there is a test of whether a key [counts](Counts), it must pass that too.
+    #[inline]
+    pub fn select(
+        &self,
+        (spans, counts): (&[Span], Option<impl Counts>),
+        (among, with_odd): (&SlotMask, bool),
+        slots: &mut SlotMask,
+    ) {
         let mut long = Vec::new();
         for run in runs(&self.keys, spans) {
-            match self.postings.of(run.clone()) {
-                few if few.len() <= MOST_LISTED => {
+            match (self.postings.of(run.clone()), &counts) {
+                (_, Some(counts)) => run.for_each(|rank| {
+                    let holders = self.postings.of(rank..rank + 1).iter().map(|&it| it.into());
+                    let key = Span { first: self.keys[rank], last: self.keys[rank] };
+                    if holders.clone().any(|slot| among.contains(slot)) && counts(key) == Some(true)
+                    {
+                        holders.for_each(|slot| slots.insert(slot));
+                    }
+                }),
+                (few, _) if few.len() <= MOST_LISTED => {
                     few.iter().for_each(|&it| slots.insert(it.into()))
                 }
                 _ => long.push(run),
@@ -268,8 +262,7 @@ impl Column {
             select_ranks(&self.ranks, run.start as u16, run.len() as u16, slots.words_mut());
         }
         if self.listed_slots > 0 {
-            let listed = runs(&self.listed.keys, spans).flat_map(|run| &self.listed.slots[run]);
-            listed.for_each(|&slot| slots.insert(slot.into()));
+            self.lists.select((spans, counts), (among, |slot| self.rank(slot) == SEVERAL), slots);
         }
     }
 
@@ -280,25 +273,19 @@ impl Column {
             visit(self.keys[rank], self.postings.of(rank..rank + 1));
         }
         if self.listed_slots > 0 {
-            let Listed { keys, slots } = &*self.listed;
-            runs(keys, spans).flatten().for_each(|at| visit(keys[at], &slots[at..=at]));
+            self.lists.for_each_key(spans, visit);
         }
     }
 
     /// The greatest of what `judge` says of a slot's keys, among which are all that it has in `spans`.
     #[inline]
-    pub fn best_of<T: Ord>(
-        &self,
-        slot: usize,
-        spans: &[Span],
-        judge: impl Fn(u64) -> T,
-    ) -> Option<T> {
+    pub fn best_of(&self, slot: usize, spans: &[Span], judge: impl Fn(u64) -> Verdict) -> Verdict {
         if self.rank(slot) != SEVERAL {
-            return self.keys.get(usize::from(self.rank(slot))).copied().map(judge);
+            return self.keys.get(usize::from(self.rank(slot))).copied().map_or(Verdict::No, judge);
         }
-        let Listed { keys, slots } = &*self.listed;
-        let own = runs(keys, spans).flatten().filter(|&at| slots[at] == slot as u16);
-        own.map(|at| judge(keys[at])).max()
+        let better = |best: Verdict, one| (one != Verdict::Yes).then(|| best.max(one));
+        let mut verdicts = self.lists.keys_within(slot, spans).map(judge);
+        verdicts.try_fold(Verdict::No, better).unwrap_or(Verdict::Yes)
     }
 
     #[inline]
@@ -307,31 +294,11 @@ impl Column {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let (keys, shorts) = (
-            self.keys.capacity() + self.listed.keys.capacity(),
-            self.ranks.capacity() + self.listed.slots.capacity(),
-        );
         Self::EMPTY_BYTES
             + self.postings.memory_bytes()
-            + keys * size_of::<u64>()
-            + shorts * size_of::<u16>()
-    }
-}
-
-impl Listed {
-    /// Merges a slot's keys in, from the back, so that no entry moves twice.
-    fn add(&mut self, keys: &[u64], slot: u16) {
-        let mut end = self.keys.len();
-        reserve(&mut self.keys, keys.len());
-        reserve(&mut self.slots, keys.len());
-        self.keys.resize(end + keys.len(), 0);
-        self.slots.resize(end + keys.len(), 0);
-        for (before, &key) in keys.iter().enumerate().rev() {
-            let at = self.keys[..end].partition_point(|&other| other < key);
-            self.keys.copy_within(at..end, at + before + 1);
-            self.slots.copy_within(at..end, at + before + 1);
-            (self.keys[at + before], self.slots[at + before], end) = (key, slot, at);
-        }
+            + self.lists.memory_bytes()
+            + self.keys.capacity() * size_of::<u64>()
+            + self.ranks.capacity() * size_of::<u16>()
     }
 }
 
@@ -351,7 +318,7 @@ pub(super) fn release<T>(list: &mut Vec<T>) {
 
 /// The runs of ordered `keys` that are in `spans`. Each list skips ahead to the other, so a short one
 /// costs little beside a long one.
-fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> {
+pub(super) fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> {
     let mut at = 0;
     std::iter::from_fn(move || {
         loop {
@@ -374,7 +341,7 @@ fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> 
 }
 
 /// Keys are seldom in the CPU's cache. So each round has seven probes, whose misses overlap.
-fn count_below(mut keys: &[u64], bound: u64) -> usize {
+pub(super) fn count_below(mut keys: &[u64], bound: u64) -> usize {
     let mut count = 0;
     while keys.len() > 32 && bound > 0 {
         let step = keys.len().div_ceil(8);

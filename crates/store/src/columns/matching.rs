@@ -373,7 +373,7 @@ fn by_keys(column: &Column, slot: usize, test: &Test, spans: &[Span]) -> Verdict
     }
     if let Some(area) = test.area() {
         let judge = |key| in_area(area, Span { first: key, last: key });
-        return column.best_of(slot, spans, judge).unwrap_or(Verdict::No);
+        return column.best_of(slot, spans, judge);
     }
     let has = |spans| column.test(slot, spans) == Some(true);
     if has(spans) && test.further_keys().chunks(1).all(has) { Verdict::Yes } else { Verdict::No }
@@ -420,19 +420,15 @@ fn narrow_by(
     if slots.len() <= FEW_SLOTS {
         return slots.retain(passes);
     }
+    let counts = test.area().map(|area| {
+        move |keys: Span| area.has_keys(keys).or((keys.first == keys.last).then_some(keep.doubts))
+    });
     for spans in [spans].into_iter().chain(test.further_keys().chunks(1)) {
         let mut passing = SlotMask::EMPTY;
-        column.select(if test.area().is_some() { &[] } else { spans }, keep.doubts, &mut passing);
-        if let Some(area) = test.area() {
-            column.for_each_key(spans, |key, holders| {
-                let holders = holders.iter().map(|&slot| usize::from(slot));
-                if holders.clone().any(|slot| slots.contains(slot))
-                    && in_area(area, Span { first: key, last: key }) >= least
-                {
-                    holders.for_each(|slot| passing.insert(slot));
-                }
-            });
-        }
+        column.select((spans, counts), (slots, keep.doubts), &mut passing);
         slots.combine(&passing, |kept, passing| kept & passing);
+        if !test.further_keys().is_empty() && slots.is_empty() {
+            return;
+        }
     }
 }

@@ -7,6 +7,7 @@
 mod build;
 mod column;
 mod grades;
+mod lists;
 mod mask;
 mod matching;
 mod postings;
@@ -33,6 +34,8 @@ use crate::VectorIndex;
 /// What an entry of a B-tree of eight-byte keys takes, with its share of the half-empty nodes.
 const ENTRY_BYTES: usize = 16;
 const SAMPLED_SLABS: usize = 4;
+/// Columns that take more than this would hold up the thread that frees them for milliseconds.
+const SLOW_TO_FREE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
 pub struct Columns {
@@ -77,11 +80,8 @@ impl Columns {
             holders: BTreeSet::new(),
             odd_slabs: BTreeSet::new(),
         };
-        Self {
-            fields: fields.iter().map(field).collect(),
-            share: Share::of(room),
-            ..Self::default()
-        }
+        let (slabs, numbers) = Default::default();
+        Self { fields: fields.iter().map(field).collect(), slabs, numbers, share: Share::of(room) }
     }
 
     pub fn are_for(&self, fields: &Fields) -> bool {
@@ -91,6 +91,13 @@ impl Columns {
     /// For each field, how many vertices have a value of it.
     pub fn field_counts(&self) -> Vec<u64> {
         self.fields.iter().map(|field| field.filled as u64).collect()
+    }
+
+    /// How many keys a vertex has in all fields, which is what it costs to remove it or to change its payload.
+    pub fn key_count(&self, vertex: Address) -> usize {
+        let (slab, slot) = SlabId::of(vertex);
+        let Some(&number) = self.numbers.get(&slab) else { return 0 };
+        self.fields.iter().map(|field| field.columns[number as usize].key_count(slot)).sum()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -167,16 +174,28 @@ impl Columns {
                 odd_slabs.remove(&number)
             };
             let entry = |key| Some((coarse_key(*kind, key)?, number));
-            let is_gone =
-                |&key: &u64| column.keys_around(key).all(|other| entry(other) != entry(key));
-            lost.drain(..)
-                .filter(is_gone)
-                .filter_map(entry)
-                .for_each(|old| _ = holders.remove(&old));
+            lost.dedup_by_key(|key| entry(*key));
+            for (key, old) in lost.drain(..).filter_map(|key| Some((key, entry(key)?))) {
+                if !column.has_like(key, |other| entry(other) == Some(old)) {
+                    holders.remove(&old);
+                }
+            }
             holders.extend(keys.into_iter().flatten().copied().filter_map(entry));
             grades.note(columns, (number as usize, slot), *filled);
         }
         self.share.resize(other_bytes + self.bytes_with(number));
+    }
+}
+
+/// Large columns have millions of parts, and take seconds to free. Whoever lets go of them last is usually the
+/// thread that applies writes, so another does that. Their room is given back at once.
+impl Drop for Columns {
+    fn drop(&mut self) {
+        if self.share.bytes() > SLOW_TO_FREE_BYTES {
+            let fields = std::mem::take(&mut self.fields);
+            // If no thread can be started, this frees them here.
+            _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(fields));
+        }
     }
 }
 

@@ -13,6 +13,6 @@
 A write that began just before a fault can still be stuck. Then its id's later writes are refused at once, with the sibling's reason, and the hand-over lets go of its range. Retries have rounds of their own, and deletes pass the cap on unsynced ids.
 
 **Tests.** `it_is_the_head_that_refuses_an_overwrite_which_is_an_insert_in_a_sibling`, `a_write_whose_old_second_vector_is_out_of_reach_is_refused` and `writes_behind_one_that_is_stuck_are_refused_at_once`.
-The hand-over's release has no test of its own.
+For 1008, `a_hand_over_that_waits_for_stuck_writes_holds_no_other_id`.
 
 **Cost.** While any partition of the cluster lacks a leader, disk space or memory, an overwrite or a delete in such a collection first fetches the old record. Otherwise it costs nothing. Syncs that are under way when memory fills are stored beyond the limit.

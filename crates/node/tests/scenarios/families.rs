@@ -11,7 +11,7 @@ use trellis_node::{
 };
 use trellis_types::payload::Payload;
 use trellis_types::vectors::{self, Entry, Kind};
-use trellis_types::{CollectionId, NamedVectors, PartitionId, PointKey, Schema};
+use trellis_types::{CollectionId, NamedVectors, PartitionId, Phase, PointKey, Schema};
 
 use crate::cluster::{Cluster, config, settings};
 
@@ -90,15 +90,20 @@ fn servers_of(cluster: &Cluster, partition: PartitionId) -> BTreeSet<&'static st
     cluster.metadata("a").voters(partition).iter().map(|id| SERVERS[id.0 as usize]).collect()
 }
 
-/// Six servers with 100 points, whose two graphs share at most one server. Returns each graph's servers too.
-pub fn apart() -> (Cluster, [(CollectionId, BTreeSet<&'static str>); 2]) {
-    let mut cluster = Cluster::of(&SERVERS[..3]);
-    let family = create(&mut cluster, DIM);
-    save(&mut cluster, family[0], (0..100).map(|id| upsert(id, DIM)));
-    for address in &SERVERS[3..] {
-        cluster.start(address, config(address), Arc::default());
+fn start(cluster: &mut Cluster, addresses: &[&str], growth: Option<Growth>) {
+    for address in addresses {
+        cluster.start(address, Config { growth, ..config(address) }, Arc::default());
         cluster.until_ready(address);
     }
+}
+
+/// Six servers with 100 points, whose two graphs share at most one server. Returns each graph's servers too.
+pub fn apart(growth: Option<Growth>) -> (Cluster, [(CollectionId, BTreeSet<&'static str>); 2]) {
+    let mut cluster = Cluster::default();
+    start(&mut cluster, &SERVERS[..3], growth);
+    let family = create(&mut cluster, DIM);
+    save(&mut cluster, family[0], (0..100).map(|id| upsert(id, DIM)));
+    start(&mut cluster, &SERVERS[3..], growth);
     let places = |cluster: &Cluster| {
         let first = |id| cluster.metadata("a").partitions_of(id).next().unwrap();
         family.map(|id| (id, servers_of(cluster, first(id))))
@@ -114,7 +119,7 @@ pub fn apart() -> (Cluster, [(CollectionId, BTreeSet<&'static str>); 2]) {
 
 #[test]
 fn no_read_shows_a_write_that_a_sibling_lacks() {
-    let (mut cluster, [(head, of_head), (sibling, of_sibling)]) = apart();
+    let (mut cluster, [(head, of_head), (sibling, of_sibling)]) = apart(None);
     let down = Vec::from_iter(of_sibling.difference(&of_head).map(|&at| (at, cluster.kill(at))));
     assert_eq!(write(&mut cluster, head, [delete(7)]), [WriteOutcome::Unknown]);
 
@@ -128,15 +133,26 @@ fn no_read_shows_a_write_that_a_sibling_lacks() {
     assert_eq!(get(&mut cluster, sibling, 7..8), Some(vec![]));
 }
 
+#[test]
+fn a_hand_over_that_waits_for_stuck_writes_holds_no_other_id() {
+    let growth = Growth { min_writes: 110, reassignments_per_s: 8000, magnification: 1000 };
+    let (mut cluster, [(head, of_head), (_, of_sibling)]) = apart(Some(growth));
+    let victims = Vec::from_iter(of_sibling.difference(&of_head)).into_iter().rev().take(2);
+    victims.for_each(|at| drop(cluster.kill(at)));
+    assert_eq!(write(&mut cluster, head, (0..20).map(delete)), [WriteOutcome::Unknown; 20]);
+    cluster.until("the hand-over is due", |cluster| {
+        let metadata = cluster.metadata(cluster.hosts.keys().next().unwrap());
+        metadata.collections[&head].layout.as_ref().unwrap().version.phase == Phase::Switched
+    });
+    cluster.run_for(2);
+    assert_eq!(get(&mut cluster, head, 20..100), Some((20..100).collect()));
+}
+
 /// Five servers with 600 points in many partitions, and two servers that most of a sibling's partition is on.
 fn spread() -> (Cluster, CollectionId, Vec<&'static str>) {
     let growth = Some(Growth { min_writes: 500, reassignments_per_s: 8000, magnification: 100 });
     let mut cluster = Cluster::default();
-    for address in &SERVERS[..5] {
-        let config = Config { growth, ..config(address) };
-        cluster.start(address, config, Arc::default());
-        cluster.until_ready(address);
-    }
+    start(&mut cluster, &SERVERS[..5], growth);
     let [head, sibling] = create(&mut cluster, DIM);
     save(&mut cluster, head, (0..600).map(|id| upsert(id, DIM)));
     cluster.until("both graphs have spread", |cluster| {

@@ -36,7 +36,7 @@ fn lose(
 
 /// One graph goes on from a replica that missed the deletes of ids 0 to 49, and the inserts of 100 to 2,999.
 fn revive_from_a_laggard(graph: usize) -> (Cluster, [CollectionId; 2]) {
-    let (mut cluster, places) = apart();
+    let (mut cluster, places) = apart(None);
     let (mut own, other) = (places[graph].1.clone(), &places[1 - graph].1);
     let survivor = *own.intersection(other).next().or(own.first()).unwrap();
     own.remove(survivor);
@@ -72,7 +72,7 @@ fn a_revived_sibling_gets_the_writes_that_it_missed_from_its_head() {
 
 #[test]
 fn a_head_is_sealed_with_a_sibling_that_is_lost() {
-    let (mut cluster, [(head, _), (_, of_sibling)]) = apart();
+    let (mut cluster, [(head, _), (_, of_sibling)]) = apart(None);
     let disks = lose(&mut cluster, of_sibling);
     revive(&mut cluster, disks);
     let outcomes = write(&mut cluster, head, [upsert(100, DIM)]);

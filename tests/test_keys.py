@@ -6,6 +6,8 @@ import subprocess
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -144,6 +146,26 @@ def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) ->
     shop.file.write_text(lines.splitlines()[0])
     eventually(lambda: shop.call(key, "POST", "/v1/collections/own/search", QUERY)[0] == 401)
     assert shop.call(shop.admin, "DELETE", "/v1/collections/own")[0] == 200
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_list_is_whole_or_fails_if_its_key_changes_meanwhile(
+    shop: Shop, is_removed: bool
+) -> None:
+    """Each call waits for the rest of its body until the server has read the file again."""
+    others, tls = shop.file.read_text(), ssl.create_default_context(cafile=shop.cluster.ca)
+    key, calls = shop.add_key("read-only", "--name=web", "--collections=own,other"), []
+    for path in ("/v1/collections", "/collections", "/v1/aliases", "/aliases"):
+        calls.append(HTTPSConnection(shop.cluster.urls[0].removeprefix("https://"), context=tls))
+        calls[-1].request("GET", path, b"{", {"api-key": key, "content-length": "2"})
+    shop.file.write_text(others + ("" if is_removed else f"read-only {key} collections=other\n"))
+    eventually(lambda: shop.call(key, "GET", "/v1/collections/own")[0] != 200)
+    for call in calls:
+        with closing(call):
+            call.send(b"}")
+            reply = call.getresponse()
+            found = (reply.status, b'"other"' in reply.read())
+            assert found == ((401, False) if is_removed else (200, True))
 
 
 def test_the_slow_log_names_the_key(shop: Shop) -> None:

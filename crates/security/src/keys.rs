@@ -5,14 +5,17 @@
 //! read-only  9f0c5e1d2b7a48c6a3e1f4d08b6c7a21  name=shop  collections=photos,photos-*  # the web shop
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use subtle::ConstantTimeEq;
 
@@ -69,6 +72,13 @@ impl From<Right> for Grant {
 }
 
 impl Grant {
+    pub fn is_for(&self, collection: &str) -> bool {
+        let covers = |own: &String| {
+            own.strip_suffix('*').map_or(own == collection, |start| collection.starts_with(start))
+        };
+        self.collections.is_empty() || self.collections.iter().any(covers)
+    }
+
     /// The words of its line that follow the key.
     fn options(&self) -> String {
         let name = self.name.iter().map(|name| format!(" name={name}"));
@@ -93,14 +103,23 @@ impl Grant {
     }
 }
 
+/// A key, as one call holds it. It follows the key's line in the file, so an edit applies to calls under way.
 pub struct Key {
+    standing: Arc<Standing>,
+    /// The right that the call needs for as long as it lasts.
+    needed: Right,
+    /// The collections that the call has been [let into](Self::lets_into), if it needs more than to read.
+    entered: Mutex<BTreeSet<String>>,
+}
+
+/// What all holders of a key share.
+struct Standing {
     secret: String,
-    pub grant: Grant,
-    /// It tells the key from any other that this server has had.
-    pub number: usize,
-    pub counts: Arc<KeyCounts>,
-    /// Set once the file no longer has its line as it was.
-    is_revoked: AtomicBool,
+    number: usize,
+    counts: KeyCounts,
+    grant: ArcSwap<Grant>,
+    /// Set while the file lacks the key.
+    is_removed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -111,30 +130,69 @@ pub struct KeyCounts {
 }
 
 impl Key {
+    fn new(standing: Arc<Standing>, needed: Right) -> Self {
+        Self { standing, needed, entered: Mutex::default() }
+    }
+
     /// For logs and metrics.
     pub fn name(&self) -> String {
-        self.grant.name.clone().unwrap_or_else(|| self.number.to_string())
+        self.grant().name.clone().unwrap_or_else(|| self.number().to_string())
+    }
+
+    /// It tells the key from any other that this server has had.
+    pub fn number(&self) -> usize {
+        self.standing.number
+    }
+
+    pub fn counts(&self) -> &KeyCounts {
+        &self.standing.counts
+    }
+
+    /// What its line says now, or said last.
+    pub fn grant(&self) -> Arc<Grant> {
+        self.standing.grant.load_full()
+    }
+
+    /// The key of a call that may go on only while it has this right.
+    pub fn needing(self: Arc<Self>, needed: Right) -> Arc<Self> {
+        if needed == self.needed { self } else { Self::new(self.standing.clone(), needed).into() }
     }
 
     /// It is the same on every server, and never zero. No client may see one, since guesses could be checked against it.
     fn tag(&self) -> u16 {
-        let hash = digest(&SHA256, self.secret.as_bytes());
+        let hash = digest(&SHA256, self.standing.secret.as_bytes());
         u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1)
     }
 
-    pub fn is_revoked(&self) -> bool {
-        self.is_revoked.load(Relaxed)
+    pub fn is_removed(&self) -> bool {
+        self.standing.is_removed.load(Relaxed)
+    }
+
+    /// Whether its line still allows all that its call [needs](Self::needing).
+    pub fn has_needed_right(&self) -> bool {
+        if self.needed == Right::ReadOnly {
+            return true;
+        }
+        let grant = self.standing.grant.load();
+        grant.right >= self.needed.min(Right::ReadWrite)
+            && self.entered.lock().iter().all(|name| grant.is_for(name))
+    }
+
+    /// Whether it is for a collection. A call that does more than read needs that from then on.
+    pub fn lets_into(&self, collection: &str) -> bool {
+        let is_for = self.is_for(collection);
+        if is_for && self.needed > Right::ReadOnly {
+            self.entered.lock().insert(collection.to_owned());
+        }
+        is_for
     }
 
     pub fn is_for_all(&self) -> bool {
-        self.grant.collections.is_empty()
+        self.standing.grant.load().collections.is_empty()
     }
 
     pub fn is_for(&self, collection: &str) -> bool {
-        let covers = |own: &String| {
-            own.strip_suffix('*').map_or(own == collection, |start| collection.starts_with(start))
-        };
-        self.is_for_all() || self.grant.collections.iter().any(covers)
+        self.standing.grant.load().is_for(collection)
     }
 }
 
@@ -142,6 +200,8 @@ impl Key {
 pub struct Keys {
     /// Each with its tag.
     keys: Vec<(Arc<Key>, u16)>,
+    /// Those that calls may still hold, including removed ones, which work again if they are put back.
+    held: Vec<Weak<Standing>>,
     next_number: usize,
 }
 
@@ -164,55 +224,48 @@ impl Keys {
         Ok(key)
     }
 
-    /// The presented key and its tag, if it is known. One that is listed twice has the lesser right. The
-    /// comparison takes constant time, so that timing does not reveal how much of a guess was right.
+    /// The presented key and its tag, if it is known. The comparison takes constant time, so that timing
+    /// does not reveal how much of a guess was right.
     pub fn find(&self, shown: &[u8]) -> Option<&(Arc<Key>, u16)> {
-        let own = self.keys.iter().filter(|(key, _)| key.secret.as_bytes().ct_eq(shown).into());
-        own.min_by_key(|(key, _)| key.grant.right)
+        let is_shown = |key: &Key| key.standing.secret.as_bytes().ct_eq(shown).into();
+        self.keys.iter().fold(None, |found, own| if is_shown(&own.0) { Some(own) } else { found })
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &(Arc<Key>, u16)> {
         self.keys.iter()
     }
 
-    /// The keys of a file that takes the place of this one's. If it is sound, those that it lacks or changes are revoked.
+    /// The keys of a file that takes the place of this one's. If it is sound, it applies at once to all who hold a key.
     pub fn followed_by(&self, text: &str) -> Result<Self> {
-        let mut next = Self { keys: Vec::new(), next_number: self.next_number };
-        for (number, line) in (1..).zip(text.lines()) {
-            let added =
-                parse_line(line).and_then(|line| line.map_or(Ok(()), |line| next.push(line, self)));
-            added.with_context(|| format!("line {number}"))?;
+        let lines = parse_file(text)?;
+        let former = Vec::from_iter(self.held.iter().filter_map(Weak::upgrade));
+        let held = former.iter().map(Arc::downgrade).collect();
+        let mut next = Self { keys: Vec::new(), held, next_number: self.next_number };
+        for (secret, grant) in lines {
+            let standing = match former.iter().find(|old| old.secret == secret) {
+                Some(old) => {
+                    old.grant.store(grant.into());
+                    old.clone()
+                }
+                None => next.new_standing(secret, grant),
+            };
+            let key = Key::new(standing, Right::ReadOnly);
+            let tag = key.tag();
+            next.keys.push((key.into(), tag));
         }
-        ensure!(!next.keys.is_empty(), "it holds no key; add one with `trellis key`");
-        for (old, _) in &self.keys {
-            let stands =
-                next.find(old.secret.as_bytes()).is_some_and(|(new, _)| Arc::ptr_eq(new, old));
-            old.is_revoked.store(!stands, Relaxed);
+        for old in former {
+            old.is_removed.store(next.find(old.secret.as_bytes()).is_none(), Relaxed);
         }
         Ok(next)
     }
 
-    fn push(&mut self, (secret, grant): (String, Grant), former: &Self) -> Result<()> {
-        let twin = self.find(secret.as_bytes());
-        let has_one_scope =
-            twin.is_none_or(|(twin, _)| twin.grant.collections == grant.collections);
-        ensure!(
-            has_one_scope,
-            "its key is on an earlier line too; list all of its collections on one"
-        );
-        let key = match former.find(secret.as_bytes()).or(twin) {
-            Some((old, _)) if old.grant == grant => old.clone(),
-            old => {
-                let (number, counts) = old
-                    .map_or((self.next_number, Arc::default()), |(old, _)| {
-                        (old.number, old.counts.clone())
-                    });
-                self.next_number += usize::from(old.is_none());
-                Arc::new(Key { secret, grant, number, counts, is_revoked: false.into() })
-            }
-        };
-        self.keys.push((key.clone(), key.tag()));
-        Ok(())
+    fn new_standing(&mut self, secret: String, grant: Grant) -> Arc<Standing> {
+        let (number, grant) = (self.next_number, ArcSwap::from_pointee(grant));
+        let (counts, is_removed) = Default::default();
+        let standing = Arc::new(Standing { secret, number, counts, grant, is_removed });
+        self.next_number += 1;
+        self.held.push(Arc::downgrade(&standing));
+        standing
     }
 }
 
@@ -222,6 +275,25 @@ impl FromStr for Keys {
     fn from_str(text: &str) -> Result<Self> {
         Self::default().followed_by(text)
     }
+}
+
+/// Each key of a file, once. One that is listed twice has the lesser right.
+fn parse_file(text: &str) -> Result<Vec<(String, Grant)>> {
+    let mut keys = Vec::<(String, Grant)>::new();
+    for (number, line) in (1..).zip(text.lines()) {
+        let parsed = parse_line(line).with_context(|| format!("line {number}"))?;
+        let Some((secret, grant)) = parsed else { continue };
+        match keys.iter_mut().find(|earlier| earlier.0 == secret) {
+            Some((_, twin)) if twin.collections != grant.collections => bail!(
+                "line {number}: its key is on an earlier line too; list all of its collections on one"
+            ),
+            Some((_, twin)) if grant.right < twin.right => *twin = grant,
+            Some(_) => {}
+            None => keys.push((secret, grant)),
+        }
+    }
+    ensure!(!keys.is_empty(), "it holds no key; add one with `trellis key`");
+    Ok(keys)
 }
 
 /// Parses one line of the file. An error never quotes the line, because that could put a key in a
@@ -266,12 +338,12 @@ mod tests {
 
     impl Keys {
         fn right_of(&self, shown: &[u8]) -> Option<Right> {
-            self.find(shown).map(|(key, _)| key.grant.right)
+            self.find(shown).map(|(key, _)| key.grant().right)
         }
     }
 
     #[test]
-    fn a_new_file_revokes_only_the_keys_that_it_changes_and_only_if_it_is_sound() {
+    fn a_new_file_applies_to_the_keys_that_calls_hold_and_only_if_it_is_sound() {
         let [a, b, c] = ["a", "b", "c"].map(|letter| letter.repeat(32));
         let first: Keys = format!("admin {a}\nwrite {b} collections=x,y-*").parse().unwrap();
         let [old_a, old_b] = [&a, &b].map(|key| first.find(key.as_bytes()).unwrap().0.clone());
@@ -290,12 +362,25 @@ mod tests {
             assert!(first.followed_by(&format!("write {b} {bad}")).is_err(), "{bad}");
         }
         assert!(first.followed_by(&format!("write {b} collections=x\nwrite {b}")).is_err());
-        assert!(!old_a.is_revoked() && !old_b.is_revoked());
+        assert!(!old_a.is_removed() && !old_b.is_removed() && old_b.is_for("y-2"));
 
         let next =
             first.followed_by(&format!("admin {c}\nwrite {b} collections=x\nadmin {a}")).unwrap();
-        assert!(!old_a.is_revoked() && old_b.is_revoked());
-        assert_eq!(Vec::from_iter(next.iter().map(|(key, _)| key.number)), [2, 1, 0]);
+        assert!(!old_a.is_removed() && !old_b.is_removed());
+        assert!(old_b.is_for("x") && !old_b.is_for("y-2"));
+        assert_eq!(Vec::from_iter(next.iter().map(|(key, _)| key.number())), [2, 1, 0]);
+
+        let writing = old_b.clone().needing(Right::Write);
+        assert!(writing.lets_into("x") && !writing.lets_into("z") && writing.has_needed_right());
+        let next = next.followed_by(&format!("write {b} collections=z")).unwrap();
+        assert!(!writing.has_needed_right());
+        let next = next.followed_by(&format!("admin {b} name=b collections=x,z")).unwrap();
+        assert!(writing.has_needed_right());
+        let next = next.followed_by(&format!("write {b}\nread-only {b}")).unwrap();
+        assert!(old_a.is_removed() && old_b.has_needed_right() && !writing.has_needed_right());
+        next.followed_by(&format!("read-write {a}")).unwrap();
+        assert!(old_b.is_removed() && !old_a.is_removed());
+        assert!(old_a.needing(Right::Admin).has_needed_right());
     }
 
     #[test]

@@ -16,7 +16,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::rounds::Rounds;
 use crate::Handle;
-use crate::gateway::access::check_scope;
+use crate::gateway::access::{check_scope, listable};
 use crate::handle::from_node;
 use crate::service::Service;
 
@@ -47,7 +47,8 @@ impl Service {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let aliases = metadata.aliases.targets.keys().map(|alias| describe(&metadata, alias));
         let mut aliases = aliases.collect::<Result<Vec<_>>>()?;
-        aliases.retain(|alias| check_scope(&alias.collection).is_ok());
+        let is_listable = listable()?;
+        aliases.retain(|alias| is_listable(&alias.collection));
         Ok(AliasList { aliases })
     }
 

@@ -19,7 +19,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use crate::gateway::Call;
-use crate::gateway::access::check_scope;
+use crate::gateway::access::{check_scope, listable};
 use crate::gateway::target::note_target;
 use crate::handle::from_node;
 use crate::service::{Service, about};
@@ -126,8 +126,8 @@ impl Service {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         let describe = |(id, stored)| self.describe(id, stored, Some(&status));
-        let own =
-            metadata.named_collections().filter(|(_, stored)| check_scope(&stored.name).is_ok());
+        let is_listable = listable()?;
+        let own = metadata.named_collections().filter(|(_, stored)| is_listable(&stored.name));
         let mut collections: Vec<_> = own.map(describe).collect();
         collections.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(CollectionList { collections })

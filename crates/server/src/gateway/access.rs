@@ -21,7 +21,7 @@ const REVOCATION_POLL: Duration = Duration::from_millis(250);
 /// How far a request's caller is trusted. `connection` is the trust that the TLS handshake
 /// established, which an API key may raise.
 pub fn trust(connection: Trust, keys: &KeyRing, key: Option<&Key>) -> Trust {
-    match (connection, key.map(|key| key.grant.right)) {
+    match (connection, key.map(|key| key.grant().right)) {
         (Trust::Anonymous, _) if keys.is_empty() => Trust::Admin,
         (Trust::Anonymous, Some(Right::ReadOnly)) => Trust::Reader,
         (Trust::Anonymous, Some(Right::Write)) => Trust::Writer,
@@ -61,6 +61,23 @@ pub fn admit<B>(request: &Request<B>, trust: Trust, call: &Call) -> Result<()> {
     Err(Error::new(code, message))
 }
 
+/// The key as a call holds it, which [ends](check_unrevoked) if the key loses the right that the call needs.
+pub fn held_by<B>(request: &Request<B>, key: Arc<Key>) -> Arc<Key> {
+    match needed(request.method(), request.uri().path()) {
+        Trust::Writer => key.needing(Right::Write),
+        Trust::Admin => key.needing(Right::Admin),
+        _ => key,
+    }
+}
+
+/// Tells which collections the current call may list, by one reading of its key's line.
+pub fn listable() -> Result<impl Fn(&str) -> bool> {
+    let key = Call::current_key();
+    check_unrevoked(key.as_deref())?;
+    let grant = key.map(|key| key.grant());
+    Ok(move |name: &str| grant.as_ref().is_none_or(|grant| grant.is_for(name)))
+}
+
 /// Fails unless the current call may use the collection that has this as its own name, or an alias of this name.
 pub fn check_scope(name: &str) -> Result<()> {
     check_key(Call::current().as_ref().and_then(Call::key), name)
@@ -70,23 +87,27 @@ pub fn check_scope(name: &str) -> Result<()> {
 pub fn check_key(key: Option<&Key>, name: &str) -> Result<()> {
     check_unrevoked(key)?;
     match key {
-        Some(key) if !key.is_for(name) => {
+        Some(key) if !key.lets_into(name) => {
             Err(Error::new(ErrorCode::PermissionDenied, "the API key is not for this collection"))
         }
         _ => Ok(()),
     }
 }
 
+/// Fails if the key has been removed since its call began, or no longer allows that call.
 pub fn check_unrevoked(key: Option<&Key>) -> Result<()> {
-    match key.is_some_and(Key::is_revoked) {
-        true => {
+    match key {
+        Some(key) if key.is_removed() => {
             Err(Error::new(ErrorCode::Unauthenticated, "the API key has been changed or removed"))
         }
-        false => Ok(()),
+        Some(key) if !key.has_needed_right() => {
+            Err(Error::new(ErrorCode::PermissionDenied, "the API key no longer allows this call"))
+        }
+        _ => Ok(()),
     }
 }
 
-/// Resolves once the key has been changed or removed. A call that may last for hours must end then.
+/// Resolves once the key [no longer allows its call](check_unrevoked). A call that may last for hours must end then.
 pub async fn revocation(key: Option<Arc<Key>>) -> Error {
     loop {
         if let Err(error) = check_unrevoked(key.as_deref()) {

@@ -194,9 +194,9 @@ impl ApiSession {
         let shown = access::bearer(request.headers());
         let (key, tag) = shown.and_then(|shown| self.api.keys.find(shown)).unzip();
         let trust = access::trust(self.trust, &self.api.keys, key.as_deref());
-        key.iter().for_each(|key| _ = key.counts.calls.fetch_add(1, Relaxed));
+        key.iter().for_each(|key| _ = key.counts().calls.fetch_add(1, Relaxed));
         if trust >= Trust::Reader && self.connection.is_stranger() {
-            self.connections.recognize(&self.connection, key.as_ref().map(|key| key.number));
+            self.connections.recognize(&self.connection, key.as_ref().map(|key| key.number()));
         }
         let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();
@@ -207,7 +207,7 @@ impl ApiSession {
             writes,
             self.searcher.for_key(tag.unwrap_or_default()),
             terms,
-            key,
+            key.map(|key| access::held_by(&request, key)),
         ) {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),

@@ -136,7 +136,7 @@ impl Searches {
     }
 
     pub fn prepare(&self, query: Query) -> Search {
-        self.call.key().iter().for_each(|key| _ = key.counts.searches.fetch_add(1, Relaxed));
+        self.call.key().iter().for_each(|key| _ = key.counts().searches.fetch_add(1, Relaxed));
         let plan =
             self.known.as_ref().and_then(|target| Plan::new(&self.service, &query, target).ok());
         Search { query, plan, charge: self.call.new_charge() }

@@ -107,10 +107,8 @@ impl Service {
     fn register_keys(&self, registry: &mut Registry) {
         let families = [(); 3].map(|()| Family::<[(&str, String); 1], Counter>::default());
         let keys = self.keys.all();
-        let by_number =
-            std::collections::BTreeMap::from_iter(keys.iter().map(|(key, _)| (key.number, key)));
-        for key in by_number.into_values() {
-            let trellis_security::KeyCounts { calls, searches, writes } = &*key.counts;
+        for (key, _) in keys.iter() {
+            let trellis_security::KeyCounts { calls, searches, writes } = key.counts();
             for (family, count) in families.iter().zip([calls, searches, writes]) {
                 family
                     .get_or_create(&[("key", key.name())])

@@ -284,6 +284,39 @@ fn a_joiner_on_another_host_is_refused_until_it_has_a_key_of_its_own() {
 }
 
 #[tokio::test]
+async fn a_running_clients_searches_follow_each_edit_of_its_key() {
+    let cluster = Cluster::up_secured(1);
+    let vectors = Vectors::base(100, 4);
+    cluster.import("c", &vectors, &[]);
+    let (key, others) = ("k".repeat(32), fs::read_to_string(cluster.path("keys")).unwrap());
+    // A new call shows when the server has read the file.
+    let edit = |line: String, statuses: [u16; 2]| {
+        fs::write(cluster.path("keys"), format!("{others}{line}\n")).unwrap();
+        let calls = ["GET /v1/collections/c", "POST /v1/collections/c/upsert"];
+        let is_read = || calls.map(|call| status(tls(&cluster, None), call, &key)) == statuses;
+        eventually("the server has read its keys", is_read);
+    };
+    edit(format!("write {key} collections=c"), [200, 400]);
+    let client = Client::connect(access(&cluster, Some(&key))).await.unwrap();
+    let search =
+        SearchRequest { deadline_ms: PATIENT_MS, ..SearchRequest::new(vectors.row(7).to_vec()) };
+    for (line, statuses, expected) in [
+        (format!("write {key} collections=c"), [200, 400], Ok(7)),
+        (format!("read-only {key} name=web collections=c,d"), [200, 403], Ok(7)),
+        (format!("read-only {key} collections=d"), [403, 403], Err(ErrorCode::PermissionDenied)),
+        (String::new(), [401, 401], Err(ErrorCode::Unauthenticated)),
+        (format!("read-only {key}"), [200, 403], Ok(7)),
+    ] {
+        edit(line.clone(), statuses);
+        // It takes a few searches to open the streams.
+        for _ in 0..20 {
+            let reply = client.search("c", search.clone()).await;
+            assert_eq!(reply.map(|it| it.hits[0].id).map_err(|it| it.code), expected, "{line}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_running_client_follows_a_change_of_authority() {
     let mut cluster = Cluster::up_secured(1);
     let client = Client::connect(access(&cluster, Some(own_key(&cluster)))).await.unwrap();

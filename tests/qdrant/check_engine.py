@@ -7,14 +7,16 @@ than its index's can fail both a `nested` range and its negation.
 Set SEEDS to try more of them.
 """
 
+import itertools
 import os
 import random
 import uuid
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
-from engine import Both, Json
+from engine import ALL, Both, Json
 
 SEEDS = range(int(os.environ.get("SEEDS", "2")))
 UUIDS = [uuid.UUID(int=0xABCDEF << 100 | n) for n in range(3)]
@@ -26,6 +28,7 @@ DATES = [
     "1969-12-31T23:59:59.9999995Z",
 ]
 DATES += ["2024-01-02T03:04:00.000001Z", "2024-01-02T03:04:00.5", "2031-07-09 23:00:00-0800"]
+DATES += ["2024-01-02 03:04:00.25 UTC", "2024-01-02t03:04:05+0100"]
 PLACES = [
     {"lat": lat, "lon": lon} for lat in (-60, 52.5, 52.52, 89) for lon in (-179.9, 13.4, 13.43, 179)
 ]
@@ -138,6 +141,37 @@ def test_filters_facets_and_orders(cluster: Any, tmp_path: Path, seed: int, kind
             both.compare_order(order, filter, limit)
 
 
+def test_every_spelling_of_a_date(cluster: Any, tmp_path: Path) -> None:
+    """Many of these are no dates, and the engine decides which."""
+    days = ["2024-01-02", "2024-1-2", " +2024-01-02", "2024 - 01 - 02"]
+    times = ["03:04", "03:04:05", "3:4:5", "03:04:05.25", "03:04:60", "03 : 04 : 05"]
+    zones = ["", "Z", "z", "Z ", " Z", "UTC", " UTC", " utc", " GMT", "+01", "+0100", " -01:30"]
+    dates = [*days, *map("".join, itertools.product(days, "Tt ", times, zones))]
+    limits = [f"2024-01-02T{at}Z" for at in ("00:00:00", "02:05:00", "03:04:05", "03:04:05.1")]
+    both = Both(cluster.urls[0], "dates", tmp_path)
+    both.upsert({id: {"f": date} for id, date in enumerate(dates)})
+    for _ in range(2):
+        for bound, limit in itertools.product(["gt", "lte"], limits):
+            both.compare({"must": [{"key": "f", "range": {bound: limit}}]})
+        both.index("f", "datetime")
+    both.compare_order({"key": "f", "direction": "asc", "start_from": None}, {}, ALL)
+
+
+@pytest.mark.parametrize("kind", ["integer", "datetime"])
+def test_fractions_on_a_field_of_whole_numbers(cluster: Any, tmp_path: Path, kind: str) -> None:
+    """A date counts as its microseconds."""
+    both, wholes = Both(cluster.urls[0], f"fractions-{kind}", tmp_path), range(-9, 10)
+    dates = [(datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=n)) for n in wholes]
+    values = wholes if kind == "integer" else [date.isoformat() for date in dates]
+    both.upsert({id: {"f": value} for id, value in enumerate(values)})
+    both.index("f", kind)
+    for number in (-1e30, -7.5, -7.0, -0.5, 0.5, 7.0, 7.5, 1e30):
+        for direction in ("asc", "desc"):
+            both.compare_order({"key": "f", "direction": direction, "start_from": number}, {}, 3)
+        for bound in ("gt", "gte", "lt", "lte"):
+            both.compare({"must": [{"key": "f", "range": {bound: number}}]})
+
+
 def test_a_facet_has_the_least_of_many_values_that_tie(cluster: Any, tmp_path: Path) -> None:
     both = Both(cluster.urls[0], "ties", tmp_path)
     both.index("f", "keyword")
@@ -146,15 +180,20 @@ def test_a_facet_has_the_least_of_many_values_that_tie(cluster: Any, tmp_path: P
         both.compare_facet("f", {}, limit)
 
 
+@pytest.mark.parametrize("stride", [1, 3], ids=["simple", "overlapping"])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_polygons(cluster: Any, tmp_path: Path, seed: int) -> None:
-    """Places and corners are on one grid, so many places lie on a border."""
-    chance, both = Chance(seed, "geo"), Both(cluster.urls[seed % 3], f"polygons-{seed}", tmp_path)
+def test_polygons(cluster: Any, tmp_path: Path, seed: int, stride: int) -> None:
+    """Places and corners are on one grid, so many places lie on a border. A ring that goes to
+    every third corner winds round the centre three times, and round other places twice.
+    """
+    chance = Chance(seed, "geo")
+    both = Both(cluster.urls[seed % 3], f"polygons-{seed}-{stride}", tmp_path)
 
     def ring(radii: range) -> Json:
         steps = [(0, 1), (1, 1), (1, 0), (1, -1), (0, -1), (-1, -1), (-1, 0), (-1, 1)]
         reach = [chance.choice(radii) / 2 for _ in steps]
         points = [{"lat": 50 + n * r, "lon": e * r} for (n, e), r in zip(steps, reach, strict=True)]
+        points = (points * stride)[::stride]
         return {"points": [*points, points[0]][:: chance.choice([1, -1])]}
 
     def condition() -> Json:

@@ -101,7 +101,7 @@ pub fn parse_filter(
         Some(filter) if filter.needed_format() > format => Err(Error::invalid(
             "filters can have dates and places only once the upgrade is finalized",
         )),
-        filter => Ok(filter),
+        filter => Ok(filter.map(|filter| filter.for_format(format))),
     }
 }
 

@@ -55,7 +55,7 @@ pub(crate) fn indexed_range(test: Test, kind: Option<FieldType>, has_dates: bool
 
 fn only_as(kind: FieldType, test: Test) -> Test {
     let Some((path, set)) = test.values() else { return test };
-    Test::InAs(path.to_owned(), kind, set.spans(kind).to_vec())
+    Test::typed(path.to_owned(), kind, set.spans(kind).to_vec())
 }
 
 fn by_value(by_spelling: &Test, listed: &[Value]) -> Test {

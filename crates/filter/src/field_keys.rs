@@ -33,17 +33,17 @@ impl FieldKeys {
     }
 
     pub fn test(&self) -> Test {
-        Test::InAs(self.path.clone(), self.kind, self.spans.clone())
+        Test::typed(self.path.clone(), self.kind, self.spans.clone())
     }
 
     /// The field whose [`filter`](Self::filter) was the last to be added to this one.
     pub fn ending(filter: &Filter) -> Option<Self> {
-        match filter.root().1.last()?.0 {
-            Test::InAs(path, kind, spans) => {
-                Some(Self { path: path.clone(), kind: *kind, spans: spans.clone() })
-            }
-            _ => None,
-        }
+        let (path, kind, spans) = match filter.root().1.last()?.0 {
+            Test::InAs(path, kind, spans) => (path, *kind, spans),
+            Test::InDates(path, spans) => (path, FieldType::Datetime, spans),
+            _ => return None,
+        };
+        Some(Self { path: path.clone(), kind, spans: spans.clone() })
     }
 
     /// The keys of a match that count. Of a sparse vector those are only the query's terms. An order needs all, since a
@@ -74,14 +74,16 @@ impl FieldKeys {
         value_of(self.kind, key)
     }
 
-    /// The key at which an order begins, given a number or a date. As in Qdrant, an integer drops any fraction.
-    pub fn key_near(&self, start: &Value) -> Option<u64> {
+    /// The key at which an order begins, given a number or a date. Among integers, that is the first that is not
+    /// before it.
+    pub fn key_near(&self, start: &Value, is_descending: bool) -> Option<u64> {
+        let round = |float: f64| if is_descending { float.floor() } else { float.ceil() } as i64;
         let whole = start.as_i64().or_else(|| dates::micros(start));
         match self.kind {
             FieldType::Float => {
                 read_as(self.kind, &start.as_f64().or(whole.map(|it| it as f64))?.into())
             }
-            _ => read_as(FieldType::Integer, &whole.or(start.as_f64().map(|it| it as i64))?.into()),
+            _ => read_as(FieldType::Integer, &whole.or(start.as_f64().map(round))?.into()),
         }
     }
 }

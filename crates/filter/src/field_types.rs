@@ -25,6 +25,12 @@ pub fn first_misfit_in_part<'a>(
     })
 }
 
+/// A `datetime` field that has a date which servers read only from format 10 on.
+pub fn first_relaxed_date<'a>(payload: &'a Value, fields: &'a Fields) -> Option<&'a str> {
+    let is_read = |value: &Value, kind| kind != FieldType::Datetime || !dates::is_relaxed(value);
+    first_to_fail(payload, fields, is_read).map(|(path, _)| path)
+}
+
 /// The fields in which `new` has a value of another type, and `old` did not have just those.
 pub fn spoilt_fields<'a>(old: &Value, new: &Value, fields: &'a Fields) -> Vec<&'a str> {
     let is_spoilt = |&(path, &kind): &(&String, _)| {

@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use self::polygon::FillRule;
 pub(crate) use self::polygon::Polygon;
 use self::raster::Raster;
 use crate::keys::Span;
@@ -75,7 +76,10 @@ pub(crate) enum Shape {
         center: Place,
         radius_m: f64,
     },
+    /// Format 9's polygon, which leaves out what a ring encloses twice.
     Polygon(Polygon),
+    /// Since format 10.
+    NonZeroPolygon(Polygon),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,13 +123,32 @@ impl Area {
                 2.0 * center.haversine(Place { lat, lon }).sqrt().min(1.0).asin() * EARTH_M
                     < radius_m
             }
-            Shape::Polygon(ref polygon) => polygon.side(Place { lat, lon }, 0.0) == Some(true),
+            Shape::NonZeroPolygon(ref polygon) | Shape::Polygon(ref polygon) => {
+                polygon.side(self.fill_rule(), Place { lat, lon }, 0.0) == Some(true)
+            }
+        }
+    }
+
+    fn fill_rule(&self) -> FillRule {
+        match self.shape {
+            Shape::Polygon(_) => FillRule::EvenOdd,
+            _ => FillRule::NonZero,
+        }
+    }
+
+    /// Gives a polygon the meaning that it has in format 9.
+    pub(crate) fn fill_by_even_odd(&mut self) {
+        if let Shape::NonZeroPolygon(polygon) = &self.shape {
+            self.shape = Shape::Polygon(polygon.clone());
         }
     }
 
     /// How many corners a polygon has, or zero.
     pub(crate) fn corners(&self) -> usize {
-        if let Shape::Polygon(polygon) = &self.shape { polygon.corners() } else { 0 }
+        match &self.shape {
+            Shape::NonZeroPolygon(polygon) | Shape::Polygon(polygon) => polygon.corners(),
+            _ => 0,
+        }
     }
 
     /// They have the key of every place in the area, and of some beside it.
@@ -165,7 +188,9 @@ impl Area {
                 let haversine = center.haversine(Place::at(steps));
                 (haversine < *inner || haversine > *outer).then_some(haversine < *inner)
             }
-            Shape::Polygon(ref polygon) => polygon.side(Place::at(steps), KEY_ERROR_DEGREES),
+            Shape::NonZeroPolygon(ref polygon) | Shape::Polygon(ref polygon) => {
+                polygon.side(self.fill_rule(), Place::at(steps), KEY_ERROR_DEGREES)
+            }
         }
     }
 
@@ -178,7 +203,7 @@ impl Area {
 impl Cover {
     fn of(shape: &Shape) -> Self {
         let (south_west, north_east, haversines) = match *shape {
-            Shape::Polygon(ref polygon) => {
+            Shape::NonZeroPolygon(ref polygon) | Shape::Polygon(ref polygon) => {
                 let (south_west, north_east) = polygon.bounds();
                 (south_west, north_east, [0.0; 2])
             }
@@ -212,7 +237,7 @@ impl Cover {
             (first[1], last[1]) = (0, u32::MAX);
         }
         let raster = match *shape {
-            Shape::Polygon(_) => Raster::of_box([first, last], true),
+            Shape::NonZeroPolygon(_) | Shape::Polygon(_) => Raster::of_box([first, last], true),
             Shape::Box { .. } => Raster::of_box([first, last], lacks_a_sliver),
             Shape::Circle { center, .. } => Raster::of_circle([first, last], center, haversines),
         };
@@ -304,8 +329,8 @@ mod tests {
             let far = places[(at * 37) % places.len()];
             let hole = vec![corners[0], corners[2], places[at / 2], corners[0]];
             let outline = [&corners[..], &[far, places[at / 3], corners[0]]].concat();
-            shapes.push(Shape::Polygon(Polygon(vec![outline.clone()])));
-            shapes.push(Shape::Polygon(Polygon(vec![outline, hole])));
+            shapes.push(Shape::NonZeroPolygon(Polygon(vec![outline.clone()])));
+            shapes.push(Shape::NonZeroPolygon(Polygon(vec![outline, hole])));
         }
         let mut keys = Vec::from_iter(places.iter().map(|&place| (place.key(), place)));
         keys.sort_by_key(|&(key, _)| key);

@@ -22,7 +22,9 @@ mod uuids;
 mod vectors;
 
 pub use field_keys::FieldKeys;
-pub use field_types::{first_misfit, first_misfit_in_part, sample_places, spoilt_fields};
+pub use field_types::{
+    first_misfit, first_misfit_in_part, first_relaxed_date, sample_places, spoilt_fields,
+};
 pub use geo::Area;
 pub use groups::{GroupBy, GroupKey, GroupValue};
 pub use json::Json;

@@ -354,9 +354,9 @@ impl Parser<'_> {
                 self.leaf(Test::Count(path, set));
                 Ok(())
             }),
-            "geo_polygon" => self
-                .polygon(body)
-                .map(|polygon| self.leaf(Test::Within(path, Area::new(Shape::Polygon(polygon))))),
+            "geo_polygon" => self.polygon(body).map(|polygon| {
+                self.leaf(Test::Within(path, Area::new(Shape::NonZeroPolygon(polygon))))
+            }),
             _ => {
                 self.shape(name, body).map(|shape| self.leaf(Test::Within(path, Area::new(shape))))
             }

@@ -7,7 +7,7 @@
 use serde_json::Value;
 
 use crate::payload::items;
-use crate::uuids;
+use crate::{dates, uuids};
 
 /// The loose path for a key, in which `a[].b` is `a.b`. `None` if the key is malformed.
 pub fn loose_path(key: &str) -> Option<String> {
@@ -75,6 +75,8 @@ pub struct Shapes {
     pub(crate) has_null: bool,
     /// Whether a value there was a UUID in an unusual spelling.
     pub(crate) has_respelt_uuid: bool,
+    /// Whether one was a date in a [relaxed](dates::is_relaxed) spelling.
+    pub(crate) has_relaxed_date: bool,
 }
 
 fn bit(depth: usize) -> u64 {
@@ -91,6 +93,7 @@ impl Shapes {
         self.others |= other.others;
         self.has_null |= other.has_null;
         self.has_respelt_uuid |= other.has_respelt_uuid;
+        self.has_relaxed_date |= other.has_relaxed_date;
     }
 
     pub(crate) fn add(&mut self, object: &Value, path: &str, depth: usize) {
@@ -103,6 +106,7 @@ impl Shapes {
         }
         if rest.is_empty() {
             self.has_respelt_uuid |= items(member).iter().any(uuids::is_respelt);
+            self.has_relaxed_date |= items(member).iter().any(dates::is_relaxed);
         } else {
             self.add_beneath(member, rest, depth);
         }

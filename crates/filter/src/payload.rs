@@ -10,11 +10,11 @@ use trellis_types::{FieldType, PointKey};
 use crate::geo::{Area, Place};
 use crate::groups::is_name;
 use crate::json::Json;
-use crate::keys::{covers, key_as, read_as};
+use crate::keys::{Span, covers, key_as, read_as};
 use crate::path::{Shapes, any_at};
-use crate::slice;
 use crate::text::{TextRule, Words, add_word_keys};
 use crate::tree::{Condition, Filter, Test};
+use crate::{dates, slice};
 
 /// The most keys that a column holds for one point. It bounds the memory and the time of a write.
 const MAX_KEYS: usize = 256;
@@ -113,7 +113,11 @@ fn holds(
                 && !any(path, &mut |value| !items(value).iter().all(is_name))
         }
         Test::InAs(path, kind, spans) => any(path, &mut |value| {
-            items(value).iter().filter_map(|at| read_as(*kind, at)).any(|key| covers(spans, key))
+            let is_read = |at: &&Value| *kind != FieldType::Datetime || !dates::is_relaxed(at);
+            items(value).iter().filter(is_read).any(|at| has_key_in(spans, *kind, at))
+        }),
+        Test::InDates(path, spans) => any(path, &mut |value| {
+            items(value).iter().any(|at| has_key_in(spans, FieldType::Datetime, at))
         }),
         Test::HasValue(path) => {
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())
@@ -151,6 +155,10 @@ fn holds(
             slice::hash_of(id) % u64::from(total.get()) == u64::from(index)
         }
     }
+}
+
+fn has_key_in(spans: &[Span], kind: FieldType, value: &Value) -> bool {
+    read_as(kind, value).is_some_and(|key| covers(spans, key))
 }
 
 /// A list's items, or any other value alone.

@@ -1,6 +1,7 @@
 //! A parsed filter. It is a tree laid out flat, parents first, so that it travels in a baton without
 //! recursion, and any list of nodes is some tree.
 
+use std::mem::take;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Deserializer, Serialize};
@@ -70,6 +71,7 @@ pub enum Test {
     /// Some value at the path is in the set, and all are strings or integers.
     InGroups(String, KeySet),
     /// Some value at the path can be read as this type, and then has one of these keys. Since format 9.
+    /// It passes over [relaxed](crate::dates::is_relaxed) dates, as that format's servers do.
     InAs(String, FieldType, Vec<Span>),
     /// Some place at the path is in the area. Since format 9.
     Within(String, Area),
@@ -78,9 +80,19 @@ pub enum Test {
         total: NonZeroU32,
         index: u32,
     },
+    /// Some value at the path is a date, in any spelling, with one of these keys. Since format 10.
+    InDates(String, Vec<Span>),
 }
 
 impl Test {
+    /// Asks for a value that can be read as this type, and then has one of these keys.
+    pub(crate) fn typed(path: String, kind: FieldType, spans: Vec<Span>) -> Self {
+        match kind {
+            FieldType::Datetime => Self::InDates(path, spans),
+            _ => Self::InAs(path, kind, spans),
+        }
+    }
+
     /// The path and the set, if it asks for a value in a set.
     #[inline]
     pub(crate) fn values(&self) -> Option<(&str, &KeySet)> {
@@ -103,6 +115,7 @@ impl Test {
                 (&**path, wanted.needed_keys()?.0)
             }
             Self::InAs(path, own_kind, spans) if *own_kind == kind => (&**path, &spans[..]),
+            Self::InDates(path, spans) if kind == FieldType::Datetime => (&**path, &spans[..]),
             // Any other test is of spellings, which such keys do not tell apart.
             _ if kind == FieldType::Uuid && shapes.has_respelt_uuid => return None,
             _ if matches!(kind, FieldType::Datetime | FieldType::Geo | FieldType::Text) => {
@@ -130,9 +143,11 @@ impl Test {
     #[inline]
     pub fn is_decided_by_keys(&self, kind: FieldType, shapes: &Shapes) -> bool {
         match self {
+            Self::InAs(_, FieldType::Datetime, _) if shapes.has_relaxed_date => false,
             Self::In(path, _)
             | Self::InOrCompound(path, _)
             | Self::InAs(path, ..)
+            | Self::InDates(path, _)
             | Self::Within(path, _)
             | Self::HasValue(path) => shapes.agree_with(path),
             Self::Text(path, wanted) => {
@@ -181,7 +196,7 @@ fn write_shape(conditions: Conditions, shape: &mut String) {
             Test::Slice { .. } => ("slice", ""),
             Test::Nested(path) => ("nested", &**path),
             Test::In(path, _) | Test::InOrCompound(path, _) => ("value", &**path),
-            Test::InAs(path, ..) => ("value", &**path),
+            Test::InAs(path, ..) | Test::InDates(path, _) => ("value", &**path),
             Test::InGroups(path, _) => ("group", &**path),
             Test::Count(path, _) => ("count", &**path),
             Test::HasValue(path) => ("has_value", &**path),
@@ -231,11 +246,29 @@ impl Filter {
         Some(offset / size_of::<Node>()).filter(|&position| position < self.nodes.len())
     }
 
-    /// The oldest format whose servers understand it.
+    /// The filter as every server of a cluster in this format reads it. Until format 10, old and new builds must
+    /// give one answer, so dates and polygons keep the meaning that the old ones give them.
+    pub fn for_format(mut self, format: FormatVersion) -> Self {
+        for node in self.nodes.iter_mut().filter(|_| format < FormatVersion::WHOLE_WRITES) {
+            match &mut node.test {
+                Test::InDates(path, spans) => {
+                    node.test = Test::InAs(take(path), FieldType::Datetime, take(spans));
+                }
+                Test::Within(_, area) => area.fill_by_even_odd(),
+                _ => {}
+            }
+        }
+        self
+    }
+
+    /// The oldest format whose servers understand it, once it has been made [for that](Self::for_format).
     pub fn needed_format(&self) -> FormatVersion {
         let is_new = |test: &Test| match test {
             Test::Text(_, wanted) => wanted.rule == TextRule::AllWordsAnywhere,
-            _ => matches!(test, Test::InAs(..) | Test::Within(..) | Test::Slice { .. }),
+            _ => matches!(
+                test,
+                Test::InAs(..) | Test::InDates(..) | Test::Within(..) | Test::Slice { .. }
+            ),
         };
         if self.tests().any(is_new) { FormatVersion::EVIDENCE } else { FormatVersion::FLOOR }
     }
@@ -261,7 +294,9 @@ impl Filter {
             | Test::InOrCompound(path, set)
             | Test::InGroups(path, set)
             | Test::Count(path, set) => path.len() + set.memory_bytes(),
-            Test::InAs(path, _, spans) => path.len() + size_of_val(&spans[..]),
+            Test::InAs(path, _, spans) | Test::InDates(path, spans) => {
+                path.len() + size_of_val(&spans[..])
+            }
             Test::Text(path, wanted) => path.len() + wanted.text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),
         };

@@ -55,6 +55,12 @@ impl Filter {
         Self { nodes: vec![Node { test: Test::HasId(ids), descendants: 0 }] }
     }
 
+    /// Matches the points whose sparse vector of this name is not empty.
+    pub fn has_terms(name: &str) -> Self {
+        let test = Test::HasValue(vectors::terms_field(name));
+        Self { nodes: vec![Node { test, descendants: 0 }] }
+    }
+
     /// Matches the points that have this vector.
     pub fn has_vector(name: &str) -> Self {
         let listed =

@@ -2,9 +2,11 @@
 
 use serde_json::{Number, Value, json};
 use trellis_filter::{
-    BadFilter, Dialect, Document, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Test, covers,
+    BadFilter, Dialect, Document, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES, Shapes, Test,
+    covers,
 };
 use trellis_types::FieldType;
+use trellis_types::format::FormatVersion;
 use trellis_types::payload::Payload;
 
 fn parse(filter: Value) -> Result<Filter, BadFilter> {
@@ -326,6 +328,33 @@ fn an_exact_filter_stays_exact_when_it_is_sent() {
             let parsed = parse(json!({"must": condition})).unwrap();
             let sent = postcard::to_stdvec(&parsed).unwrap();
             assert_eq!(postcard::from_bytes::<Filter>(&sent).unwrap(), parsed);
+        }
+    }
+}
+
+#[test]
+fn until_format_10_dates_and_polygons_mean_what_they_do_to_older_builds() {
+    let json = r#"{"at": "2026-03-04 12:00:00 UTC", "place": {"lat": 1, "lon": 1}}"#;
+    let stored = Payload { id_text: "", json }.encode();
+    let square = [(0, 0), (0, 2), (2, 2), (2, 0)].map(|(lat, lon)| json!({"lat": lat, "lon": lon}));
+    let twice_round = Vec::from_iter(square.iter().cycle().take(9));
+    let mut shapes = Shapes::default();
+    Document::parse(&stored).add_shape("at", &mut shapes);
+    for condition in [
+        json!({"key": "at", "range": {"gte": "2026-01-01"}}),
+        json!({"key": "place", "geo_polygon": {"exterior": {"points": twice_round}}}),
+    ] {
+        let filter = parse(json!({"must": condition})).unwrap();
+        for (format, holds) in
+            [(FormatVersion::EVIDENCE, false), (FormatVersion::WHOLE_WRITES, true)]
+        {
+            let filter = filter.clone().for_format(format);
+            assert_eq!(filter.matches(7.into(), &stored), holds, "{condition}");
+            // A column has the date's key in either format.
+            let test = filter.tests().find(|test| test.area().is_none());
+            assert!(
+                test.is_none_or(|it| it.is_decided_by_keys(FieldType::Datetime, &shapes) == holds)
+            );
         }
     }
 }

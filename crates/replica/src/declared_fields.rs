@@ -9,14 +9,16 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde_json::Value;
-use trellis_filter::{Json, first_misfit, first_misfit_in_part, sample_places, spoilt_fields};
+use trellis_filter::{
+    Json, first_misfit, first_misfit_in_part, first_relaxed_date, sample_places, spoilt_fields,
+};
 use trellis_types::patch::PatchError;
 use trellis_types::payload::Payload;
 use trellis_types::stamps::{Draft, Form};
 use trellis_types::{CollectionId, Fields, patch};
 
 use crate::message::{Action, ItemResponse};
-use crate::{Edit, Guard, Precondition, Refusal, Versioned};
+use crate::{Edit, Guard, Precondition, Refusal, Versioned, Write};
 
 /// The fields of the collections that have declared some since they were created.
 #[derive(Default)]
@@ -67,29 +69,54 @@ fn may_be_part(action: &Action) -> bool {
 
 /// The JSON that a client's write puts into a payload.
 fn new_json(action: &Action) -> Option<Cow<'_, str>> {
-    let json = |stored| Some(Payload::decode(stored)?.json);
     match action {
-        // A change of vectors writes back the JSON that the point has.
-        Action::Guarded(upsert, guard)
-            if let Guard::Holds(Precondition::HasPayload(old)) = &**guard
-                && json(old) == json(&upsert.payload) =>
-        {
-            None
-        }
-        Action::Upsert(upsert) | Action::Merge(upsert) | Action::Guarded(upsert, _) => {
-            json(&upsert.payload).map(Cow::from)
-        }
-        Action::SetPayload(json) | Action::Edit(Edit::Merge(json) | Edit::Replace(json), _) => {
-            str::from_utf8(json).ok().map(Cow::from)
-        }
-        Action::Edit(Edit::Patch(changes), _) => patch::contents(changes).ok().map(Cow::from),
-        Action::Versioned(Versioned::Change(changes)) => {
-            let mut draft = Draft::of(&[]).ok()?;
-            let stored = draft.change(changes).and_then(|()| draft.finish(Form::Hashed)).ok()?;
-            Some(Payload::decode(&stored)?.json.to_owned().into())
-        }
+        Action::Upsert(upsert) | Action::Merge(upsert) => upserted_json(&upsert.payload, None),
+        Action::Guarded(upsert, guard) => upserted_json(&upsert.payload, Some(guard)),
+        Action::SetPayload(json) => str::from_utf8(json).ok().map(Cow::from),
+        Action::Edit(edit, _) => edited_json(edit),
+        Action::Versioned(write) => versioned_json(write),
         _ => None,
     }
+}
+
+impl Write {
+    /// A field to which it gives a date that servers read only from format 10 on.
+    pub fn field_with_relaxed_date(&self, fields: &Fields) -> Option<String> {
+        let json = match self {
+            Self::Upsert { payload, .. } | Self::Merge { payload, .. } => {
+                upserted_json(payload, None)
+            }
+            Self::Guarded { payload, guard, .. } => upserted_json(payload, Some(guard)),
+            Self::SetPayload { change, .. } => str::from_utf8(change).ok().map(Cow::from),
+            Self::Edit { edit, .. } => edited_json(edit),
+            Self::Versioned { write, .. } => versioned_json(write),
+            _ => None,
+        };
+        first_relaxed_date(&Json::parse(&json?).ok()?.value, fields).map(String::from)
+    }
+}
+
+fn upserted_json<'a>(stored: &'a [u8], guard: Option<&Guard>) -> Option<Cow<'a, str>> {
+    let json = Payload::decode(stored)?.json;
+    // A change of vectors writes back the JSON that the point has.
+    let is_kept = matches!(guard, Some(Guard::Holds(Precondition::HasPayload(old)))
+        if Payload::decode(old).is_some_and(|old| old.json == json));
+    (!is_kept).then_some(json.into())
+}
+
+fn edited_json(edit: &Edit) -> Option<Cow<'_, str>> {
+    match edit {
+        Edit::Merge(json) | Edit::Replace(json) => str::from_utf8(json).ok().map(Cow::from),
+        Edit::Patch(changes) => patch::contents(changes).ok().map(Cow::from),
+        _ => None,
+    }
+}
+
+fn versioned_json(write: &Versioned) -> Option<Cow<'_, str>> {
+    let Versioned::Change(changes) = write else { return None };
+    let mut draft = Draft::of(&[]).ok()?;
+    let stored = draft.change(changes).and_then(|()| draft.finish(Form::Hashed)).ok()?;
+    Some(Payload::decode(&stored)?.json.to_owned().into())
 }
 
 /// A collection's `geo` fields. A place has two members, so it is the one type of which a write may give or remove a part.

@@ -8,6 +8,13 @@ use super::Place;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Polygon(pub Vec<Vec<Place>>);
 
+/// Which places a ring that crosses itself encloses, by the number of times that it winds round them.
+#[derive(Clone, Copy)]
+pub(crate) enum FillRule {
+    NonZero,
+    EvenOdd,
+}
+
 impl Polygon {
     pub fn corners(&self) -> usize {
         self.0.iter().map(Vec::len).sum()
@@ -23,19 +30,24 @@ impl Polygon {
     }
 
     /// Whether a place is inside, unless an edge may come within `margin` degrees of it.
-    pub fn side(&self, place: Place, margin: f64) -> Option<bool> {
+    pub fn side(&self, rule: FillRule, place: Place, margin: f64) -> Option<bool> {
         let mut is_inside = !self.0.is_empty();
         for (nth, ring) in self.0.iter().enumerate() {
-            is_inside &= encloses(ring, place, margin)? == (nth == 0);
+            let windings = winding_number(ring, place, margin)?;
+            let encloses = match rule {
+                FillRule::NonZero => windings != 0,
+                FillRule::EvenOdd => windings % 2 != 0,
+            };
+            is_inside &= encloses == (nth == 0);
         }
         Some(is_inside)
     }
 }
 
-/// A ring encloses a place if an odd number of its edges pass due east of it.
-fn encloses(ring: &[Place], place: Place, margin: f64) -> Option<bool> {
+/// Of a ring's edges that pass due east of a place, how many more lead north than south.
+fn winding_number(ring: &[Place], place: Place, margin: f64) -> Option<i32> {
     let spans = |a: f64, b: f64, at: f64| a.min(b) - margin <= at && at <= a.max(b) + margin;
-    let mut is_odd = false;
+    let mut windings = 0;
     for [from, to] in ring.array_windows().filter(|[a, b]| spans(a.lat, b.lat, place.lat)) {
         let (north, east) = (to.lat - from.lat, to.lon - from.lon);
         let to_the_left = east * (place.lat - from.lat) - north * (place.lon - from.lon);
@@ -45,7 +57,9 @@ fn encloses(ring: &[Place], place: Place, margin: f64) -> Option<bool> {
             return None;
         }
         let crosses = (from.lat > place.lat) != (to.lat > place.lat);
-        is_odd ^= crosses && (to_the_left > 0.0) == (north > 0.0);
+        if crosses && (to_the_left > 0.0) == (north > 0.0) {
+            windings += north.signum() as i32;
+        }
     }
-    Some(is_odd)
+    Some(windings)
 }

@@ -96,7 +96,7 @@ impl Service {
         };
         if let Some(start) = &by.start {
             let key = field
-                .key_near(start)
+                .key_near(start, is_descending)
                 .ok_or_else(|| Error::invalid("start from a number or a date"))?;
             order.first.0 = order.rank_of(key);
         }

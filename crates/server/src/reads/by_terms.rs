@@ -128,14 +128,14 @@ pub struct TermScans<'a> {
 }
 
 impl TermScans<'_> {
-    /// Multiplies each weight by its term's inverse document frequency, among the matches that have the vector.
+    /// Multiplies each weight by its term's inverse document frequency, among the matches that have any term.
     pub async fn weigh(&self, terms: &mut Terms, corpus: Option<&Filter>) -> Result<()> {
         let frequencies = async {
             let field = FieldKeys::of_terms(self.name, &terms.indices);
             self.matches(corpus.cloned()).await?.summarise(&field, Sought::Frequencies).await
         };
         let documents = async {
-            let having = corpus.cloned().unwrap_or_default().and(Filter::has_vector(self.name));
+            let having = corpus.cloned().unwrap_or_default().and(Filter::has_terms(self.name));
             self.matches(Some(having)).await?.count().await
         };
         let (frequencies, documents) = futures::try_join!(frequencies, documents)?;

@@ -162,8 +162,8 @@ impl<'a> Matches<'a> {
     /// Finds a facet or an order of the matches that have a key of `field`.
     pub(super) async fn summarise(&mut self, field: &FieldKeys, wanted: Sought) -> Result<Scanned> {
         let lists_ids = self.filter.is_some() && self.method == Method::Listing;
-        let filter =
-            self.filter.insert(self.filter.clone().unwrap_or_default().and(field.filter()));
+        let having = field.filter().for_format(self.service.handle.metadata()?.format());
+        let filter = self.filter.insert(self.filter.clone().unwrap_or_default().and(having));
         let mut scanned = None;
         if !lists_ids {
             let scan =

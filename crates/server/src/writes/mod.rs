@@ -5,6 +5,7 @@
 
 mod changes;
 mod conditions;
+mod dates;
 pub mod edits;
 pub mod throttle;
 pub mod vectors;
@@ -217,6 +218,7 @@ impl Service {
             (write, WriteResult { id, string_id, outcome, partition, reason, code })
         };
         let (writes, mut results): (Vec<_>, Vec<_>) = batch.writes.into_iter().map(refused).unzip();
+        let writes = self.check_dates(call, batch.collection, writes).await?;
         let bare = Vec::from_iter((0..writes.len()).filter(|&at| vectors::is_bare(&writes[at])));
         if !bare.is_empty() {
             self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
@@ -258,7 +260,7 @@ impl Service {
         }
         call.key()
             .iter()
-            .for_each(|key| _ = key.counts.writes.fetch_add(results.len() as u64, Relaxed));
+            .for_each(|key| _ = key.counts().writes.fetch_add(results.len() as u64, Relaxed));
         self.count_writes(batch.collection, &results);
         Ok(WriteReply { results })
     }

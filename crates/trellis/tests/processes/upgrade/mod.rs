@@ -1,5 +1,6 @@
 //! A rolling upgrade from each commit in `tests/upgrades-from`, under load, with a roll-back half way.
 
+mod dates;
 mod edits;
 mod load;
 mod migration;

@@ -21,7 +21,7 @@ pub async fn resend_refused<T: Clone, E>(
 }
 
 /// The same for items that all have versions, which are also sent again if their outcome is unknown. It returns
-/// the results that are neither saved nor stale.
+/// the results that are neither saved nor stale. While any is unknown it does so even if a later try fails.
 pub async fn resend_versioned<T: Clone, E>(
     items: Vec<T>,
     patience: Duration,
@@ -38,10 +38,15 @@ async fn resend<T: Clone, E>(
 ) -> Result<Vec<WriteResult>, E> {
     let mut is_in_doubt = vec![false; items.len()];
     let mut last_saved_at = Instant::now();
+    let mut unsaved = Vec::new();
     loop {
-        let results = write(items.clone()).await?;
+        let results = match write(items.clone()).await {
+            // An error would say that none of them can take effect.
+            Err(_) if is_in_doubt.contains(&true) => return Ok(unsaved),
+            results => results?,
+        };
         let sent = items.len();
-        let mut unsaved = Vec::new();
+        unsaved.clear();
         let tried = items.into_iter().zip(is_in_doubt).zip(results).filter(|(_, of)| !of.is_done());
         (items, is_in_doubt) = (Vec::new(), Vec::new());
         for ((item, was_in_doubt), result) in tried {
@@ -62,5 +67,25 @@ async fn resend<T: Clone, E>(
             return Ok(unsaved);
         }
         sleep(PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_later_error_does_not_hide_an_unknown_outcome() {
+        let has_tried = AtomicBool::new(false);
+        let write = async |_| {
+            let (string_id, partition, reason, code) = (None, None, None, None);
+            let outcome = Outcome::Unknown;
+            let unknown = WriteResult { id: 1, string_id, outcome, partition, reason, code };
+            if has_tried.swap(true, Ordering::Relaxed) { Err("refused") } else { Ok(vec![unknown]) }
+        };
+        let unsaved = resend_versioned(vec![1], Duration::MAX, write).await.unwrap();
+        assert_eq!(Vec::from_iter(unsaved.iter().map(|it| it.outcome)), [Outcome::Unknown]);
     }
 }

@@ -136,6 +136,9 @@ def test_searches_take_filters_and_fields_can_be_declared_later(client):
         assert found([0], filter=later | {"must_not": {"has_id": ["p81"]}}) == ["p80", "p82", "p83"]
         assert found([0], filter=later, group_by="ten") == ["p80", "p90"]
         assert found([0], group_by="ten", exclude=["p0", "p10", "p20"]) == ["p30", "p40", "p50"]
+    blocked = {"must_not": [{"has_id": ["p10"]}]}
+    assert found([0], filter=blocked, group_by="ten", exclude=[]) == ["p0", "p11", "p20"]
+    assert found([0], filter=blocked, group_by="ten", exclude=["p0"]) == ["p11", "p20", "p30"]
     assert found(id="p0", max_distance=4) == ["p1", "p2"]
     many = shop.search_many([[0], [200]], k=1, filter=later, deadline=PATIENCE_S)
     assert many.ids.tolist() == [["p80"], ["p99"]]

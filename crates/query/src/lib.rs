@@ -13,7 +13,7 @@ use serde_json::Value;
 use trellis_api::{
     Error, ErrorCode, GivenFilter, Id, Result, SearchReply, SearchRequest, Vector, Vectors, limits,
 };
-use trellis_filter::{Dialect, GroupBy};
+use trellis_filter::{Dialect, Filter, GroupBy};
 
 pub use self::fusion::{Fusion, fuse};
 pub use self::groups::{Grouping, Groups};
@@ -32,8 +32,8 @@ pub struct Query {
     /// Points that are farther are left out.
     pub max_distance: f32,
     pub grouping: Option<Grouping>,
-    /// Whether the ids that the filter's outermost `must_not` lists also leave out their groups.
-    pub excludes_groups: bool,
+    /// The points whose groups are left out.
+    pub earlier_hits: Vec<Id>,
     pub selection: Selection,
     /// Fixes how many candidates the walk keeps.
     pub beam: Option<u32>,
@@ -83,7 +83,7 @@ impl Query {
             corpus: None,
             max_distance: f32::INFINITY,
             grouping: None,
-            excludes_groups: false,
+            earlier_hits: Vec::new(),
             selection: Selection::whole(false, false),
             beam: None,
             is_exact: false,
@@ -115,11 +115,17 @@ impl TryFrom<SearchRequest> for Query {
             values: search.vector,
         };
         let near = search.id.map_or_else(|| vector.try_into(), |id| Ok(Near::Point(id)))?;
+        let earlier_hits = match &search.filter {
+            Some(json) if search.exclude_groups && search.group_by.is_some() => {
+                outermost_excluded_ids(json)?
+            }
+            _ => Vec::new(),
+        };
         Ok(Self {
             filter: search.filter.map(|json| Box::new(Some(json)) as _),
             max_distance: search.max_distance.unwrap_or(f32::INFINITY),
             grouping: search.group_by.map(grouping).transpose()?,
-            excludes_groups: search.exclude_groups,
+            earlier_hits,
             selection: Selection::whole(search.with_payload, false),
             using: search.using.unwrap_or_default(),
             beam: search.beam,
@@ -128,6 +134,15 @@ impl TryFrom<SearchRequest> for Query {
             ..Self::new(near, search.k as usize, search.deadline_ms)
         })
     }
+}
+
+/// The ids that a filter's outermost `must_not` lists. Only its JSON shows that: parsing drops needless levels,
+/// and so lifts an inner `must_not` to the top. Parsing also reports whatever is malformed here.
+fn outermost_excluded_ids(json: &str) -> Result<Vec<Id>> {
+    let clause = &Filter::read_json(json)?["must_not"];
+    let conditions = clause.as_array().map_or(std::slice::from_ref(clause), Vec::as_slice);
+    let listed = conditions.iter().filter_map(|it| it.get("has_id")?.as_array()).flatten();
+    Ok(listed.filter_map(|id| serde_json::from_value(id.clone()).ok()).collect())
 }
 
 /// The result of a [`Query`]. A hit's distance, payload and vector are all of one version of its point.

@@ -59,8 +59,8 @@ impl Plan {
             checked.map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
         let mut filter = query.filter.as_deref().map_or(Ok(None), |it| target.parse(it))?;
-        let paged = filter.as_ref().filter(|_| query.excludes_groups && query.grouping.is_some());
-        let earlier_hits = paged.map_or_else(Vec::new, |it| it.split_off_excluded_ids().0);
+        let earlier_hits = query.earlier_hits.iter().map(|id| id.key(target.id_type));
+        let earlier_hits = earlier_hits.collect::<Result<_>>()?;
         if let Near::Point(id) = &query.near {
             filter = Some(Filter::without(filter.as_ref(), &[id.key(target.id_type)?].into()));
         }

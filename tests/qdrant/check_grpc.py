@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import grpc
 import pytest
 from qdrant_client import QdrantClient, models
-from shop import assert_same, connect
+from shop import PROTOCOLS, assert_same, connect
 
 from harness import TRELLIS, Cluster, claim_ports, eventually, fetch, random_vectors
 from test_keys import Shop
@@ -40,6 +40,13 @@ def test_the_go_client_does_the_example_on_an_extra_port(tmp_path: Path) -> None
             [[3, 0.8, 0]],
         ],
     )
+
+
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+def test_the_oldest_client_writes_reads_and_searches(cluster: Cluster, protocol: str) -> None:
+    calls = Path(__file__).with_name("oldest_calls.py")
+    command = [os.environ["QDRANT_OLDEST_PYTHON"], calls, cluster.urls[0], protocol]
+    subprocess.run(command, check=True)
 
 
 def test_both_protocols_give_the_same_replies(cluster: Cluster) -> None:

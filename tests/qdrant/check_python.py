@@ -182,10 +182,22 @@ def test_what_is_not_supported_says_so_and_changes_nothing(cluster, protocol):
         (400, lambda: client.query_points("refusals", sparse)),
         (400, lambda: client.query_points("refusals", QUERY, using="text")),
         (400, lambda: client.upsert("refusals", [models.PointStruct(id=1, vector={"a": QUERY})])),
+        (400, lambda: client.delete("refusals", [8, "7"])),
+        (400, lambda: client.retrieve("refusals", ["7"])),
         (409, lambda: client.create_collection("refusals", params)),
     ]:
         assert refusal_of(call)[0] == status
     both.scroll_all(limit=1000, with_vectors=True)
+
+
+@pytest.mark.parametrize("kind", ["keyword", "integer", "float", "uuid", "datetime", "text"])
+def test_an_index_with_nested_is_refused(cluster, kind):
+    with httpx.Client(base_url=f"{cluster.urls[0]}/collections", trust_env=False) as http:
+        http.put(f"nested-{kind}", json={"vectors": {"size": 2, "distance": "Dot"}})
+        index = {"field_name": "items[].a", "field_schema": {"type": kind, "nested": "items"}}
+        reply = http.put(f"nested-{kind}/index", json=index)
+        http.delete(f"nested-{kind}")
+    assert reply.status_code == 400 and "not supported" in reply.text
 
 
 def test_a_key_is_taken_from_qdrants_header(secured):

@@ -4,9 +4,11 @@ import math
 import re
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+import httpx
 import numpy as np
 import pytest
 from qdrant_client import QdrantClient, models
@@ -165,3 +167,29 @@ def test_bm25_ranks_real_text_as_its_formula_does(remote: QdrantClient) -> None:
         hits = remote.query_points("c", document(query), using="rare", limit=20).points
         assert [hit.score for hit in hits] == pytest.approx(np.sort(scores)[:-21:-1], rel=1e-5)
         assert [hit.score for hit in hits] == pytest.approx(scores[[h.id for h in hits]], rel=1e-5)
+
+
+def test_an_empty_vector_is_no_document(remote: QdrantClient) -> None:
+    """Qdrant's engine leaves it out of the IDF, though the local mode does not."""
+    terms = [models.SparseVector(indices=it, values=[1] * len(it)) for it in ([1], [2], [], [], [])]
+    remote.create_collection("c", {}, SPARSE)
+    remote.upsert(
+        "c", [models.PointStruct(id=id, vector={"rare": t}) for id, t in enumerate(terms)]
+    )
+    [hit] = remote.query_points("c", terms[0], using="rare").points
+    assert hit.score == pytest.approx(math.log(1 + 1.5 / 1.5))
+
+
+def test_exact_pages_show_each_of_many_equal_vectors_once(
+    cluster: Cluster, remote: QdrantClient
+) -> None:
+    pictures, exact = random_vectors(30, seed=8).tolist(), models.SearchParams(exact=True)
+    ids = np.random.default_rng(8).permutation(3000).tolist()
+    remote.create_collection("c", models.VectorParams(size=8, distance="Euclid"))
+    remote.upsert("c", [models.PointStruct(id=id, vector=pictures[id % 30]) for id in ids])
+    # Ties fall in the same way for as long as the points have no edges. A check waits for those.
+    httpx.post(f"{cluster.urls[0]}/v1/collections/c/check", timeout=60, trust_env=False)
+    for first, picture in enumerate(pictures[:10]):
+        page = partial(remote.query_points, "c", picture, limit=10, search_params=exact)
+        found = [hit.id for offset in range(0, 100, 10) for hit in page(offset=offset).points]
+        assert sorted(found) == list(range(first, 3000, 30))

@@ -23,7 +23,7 @@ pub struct Facet {
 }
 
 /// A key alone, or with options.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Order {
     key: String,
@@ -31,7 +31,7 @@ pub struct Order {
     start_from: Option<Start>,
 }
 
-#[derive(Deserialize, PartialEq)]
+#[derive(Clone, Deserialize, PartialEq)]
 #[serde(rename_all = "lowercase")]
 enum Direction {
     Asc,
@@ -39,6 +39,7 @@ enum Direction {
 }
 
 /// A number or a date.
+#[derive(Clone)]
 struct Start(Value);
 
 impl<'de> Deserialize<'de> for Order {

@@ -144,7 +144,7 @@ struct IndexSchema {
     max_token_len: Option<IgnoredAny>,
     stopwords: Option<IgnoredAny>,
     stemmer: Option<IgnoredAny>,
-    /// The words would have to be in one item of this list.
+    /// It makes conditions, such as `is_empty`, apply to each item of this list.
     nested: Option<IgnoredAny>,
 }
 
@@ -154,7 +154,7 @@ impl IndexSchema {
             && self.lowercase != Some(false)
             && self.ascii_folding != Some(true)
             && self.min_token_len <= Some(1)
-            && self.max_token_len.or(self.stopwords).or(self.stemmer).or(self.nested).is_none()
+            && self.max_token_len.or(self.stopwords).or(self.stemmer).is_none()
     }
 }
 
@@ -322,6 +322,9 @@ fn dense(params: VectorParams) -> Result<VectorSettings> {
 }
 
 fn field_type(schema: IndexSchema) -> Result<FieldType> {
+    if schema.nested.is_some() {
+        return Err(unsupported("an index with `nested`"));
+    }
     let name = &*schema.r#type;
     Ok(match name {
         "keyword" => FieldType::Keyword,

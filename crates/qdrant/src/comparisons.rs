@@ -36,9 +36,10 @@ struct Pair {
 }
 
 /// The examples of one pair, or of a list of them.
+#[derive(Clone)]
 pub struct Context(pub Vec<Example>);
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Discover {
     pub target: Example,

@@ -19,12 +19,13 @@ pub const MAX_EXAMPLES: usize = 256;
 
 pub type Examples = List<Example, MAX_EXAMPLES>;
 
+#[derive(Clone)]
 pub enum Example {
     Vector(Vector),
     Stored(PointId),
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recommend {
     pub positive: Option<Examples>,
@@ -33,7 +34,7 @@ pub struct Recommend {
 }
 
 /// Where stored examples are, unless they are in the collection that is searched, under the same name.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "unsupported options are only parsed")]
 pub struct Lookup {

@@ -22,9 +22,8 @@ pub struct Filter {
     json: Option<FilterJson>,
     spellings: Arc<Spellings>,
     pub(crate) excluded: Vec<Id>,
-    /// What one round of a scroll for groups adds.
-    pub(crate) of_round: Parsed,
-    /// For a prefetch: the filter of the query that it is for.
+    of_round: Parsed,
+    /// For a prefetch, the filter of the query that it is for, and for a query of groups, that of the round.
     pub(crate) outer: Option<Arc<Filter>>,
     /// The only points that match, if its query has prefetches.
     pub(crate) among: Option<Vec<Id>>,
@@ -46,6 +45,13 @@ impl FilterJson {
             let id = PointId::deserialize(id).map_err(|error| error.to_string())?;
             key_of(id).map_err(|error| error.message)
         })?)
+    }
+}
+
+impl Filter {
+    /// What one round of a query for groups adds.
+    pub(crate) fn of_round(of_round: Parsed) -> Self {
+        Self { of_round, ..Self::default() }
     }
 }
 

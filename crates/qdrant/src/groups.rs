@@ -1,15 +1,16 @@
 //! Queries whose hits are grouped by a field. A point is in the group of each of its values.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use trellis_api::{Error, Result, StoredPoint, limits};
 use trellis_filter::{Dialect, GroupBy};
 use trellis_query::{Grouping, Groups, Selection};
-use trellis_types::PointKey;
 use trellis_types::payload::Payload;
 
+use crate::filter::Filter;
 use crate::ids::PointId;
 use crate::query::{Hit, QueryRequest, Ranking, Search, hits_of};
 use crate::reads::{DEFAULT_LIMIT, Shown};
@@ -24,7 +25,7 @@ const DEFAULT_SIZE: usize = 3;
 type Grouped = (Vec<Hit>, Vec<(Value, Vec<usize>)>);
 
 /// The collection whose points have the groups' names as ids, and what is wanted of those.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct WithLookup {
     collection: String,
@@ -61,23 +62,9 @@ impl<B: Backend> Points<'_, B> {
             Grouping { by: GroupBy::new(Dialect::Qdrant, &key).ok_or_else(bad_key)?, size };
         let lookup = request.with_lookup.take();
         let selection = request.take_selection(self.target)?;
-        let (groups, needed) = (Groups::new(grouping.clone(), limit), selection.with_member(&key));
-        let (mut hits, groups) = match self.ranking(request, form, None, &needed).await? {
-            Ranking::Search(search @ Search { near: Some(_), metric, .. }, None) => {
-                let mut found = self.search(search, limit, Some(grouping), &selection).await?;
-                let groups = std::mem::take(&mut found.groups);
-                (hits_of(metric, found), groups)
-            }
-            Ranking::Search(search, None) => {
-                self.group_first_matches(groups, search, &needed).await?
-            }
-            Ranking::Search(search, Some(mmr)) => {
-                let all = (limits::MAX_K, limits::MAX_K);
-                group_list(groups, self.find_diverse(search, mmr, all, &needed).await?)
-            }
-            Ranking::Scored(hits) => group_list(groups, hits),
-            Ranking::Order(..) => return Err(unsupported("`order_by` in this query")),
-        };
+        let needed = selection.with_member(&key);
+        let (mut hits, groups) =
+            self.find_groups((request, form), (grouping, limit), (&selection, &needed)).await?;
         hits.iter_mut().for_each(|hit| selection.trim(&mut hit.point));
         let names = Vec::from_iter(groups.iter().map(|(name, _)| name));
         let mut looked_up = match lookup {
@@ -122,45 +109,76 @@ impl<B: Backend> Points<'_, B> {
             .collect()
     }
 
-    /// With no query, the nearest points are the first in the order of a scroll.
-    async fn group_first_matches(
+    /// Makes the whole query once for each of the [rounds](Groups), prefetches included, with the round's filter.
+    /// `needed` is the `selection` with the field that is grouped by.
+    async fn find_groups(
         &self,
-        mut groups: Groups,
-        Search { mut filter, .. }: Search,
-        selection: &Selection,
+        (request, form): (QueryRequest, Form),
+        (grouping, limit): (Grouping, usize),
+        (selection, needed): (&Selection, &Selection),
     ) -> Result<Grouped> {
-        let (mut hits, mut places) = (Vec::new(), BTreeMap::new());
+        let (mut groups, has_prefetch) =
+            (Groups::new(grouping.clone(), limit), request.prefetch.is_some());
+        let (mut hits, mut places) = (Vec::<Hit>::new(), BTreeMap::new());
+        let mut is_first = true;
         while !groups.is_done() {
             let changing =
                 || Error::unavailable("the points kept changing their groups; try again");
             let (of_round, k) = groups.next_round(None).ok_or_else(changing)?;
-            filter.of_round = of_round;
-            let candidates = self.first_matches(&filter, None, k, selection).await?;
-            let is_all = candidates.len() < k;
-            for point in candidates {
-                let key = point.id().key(self.target.id_type)?;
-                if groups.offer(key, 0.0, &stored(&point)) {
+            let mut round = request.clone();
+            round.limit = Some(k);
+            let outer = Some(Arc::new(Filter::of_round(of_round)));
+            let most = if has_prefetch { k } else { limits::MAX_K };
+            // The last says whether distances can be compared between rounds. If not, hits keep the order that they came in.
+            let (candidates, asked, is_by_distance) =
+                match self.ranking(round, form, outer, needed).await? {
+                    // One search can make its own rounds, and reads less.
+                    Ranking::Search(mut search @ Search { near: Some(_), metric, .. }, None)
+                        if !has_prefetch =>
+                    {
+                        search.filter.outer = None;
+                        let mut found =
+                            self.search(search, limit, Some(grouping), selection).await?;
+                        let groups = std::mem::take(&mut found.groups);
+                        return Ok((hits_of(metric, found), groups));
+                    }
+                    Ranking::Search(search, None) => (self.find(search, k, needed).await?, k, true),
+                    Ranking::Search(mut search, Some(mmr)) => {
+                        // Points that are in no group still have a say in the order of the first candidates.
+                        search.filter.outer.take_if(|_| is_first);
+                        let asked = if mmr.candidates_limit.is_some() { usize::MAX } else { most };
+                        let all = (limits::MAX_K, limits::MAX_K);
+                        (self.find_diverse(search, mmr, all, needed).await?, asked, false)
+                    }
+                    Ranking::Scored(scored) => (scored, most, true),
+                    Ranking::Fused(mut fused) => {
+                        // What an earlier round did not find scores no more than what it did.
+                        let least = hits.last().map_or(f32::INFINITY, |hit| hit.score);
+                        fused.iter_mut().for_each(|hit| hit.score = hit.score.min(least));
+                        (fused, most, false)
+                    }
+                    Ranking::Order(..) => return Err(unsupported("`order_by` in this query")),
+                };
+            let is_all = candidates.len() < asked;
+            for hit in candidates {
+                let key = hit.point.id().key(self.target.id_type)?;
+                let rank = if is_by_distance { hit.distance } else { hits.len() as f32 };
+                if groups.offer(key, rank, &stored(&hit.point)) {
                     places.insert(key, hits.len());
-                    hits.push(Hit::unranked(point));
+                    hits.push(hit);
+                } else {
+                    self.backend.release(&hit.point);
                 }
             }
             if is_all {
                 groups.note_exhausted();
             }
+            is_first = false;
         }
         let place =
             |(name, keys): (_, Vec<_>)| (name, keys.iter().map(|key| places[key]).collect());
         Ok((hits, groups.finish().into_iter().map(place).collect()))
     }
-}
-
-/// Groups all of these hits, in their order. Their positions serve as their keys.
-fn group_list(mut groups: Groups, hits: Vec<Hit>) -> Grouped {
-    for (at, hit) in (0u64..).zip(&hits) {
-        groups.offer(at.into(), 0.0, &stored(&hit.point));
-    }
-    let places = |keys: Vec<PointKey>| keys.iter().map(|key| key.to_integer() as usize).collect();
-    (hits, groups.finish().into_iter().map(|(name, keys)| (name, places(keys))).collect())
 }
 
 fn stored(point: &StoredPoint) -> Vec<u8> {

@@ -51,8 +51,8 @@ impl PointId {
         uuid.or(text.strip_prefix(EXACTLY)).map(Id::from)
     }
 
-    /// Whether it is an integer's digits as a string. That is not the integer, so no point has it.
-    pub fn is_quoted_integer(&self) -> bool {
+    /// Whether it is an integer's digits as a string. To Qdrant that is not the integer, and names no point.
+    fn is_quoted_integer(&self) -> bool {
         self.text().is_some() && Self::stored(self.0.clone()).text().is_none()
     }
 
@@ -117,6 +117,19 @@ impl<B: Backend> Points<'_, B> {
     pub async fn own_ids(&self, ids: &[PointId]) -> Result<Vec<Id>> {
         let spellings = self.spellings(ids).await?;
         ids.iter().map(|id| id.to_own(&spellings)).collect()
+    }
+
+    /// The same for a call that passes over absent points. A quoted integer is absent, unless a point has those
+    /// digits. Then its sender may or may not mean that point, so the call is refused.
+    pub async fn own_ids_unless_absent(&self, mut ids: Vec<PointId>) -> Result<Vec<Id>> {
+        let quoted = Vec::from_iter(ids.extract_if(.., |id| id.is_quoted_integer()).map(|id| id.0));
+        if !quoted.is_empty()
+            && let Some(point) = Box::pin(self.present(&quoted, &Selection::NOTHING)).await?.first()
+        {
+            let id = point.id();
+            return Err(Error::invalid(format!("give the id {id} as an integer, without quotes")));
+        }
+        self.own_ids(&ids).await
     }
 
     /// The id at which a scroll from `offset` begins, or `None` for the first.

@@ -81,6 +81,15 @@ pub enum Answer {
 /// The body of `GET /`, if a request with these headers wants it. Clients warn unless the version is next to
 /// their own, so they are told the nearest that this crate follows.
 pub fn version(user_agent: &str, accept: &str) -> Option<Value> {
+    let own = client_minor_version(user_agent);
+    let version =
+        format!("1.{}.0", own.unwrap_or(u32::MAX).clamp(MINOR_VERSIONS.0, MINOR_VERSIONS.1));
+    (own.is_some() || accept.starts_with("application/json"))
+        .then(|| json!({"title": "Trellis, with part of Qdrant's API", "version": version}))
+}
+
+/// `None` unless it is one of Qdrant's clients. Their older releases do not name themselves.
+fn client_minor_version(user_agent: &str) -> Option<u32> {
     let clients = [
         "python-client/1.",
         "qdrant-js/1.",
@@ -89,11 +98,8 @@ pub fn version(user_agent: &str, accept: &str) -> Option<Value> {
         "java-client/1.",
         "rust-client/1.",
     ];
-    let own = clients.iter().find_map(|name| user_agent.strip_prefix(name));
-    let minor = own.and_then(|rest| rest.split('.').next()?.parse().ok()).unwrap_or(u32::MAX);
-    let version = format!("1.{}.0", minor.clamp(MINOR_VERSIONS.0, MINOR_VERSIONS.1));
-    (own.is_some() || accept.starts_with("application/json"))
-        .then(|| json!({"title": "Trellis, with part of Qdrant's API", "version": version}))
+    let own = clients.iter().find_map(|name| user_agent.strip_prefix(name))?;
+    Some(own.split('.').next().and_then(|minor| minor.parse().ok()).unwrap_or(u32::MAX))
 }
 
 pub fn success(result: Answer, seconds: f64) -> impl Serialize {

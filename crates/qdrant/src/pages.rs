@@ -1,8 +1,8 @@
 //! The pages of a query that follow the first, by `offset`.
 //!
 //! A wider search finds near points that a narrower one missed, which would push hits of earlier pages onto a
-//! later one. So every page divides the hits into the same *blocks*, each found by a search that leaves out
-//! those before. The first block is the first page, and each other is as long as all before it.
+//! later one. Even an exact one chooses otherwise among points that tie. So every page divides the hits into the same *blocks*,
+//! each found by a search that leaves out those before. The first block is the first page, and each other is as long as all before it.
 
 use std::ops::Range;
 
@@ -21,8 +21,7 @@ impl<B: Backend> Points<'_, B> {
         selection: &Selection,
     ) -> Result<Vec<Hit>> {
         let (end, mut page) = (offset + limit, Vec::new());
-        let is_approximate = search.near.is_some() && !search.is_exact;
-        for block in blocks(if is_approximate { limit } else { end }, end) {
+        for block in blocks(if search.near.is_some() { limit } else { end }, end) {
             let wanted =
                 if block.end > offset { selection } else { &Selection::whole(false, false) };
             let hits = self.find(search.clone(), block.len(), wanted).await?;

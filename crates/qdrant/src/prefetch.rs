@@ -25,14 +25,14 @@ pub enum Method {
     Dbsf,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FusionParams {
     k: Option<u32>,
     weights: Option<Weights>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Weights(crate::values::Floats);
 
 impl FusionParams {

@@ -7,7 +7,7 @@ use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use trellis_api::{Error, Metric, Result, StoredPoint, limits};
+use trellis_api::{Error, Metric, Result, StoredPoint, Vector, limits};
 use trellis_query::{Found, Fusion, Grouping, Near, Query, Selection, no_such_example};
 
 use crate::by_field::Order;
@@ -21,16 +21,19 @@ use crate::reads::DEFAULT_LIMIT;
 use crate::route::Form;
 use crate::selection::{WithPayload, WithVector};
 use crate::values::{List, Unsupported, by_first_byte};
+use crate::vectors::Given;
 use crate::{Answer, Backend, Points, Target, scores, unsupported};
 
 /// How many searches of one request run at once.
 const AT_ONCE: usize = 16;
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryRequest {
     #[serde(alias = "vector")]
     query: Option<Sought>,
+    /// In gRPC's `search`, these make the `vector` a sparse one.
+    sparse_indices: Option<Vec<u32>>,
     filter: Option<FilterJson>,
     params: Option<Params>,
     score_threshold: Option<f32>,
@@ -59,7 +62,7 @@ pub struct QueryRequest {
 
 /// The others only tune Qdrant's own index. So does `hnsw_ef`: it is raised to gain recall, which a fixed
 /// beam of that width would lose.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 struct Params {
     exact: Option<bool>,
@@ -68,7 +71,7 @@ struct Params {
 }
 
 /// Which points a term's frequency is counted among.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 struct Idf {
     corpus: Option<FilterJson>,
@@ -90,7 +93,7 @@ pub struct Batch {
     on_error: Option<OnError>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 struct Sought {
     nearest: Option<Example>,
@@ -102,13 +105,16 @@ struct Sought {
     fusion: Option<Method>,
     rrf: Option<Box<FusionParams>>,
     dbsf: Option<Box<FusionParams>>,
+    /// `search` has these two in place of `using` and `nearest`.
+    name: Option<String>,
+    vector: Option<Box<Given>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mmr {
     diversity: Option<f32>,
-    candidates_limit: Option<usize>,
+    pub candidates_limit: Option<usize>,
 }
 
 /// A bare vector or id stands for `nearest`.
@@ -160,17 +166,39 @@ impl QueryRequest {
         })
     }
 
-    /// As in Qdrant, the prefetches of a query for groups find as many times more as a group has hits.
-    fn widen_prefetches(&mut self, times: usize) {
-        for branch in self.branches.iter_mut().filter(|_| times > 1) {
+    /// As in Qdrant, the prefetches of a query for groups find as many `times` more as a group has hits. Each also
+    /// finds `at_least` what the round asks for, so that a round with fewer hits has found all that there are.
+    fn widen_prefetches(&mut self, times: usize, at_least: usize) {
+        for branch in self.branches.iter_mut().filter(|it| it.limit != Some(0)) {
             let limit = branch.limit.unwrap_or(DEFAULT_LIMIT);
             let most = limits::MAX_K.saturating_sub(branch.offset.unwrap_or(0));
-            branch.limit = Some(limit.saturating_mul(times).min(most).max(limit));
-            branch.widen_prefetches(times);
+            branch.limit = Some(limit.saturating_mul(times).max(at_least).min(most).max(limit));
+            branch.widen_prefetches(times, at_least);
         }
     }
 
+    /// Gives the newer form to a `search` whose vector has a name, or has its indices apart.
+    fn respell_vector(&mut self, form: Form) -> Result<()> {
+        let mut indices = self.sparse_indices.take();
+        if let Some(query) = self.query.as_mut().filter(|_| form == Form::Older) {
+            if let (Some(_), Some(_), None) = (&query.name, &query.vector, &self.using) {
+                self.using = query.name.take();
+                query.nearest = query.vector.take().map(|it| Example::Vector(it.into_query()));
+            }
+            if let Some(Example::Vector(vector @ Vector { is_sparse: false, .. })) =
+                &mut query.nearest
+                && let Some(indices) = indices.take()
+            {
+                *vector = Vector::sparse(indices, std::mem::take(&mut vector.values));
+            }
+        }
+        let is_left =
+            self.query.as_ref().is_some_and(|it| it.name.is_some() || it.vector.is_some());
+        if is_left || indices.is_some() { Err(unsupported("this kind of query")) } else { Ok(()) }
+    }
+
     fn take_kind(&mut self, form: Form) -> Result<Kind> {
+        self.respell_vector(form)?;
         let (positive, negative, strategy) =
             (self.positive.take(), self.negative.take(), self.strategy.take());
         let query = match (self.query.take(), positive.is_some() || negative.is_some()) {
@@ -179,8 +207,18 @@ impl QueryRequest {
             (None, false) if form == Form::Query => return Ok(Kind::None),
             (None, _) => return Recommend { positive, negative, strategy }.into_kind(),
         };
-        let Sought { nearest, mut mmr, recommend, discover, context, order_by, fusion, rrf, dbsf } =
-            query;
+        let Sought {
+            nearest,
+            mut mmr,
+            recommend,
+            discover,
+            context,
+            order_by,
+            fusion,
+            rrf,
+            dbsf,
+            ..
+        } = query;
         let fused = |method, params: Box<FusionParams>| params.of(method).map(Kind::Fusion);
         let kinds = [
             nearest.map(|example| Ok(Kind::Nearest(example, mmr.take()))),
@@ -222,6 +260,8 @@ pub enum Ranking {
     Search(Search, Option<Mmr>),
     Order(Filter, Order),
     Scored(Vec<Hit>),
+    /// These scores mean nothing beside those of another fusion.
+    Fused(Vec<Hit>),
 }
 
 #[derive(Default)]
@@ -316,7 +356,7 @@ impl<B: Backend> Points<'_, B> {
             Ranking::Order(filter, order) => {
                 Box::pin(self.first_in_order((&filter, order), count, selection)).await?
             }
-            Ranking::Scored(hits) => hits,
+            Ranking::Scored(hits) | Ranking::Fused(hits) => hits,
         };
         Ok(first.into_iter().skip(offset).take(limit).collect())
     }
@@ -397,7 +437,9 @@ impl<B: Backend> Points<'_, B> {
         if request.prefetch.is_some() {
             Box::pin(self.unfold(&mut request, &mut filter)).await?;
         }
-        request.widen_prefetches(request.group_size.unwrap_or(1));
+        if let Some(size) = request.group_size {
+            request.widen_prefetches(size, request.limit.unwrap_or(DEFAULT_LIMIT));
+        }
         let kind = request.take_kind(form)?;
         let count = match request.group_size {
             Some(_) => limits::MAX_K,
@@ -420,7 +462,7 @@ impl<B: Backend> Points<'_, B> {
             Kind::Fusion(fusion) => {
                 let mut hits = Box::pin(self.fused(branches, fusion, &filter, selection)).await?;
                 hits.retain(|hit| threshold.is_none_or(|least| hit.score >= least));
-                return Ok(Ranking::Scored(hits));
+                return Ok(Ranking::Fused(hits));
             }
             Kind::Compare(rule, examples) => {
                 let comparison = Box::pin(self.comparison(rule, examples, source)).await?;

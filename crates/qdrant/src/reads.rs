@@ -122,11 +122,10 @@ impl<B: Backend> Points<'_, B> {
     }
 
     pub async fn retrieve(&self, request: Retrieve) -> Result<Answer> {
-        let Retrieve { ids: List(mut ids), with_payload, with_vector, .. } = request;
+        let Retrieve { ids: List(ids), with_payload, with_vector, .. } = request;
         let (selection, mut seen) =
             (self.target.selection(with_payload, true, with_vector)?, BTreeSet::new());
-        ids.retain(|id| !id.is_quoted_integer());
-        let mut ids = self.own_ids(&ids).await?;
+        let mut ids = self.own_ids_unless_absent(ids).await?;
         ids.retain(|id| seen.insert(id.clone()));
         let found = self.present(&ids, &selection).await?.into_iter();
         found

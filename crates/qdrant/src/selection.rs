@@ -13,7 +13,7 @@ const MAX_KEYS: usize = 256;
 
 type Keys = List<String, MAX_KEYS>;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(remote = "Self")]
 pub struct WithPayload {
     #[serde(skip)]
@@ -36,6 +36,7 @@ impl<'de> Deserialize<'de> for WithPayload {
     }
 }
 
+#[derive(Clone)]
 pub enum WithVector {
     All(bool),
     Named(Keys),

@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 use trellis_api::{Error, Result, limits, unpack_vector};
 
 /// A list of a bounded length, which is usually what Trellis takes in one call.
+#[derive(Clone)]
 pub struct List<T, const MOST: usize = { limits::MAX_BATCH }>(pub Vec<T>);
 
 impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for List<T, MOST> {

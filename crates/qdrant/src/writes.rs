@@ -258,12 +258,12 @@ impl<B: Backend> Points<'_, B> {
         let Self { backend, target, .. } = self;
         selected.check_no_others()?;
         match (selected.points, selected.filter) {
-            (Some(List(mut ids)), None) => {
-                ids.retain(|id| edit.is_some() || !id.is_quoted_integer());
-                let ids = self.own_ids(&ids).await?;
+            (Some(List(ids)), None) => {
                 let Some(edit) = edit else {
+                    let ids = self.own_ids_unless_absent(ids).await?;
                     return all_saved(&backend.delete(target, ids).await?.results);
                 };
+                let ids = self.own_ids(&ids).await?;
                 // A point that has been deleted since it was read is as if it had been changed first.
                 self.existing(&ids, &Selection::whole(false, false)).await?;
                 backend.release_points();

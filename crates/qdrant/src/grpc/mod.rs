@@ -25,12 +25,16 @@ pub const HEALTH_CHECK: &str = "/qdrant.Qdrant/HealthCheck";
 /// A gRPC message begins with a flag and its length.
 const PREFIX_BYTES: usize = 5;
 
+/// The minor version from which Qdrant leaves a vector's older fields empty.
+const ONLY_NEWER_VECTORS_FROM: u32 = 17;
+
 /// A supported call.
 #[derive(Clone, Copy)]
 pub struct Method {
     path: &'static str,
     request: &'static Message,
     reply: &'static Message,
+    has_older_vectors: bool,
 }
 
 /// What the REST API has in a request's URL.
@@ -47,7 +51,19 @@ impl Method {
         let is_supported =
             !matches!(route(path, "", "")?, Route::Catalog(CatalogCall::Unsupported));
         let messages = &SCHEMA.messages;
-        is_supported.then(|| Self { path, request: &messages[request], reply: &messages[reply] })
+        is_supported.then(|| Self {
+            path,
+            request: &messages[request],
+            reply: &messages[reply],
+            has_older_vectors: true,
+        })
+    }
+
+    /// The call as this client makes it. Unless it is known to be a recent one, its replies have each vector in
+    /// the older fields too.
+    pub fn for_client(self, user_agent: &str) -> Self {
+        let is_recent = crate::client_minor_version(user_agent) >= Some(ONLY_NEWER_VECTORS_FROM);
+        Self { has_older_vectors: !is_recent, ..self }
     }
 
     /// Splits a request's whole body into its head and its JSON.
@@ -71,7 +87,7 @@ impl Method {
 
     /// A reply's whole body, which is expected to take about `bytes`.
     pub fn encode(self, answer: &Answer, seconds: f64, bytes: usize) -> Result<Vec<u8>> {
-        let written = framed(bytes, |out| reply::write(out, self.reply, answer, seconds));
+        let written = framed(bytes, |out| reply::write(out, self, answer, seconds));
         written.ok_or_else(|| Error::internal("the answer does not fit Qdrant's message"))
     }
 }

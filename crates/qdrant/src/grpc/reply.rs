@@ -6,6 +6,7 @@ use prost::encoding::{WireType, double, encode_key, encode_varint, float, string
 use trellis_api::Id;
 use trellis_types::json_text;
 
+use super::Method;
 use super::rules::{Role, Shape};
 use super::schema::{Field, Kind, Message};
 use crate::ids::PointId;
@@ -14,93 +15,118 @@ use crate::{Answer, vectors};
 
 type Out = Vec<u8>;
 
-pub fn write(out: &mut Out, reply: &Message, answer: &Answer, seconds: f64) -> Option<()> {
-    double::encode(reply.field("time")?.number, &seconds, out);
-    result(out, reply, answer)
+pub fn write(out: &mut Out, call: Method, answer: &Answer, seconds: f64) -> Option<()> {
+    double::encode(call.reply.field("time")?.number, &seconds, out);
+    call.result(out, call.reply, answer)
 }
 
-/// Writes the fields of a message that has the answer as its `result`, or else is the answer.
-fn result(out: &mut Out, message: &Message, answer: &Answer) -> Option<()> {
-    let Some(to) = message.field("result") else {
-        let Answer::Plain(json) = answer else { return None };
-        return object(out, message, &json.to_string());
-    };
-    match answer {
-        Answer::Plain(json) => field(out, to, &json.to_string()),
-        Answer::Points(points) | Answer::Found { points } => each_point(out, to, points),
-        Answer::Failed { error, .. } => field(out, message.field("error")?, &error.to_string()),
-        Answer::Page { points, next_page_offset } => {
-            if let Some(next) = next_page_offset {
-                id(out, message.field("next_page_offset")?, next)?;
+impl Method {
+    /// Writes the fields of a message that has the answer as its `result`, or else is the answer.
+    fn result(self, out: &mut Out, message: &Message, answer: &Answer) -> Option<()> {
+        let Some(to) = message.field("result") else {
+            let Answer::Plain(json) = answer else { return None };
+            return object(out, message, &json.to_string());
+        };
+        match answer {
+            Answer::Plain(json) => field(out, to, &json.to_string()),
+            Answer::Points(points) | Answer::Found { points } => self.each_point(out, to, points),
+            Answer::Failed { error, .. } => field(out, message.field("error")?, &error.to_string()),
+            Answer::Page { points, next_page_offset } => {
+                if let Some(next) = next_page_offset {
+                    id(out, message.field("next_page_offset")?, next)?;
+                }
+                self.each_point(out, to, points)
             }
-            each_point(out, to, points)
+            Answer::Each(all) => all
+                .iter()
+                .try_for_each(|one| nested(out, to, |out, inner| self.result(out, inner, one))),
+            Answer::Groups { groups } => nested(out, to, |out, inner| {
+                groups.iter().try_for_each(|one| self.group(out, inner.field("groups")?, one))
+            }),
+            Answer::Point(_) | Answer::Group { .. } => None,
         }
-        Answer::Each(all) => {
-            all.iter().try_for_each(|one| nested(out, to, |out, inner| result(out, inner, one)))
+    }
+
+    fn group(self, out: &mut Out, to: &Field, group: &Answer) -> Option<()> {
+        let Answer::Group { id, hits, lookup } = group else { return None };
+        nested(out, to, |out, message| {
+            field(out, message.field("id")?, &id.to_string())?;
+            self.each_point(out, message.field("hits")?, hits)?;
+            self.each_point(out, message.field("lookup")?, lookup.as_slice())
+        })
+    }
+
+    fn each_point(self, out: &mut Out, to: &Field, points: &[Shown]) -> Option<()> {
+        points
+            .iter()
+            .try_for_each(|one| nested(out, to, |out, message| self.point(out, message, one)))
+    }
+
+    fn point(self, out: &mut Out, message: &Message, point: &Shown) -> Option<()> {
+        id(out, message.field("id")?, &point.id)?;
+        if let Some(score) = &point.score {
+            float::encode(message.field("score")?.number, score, out);
         }
-        Answer::Groups { groups } => nested(out, to, |out, inner| {
-            groups.iter().try_for_each(|one| group(out, inner.field("groups")?, one))
-        }),
-        Answer::Point(_) | Answer::Group { .. } => None,
+        if let Some(payload) = &point.payload {
+            field(out, message.field("payload")?, &payload.0)?;
+        }
+        if let Some(vectors) = &point.vector {
+            nested(out, message.field("vectors")?, |out, any| self.all_vectors(out, any, vectors))?;
+        }
+        match &point.order_value {
+            Some(value) => field(out, message.field("order_value")?, &value.to_string()),
+            None => Some(()),
+        }
     }
-}
 
-fn group(out: &mut Out, to: &Field, group: &Answer) -> Option<()> {
-    let Answer::Group { id, hits, lookup } = group else { return None };
-    nested(out, to, |out, message| {
-        field(out, message.field("id")?, &id.to_string())?;
-        each_point(out, message.field("hits")?, hits)?;
-        each_point(out, message.field("lookup")?, lookup.as_slice())
-    })
-}
-
-fn each_point(out: &mut Out, to: &Field, points: &[Shown]) -> Option<()> {
-    points.iter().try_for_each(|one| nested(out, to, |out, message| point(out, message, one)))
-}
-
-fn point(out: &mut Out, message: &Message, point: &Shown) -> Option<()> {
-    id(out, message.field("id")?, &point.id)?;
-    if let Some(score) = &point.score {
-        float::encode(message.field("score")?.number, score, out);
-    }
-    if let Some(payload) = &point.payload {
-        field(out, message.field("payload")?, &payload.0)?;
-    }
-    if let Some(vectors) = &point.vector {
-        nested(out, message.field("vectors")?, |out, any| all_vectors(out, any, vectors))?;
-    }
-    match &point.order_value {
-        Some(value) => field(out, message.field("order_value")?, &value.to_string()),
-        None => Some(()),
-    }
-}
-
-fn all_vectors(out: &mut Out, any: &Message, vectors: &vectors::Shown) -> Option<()> {
-    let named = match vectors {
-        vectors::Shown::Unnamed(values) => return vector(out, any.field("vector")?, values, None),
-        vectors::Shown::Named(named) => named,
-    };
-    nested(out, any.field("vectors")?, |out, map| {
-        named.iter().try_for_each(|(name, it)| {
-            nested(out, map.field("vectors")?, |out, entry| {
-                string::encode(entry.field("key")?.number, name, out);
-                vector(out, entry.field("value")?, &it.values, it.is_sparse.then_some(&it.indices))
+    fn all_vectors(self, out: &mut Out, any: &Message, vectors: &vectors::Shown) -> Option<()> {
+        let named = match vectors {
+            vectors::Shown::Unnamed(values) => {
+                return self.vector(out, any.field("vector")?, values, None);
+            }
+            vectors::Shown::Named(named) => named,
+        };
+        nested(out, any.field("vectors")?, |out, map| {
+            named.iter().try_for_each(|(name, it)| {
+                nested(out, map.field("vectors")?, |out, entry| {
+                    string::encode(entry.field("key")?.number, name, out);
+                    self.vector(
+                        out,
+                        entry.field("value")?,
+                        &it.values,
+                        it.is_sparse.then_some(&it.indices),
+                    )
+                })
             })
         })
-    })
-}
+    }
 
-/// A sparse vector has `indices`.
-fn vector(out: &mut Out, to: &Field, values: &[f32], indices: Option<&[u32]>) -> Option<()> {
-    let [kind, list] = if indices.is_some() { ["sparse", "values"] } else { ["dense", "data"] };
-    nested(out, to, |out, any| {
-        nested(out, any.field(kind)?, |out, message| {
-            float::encode_packed(message.field(list)?.number, values, out);
-            indices.map_or(Some(()), |it| {
-                message.field("indices").map(|to| uint32::encode_packed(to.number, it, out))
+    /// A sparse vector has `indices`.
+    fn vector(
+        self,
+        out: &mut Out,
+        to: &Field,
+        values: &[f32],
+        indices: Option<&[u32]>,
+    ) -> Option<()> {
+        let [kind, list] = if indices.is_some() { ["sparse", "values"] } else { ["dense", "data"] };
+        nested(out, to, |out, any| {
+            if self.has_older_vectors {
+                float::encode_packed(any.field("data")?.number, values, out);
+                if let Some(indices) = indices {
+                    nested(out, any.field("indices")?, |out, list| {
+                        list.field("data").map(|to| uint32::encode_packed(to.number, indices, out))
+                    })?;
+                }
+            }
+            nested(out, any.field(kind)?, |out, message| {
+                float::encode_packed(message.field(list)?.number, values, out);
+                indices.map_or(Some(()), |it| {
+                    message.field("indices").map(|to| uint32::encode_packed(to.number, it, out))
+                })
             })
         })
-    })
+    }
 }
 
 fn id(out: &mut Out, to: &Field, PointId(id): &PointId) -> Option<()> {

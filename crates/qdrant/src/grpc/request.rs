@@ -136,6 +136,13 @@ impl Writer {
         match (message.shape, present.next(), present.next()) {
             (Shape::Timestamp, ..) => self.timestamp(message, &given)?,
             (Shape::Bare, Some((field, span)), None) => self.field(field, &[(field, span)])?,
+            (Shape::Vector, None, _) => self.json.extend(b"[]"),
+            (Shape::Vector, ..)
+                if let Some((field, span)) = given.present(message).last()
+                    && !matches!(field.name, "indices" | "vectors_count") =>
+            {
+                self.field(field, &[(field, span)])?
+            }
             (Shape::Bare, None, _) if message.is_union => self.json.extend(b"null"),
             (Shape::Bare, None, _) => self.field(&message.fields[0], &[])?,
             (Shape::Typed, Some((field @ &Field { role: Role::Member(name), .. }, span)), _) => {

@@ -10,6 +10,9 @@ pub enum Shape {
     Bare,
     /// The object of the one field that it has been given, with that field's name as its `type`.
     Typed,
+    /// Like `Bare`, but the older fields of a sparse vector make an object, even if it is empty. A client may give
+    /// the older fields beside a newer one, which alone counts then.
+    Vector,
     /// A date, as text.
     Timestamp,
 }
@@ -44,7 +47,6 @@ pub fn shape(message: &str) -> Shape {
         | "StartFrom"
         | "RepeatedStrings"
         | "RepeatedIntegers"
-        | "Vector"
         | "Vectors"
         | "NamedVectors"
         | "VectorInput"
@@ -61,6 +63,7 @@ pub fn shape(message: &str) -> Shape {
         | "VectorParamsMap"
         | "VectorParamsDiffMap"
         | "SparseVectorConfig" => Shape::Bare,
+        "Vector" => Shape::Vector,
         "PayloadIndexParams" => Shape::Typed,
         "Timestamp" => Shape::Timestamp,
         _ => Shape::Object,

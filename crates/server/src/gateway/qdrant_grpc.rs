@@ -31,14 +31,14 @@ pub async fn serve(
     (path, headers): (&str, &HeaderMap),
     body: Bytes,
 ) -> Response {
+    let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).unwrap_or("");
     if path == grpc::HEALTH_CHECK {
-        let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
-        return respond(grpc::health(agent.unwrap_or("")));
+        return respond(grpc::health(agent));
     }
     let Some(method) = Method::of(path) else {
         return Status::unimplemented(format!("this call is not supported; {ADVICE}")).into_http();
     };
-    answer(service, call, method, body)
+    answer(service, call, method.for_client(agent), body)
         .await
         .map_or_else(|it| Status::from(it).into_http(), respond)
 }

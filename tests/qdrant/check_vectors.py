@@ -8,7 +8,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import httpx
 import numpy as np
 import pytest
 from qdrant_client import QdrantClient, models
@@ -180,16 +179,13 @@ def test_an_empty_vector_is_no_document(remote: QdrantClient) -> None:
     assert hit.score == pytest.approx(math.log(1 + 1.5 / 1.5))
 
 
-def test_exact_pages_show_each_of_many_equal_vectors_once(
-    cluster: Cluster, remote: QdrantClient
-) -> None:
-    pictures, exact = random_vectors(30, seed=8).tolist(), models.SearchParams(exact=True)
-    ids = np.random.default_rng(8).permutation(3000).tolist()
+def test_exact_pages_show_each_of_many_equal_vectors_once(remote: QdrantClient) -> None:
+    """They come in several batches, so they are not stored in the order of their ids."""
+    pictures, exact = random_vectors(10, seed=8).tolist(), models.SearchParams(exact=True)
     remote.create_collection("c", models.VectorParams(size=8, distance="Euclid"))
-    remote.upsert("c", [models.PointStruct(id=id, vector=pictures[id % 30]) for id in ids])
-    # Ties fall in the same way for as long as the points have no edges. A check waits for those.
-    httpx.post(f"{cluster.urls[0]}/v1/collections/c/check", timeout=60, trust_env=False)
-    for first, picture in enumerate(pictures[:10]):
+    for ids in np.random.default_rng(8).permutation(1000).reshape(10, -1).tolist():
+        remote.upsert("c", [models.PointStruct(id=id, vector=pictures[id % 10]) for id in ids])
+    for first, picture in enumerate(pictures):
         page = partial(remote.query_points, "c", picture, limit=10, search_params=exact)
         found = [hit.id for offset in range(0, 100, 10) for hit in page(offset=offset).points]
-        assert sorted(found) == list(range(first, 3000, 30))
+        assert sorted(found) == list(range(first, 1000, 10))

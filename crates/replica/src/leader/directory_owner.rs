@@ -448,7 +448,7 @@ impl DirectoryOwner {
     /// Answers a request, refuses it, or proposes its intent. `old` is the id's present directory
     /// entry.
     fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
-        let ItemRequest { ticket, id, action } = request;
+        let ItemRequest { mut ticket, id, action } = request;
         let state = turn.state;
         // A delete of an absent id tells no sibling, but a revival may have lost the id's insert.
         if old.is_none()
@@ -477,8 +477,11 @@ impl DirectoryOwner {
         let mut new = match (action, old) {
             (action @ (Action::Guarded(..) | Action::Versioned(_)), _) => {
                 match self.resolve(turn, (ticket, id), action, old) {
-                    Some(Resolved::Upsert(upsert)) => Some(upsert),
-                    Some(Resolved::Delete(left)) => {
+                    Some((newest, Resolved::Upsert(upsert))) => {
+                        ticket = newest;
+                        Some(upsert)
+                    }
+                    Some((_, Resolved::Delete(left))) => {
                         (grave, remains) = (Some(left.version), left.remains);
                         None
                     }
@@ -595,7 +598,9 @@ impl DirectoryOwner {
         let mut partitions = BTreeSet::new();
         self.queues.entry(id).or_default().waiting.retain(|waiting| {
             let Waiting { request, is_coalesced: true, .. } = waiting else { return true };
-            let Action::Upsert(upsert) = &request.action else { return true };
+            let (Action::Upsert(upsert) | Action::Guarded(upsert, _)) = &request.action else {
+                return true;
+            };
             let partition = turn.state.owner(present_home(turn.state, upsert));
             if let Err(why) = has_room(turn, partition, false) {
                 self.waiting_requests -= 1;

@@ -33,14 +33,14 @@ fn guarded(id: u64, vector: Vec<f32>, json: &str, guard: Guard) -> Write {
 fn feed(seed: u64, id: u64, vectors: &[Vec<f32>]) -> Vec<Write> {
     let (mut rng, mut writes) = (SmallRng::seed_from_u64(seed), Vec::new());
     for _ in 0..8 {
-        let kind = rng.random_range(0..8 + seed % 2);
+        let kind = rng.random_range(0..9);
         for _ in 0..rng.random_range(1..6) {
             let (version, shape) = (rng.random_range(0..12), rng.random_range(0..4));
             let [change, path] =
                 [CHANGES, PATCHES].map(|all| all[shape].replace('N', &version.to_string()));
             let (vector, payload) = (vectors[version as usize % 4].clone(), stored(&change));
             writes.push(match kind {
-                0 if shape == 0 && seed.is_multiple_of(2) => Write::Delete { id: id.into() },
+                0 if shape == 0 => Write::Delete { id: id.into() },
                 0 => Write::Upsert { id: id.into(), vector, payload },
                 1 => Write::Merge { id: id.into(), vector, payload },
                 2 => Write::SetPayload { id: id.into(), change: change.into() },
@@ -69,6 +69,7 @@ fn point(cluster: &mut Cluster, id: u64) -> Option<(Vec<f32>, serde_json::Value)
 #[test]
 fn a_batch_ends_as_its_writes_would_one_by_one() {
     let mut cluster = Cluster::new(1);
+    cluster.servers.values_mut().for_each(|it| it.partitions.set_format(FormatVersion::NEWEST));
     // As on a real connection. Versioned writes that overtake each other end alike, but others are stale.
     cluster.write_delay = Duration::ZERO;
     let vectors = [(); 4].map(|()| cluster.vector());
@@ -98,6 +99,21 @@ fn one_unsound_change_among_thousands_of_its_id_is_refused_alone() {
     assert!(outcomes(&mut cluster, (0..5000).map(change).collect()) == expected);
     let payload = serde_json::json!({"stock": 4999, "seller": {"rating": 4999}});
     assert_eq!(point(&mut cluster, 0).unwrap().1, payload);
+}
+
+#[test]
+fn thousands_of_versioned_writes_of_one_id_are_saved_within_the_calls_time() {
+    let mut cluster = Cluster::new(1);
+    cluster.write_delay = Duration::ZERO;
+    let vectors = Vec::from_iter((0..3000).map(|_| cluster.vector()));
+    let upsert =
+        |(at, vector): (u64, &Vec<f32>)| guarded(0, vector.clone(), "", Guard::Version(at));
+    let change = |at| versioned_change(0, at, &format!(r#"{{"price":{at}}}"#));
+    for writes in [(0..).zip(&vectors).map(upsert).collect(), (3000..6000).map(change).collect()] {
+        assert!(outcomes(&mut cluster, writes) == [WriteOutcome::Saved; 3000]);
+    }
+    let last = (vectors[2999].clone(), serde_json::json!({"price": 5999}));
+    assert_eq!(point(&mut cluster, 0), Some(last));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use super::payloads::places;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::{Places, Trial, json_of};
 use crate::leader::LeaderTurn;
-use crate::message::{Action, ItemResponse, ItemTicket, Upsert};
+use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{DirectoryEntry, GRAVE_TICK, Grave, PartitionCommand};
 use crate::{Guard, Refusal, Versioned};
 
@@ -48,14 +48,14 @@ struct Facts<'a> {
 }
 
 impl DirectoryOwner {
-    /// Returns the intent to propose, or else deals with the request.
+    /// Returns the intent to propose and the request that it is for, or else deals with this request.
     pub(super) fn resolve(
         &mut self,
         turn: &mut LeaderTurn,
         (ticket, id): (ItemTicket, PointKey),
         action: Action,
         old: Option<DirectoryEntry>,
-    ) -> Option<Resolved> {
+    ) -> Option<(ItemTicket, Resolved)> {
         let (queue, partition) = (self.queues.entry(id).or_default(), turn.state.partition);
         // It depends on the writes before it, so none is coalesced into it.
         queue.clear_marks();
@@ -64,6 +64,7 @@ impl DirectoryOwner {
         let facts = Facts { record: None, grave: grave.as_ref(), form, places };
         let is_change = matches!(action, Action::Versioned(Versioned::Change(_)));
         let behind = if is_change { queue.leading_changes() } else { Vec::new() };
+        let first = (!queue.is_empty()).then(|| ItemRequest { ticket, id, action: action.clone() });
         let (mut merged, mut spent) = Default::default();
         let verdict = contain_request(|| {
             let mut verdict = judge(queue, action, old, facts);
@@ -90,7 +91,13 @@ impl DirectoryOwner {
         }
         match verdict {
             None => turn.cx.respond(ticket, ItemResponse::Stalled),
-            Some(Ok(Verdict::Intend(resolved))) => return Some(resolved),
+            Some(Ok(Verdict::Intend(resolved))) => {
+                let queue = self.queues.entry(id).or_default();
+                let newest = first.and_then(|first| queue.yield_to_newest(first, (old, facts)));
+                return Some(
+                    newest.map_or((ticket, resolved), |it| (it.0, Resolved::Upsert(it.1))),
+                );
+            }
             Some(Ok(Verdict::Amend(payload))) => {
                 let old = old.expect("only a record is amended");
                 self.propose_amendment(turn, (ticket, id), old, (payload, merged))

@@ -1,13 +1,14 @@
-//! The versioned changes that wait behind one of the same id. They are judged together, on one draft, so a busy id's
-//! stamps are read once for them all, and those that are new are logged as one write.
+//! The versioned writes that wait behind one of the same id. Changes are judged together, on one draft, so a busy id's
+//! stamps are read once for them all, and those that are new are logged as one write. Of upserts only the newest is logged.
 
-use trellis_types::payload::{MAX_JSON_BYTES, with_vectors_of};
+use trellis_types::payload::{MAX_JSON_BYTES, Payload, with_vectors_of};
 use trellis_types::stamps::{self, Age, Draft};
 
 use super::super::IdQueue;
-use super::{Facts, changed};
-use crate::Versioned;
-use crate::message::{Action, ItemTicket};
+use super::{Facts, Resolved, Verdict, changed, judge};
+use crate::message::{Action, ItemRequest, ItemTicket, Upsert};
+use crate::state::DirectoryEntry;
+use crate::{Guard, Versioned};
 
 /// A waiting change.
 pub(super) type Change<'a> = (ItemTicket, &'a [u8]);
@@ -69,4 +70,41 @@ impl Facts<'_> {
         };
         changes.iter().map_while(age).collect()
     }
+}
+
+impl IdQueue {
+    /// For a versioned upsert that is to be made: lets the newest of those right behind it be made instead. It takes
+    /// that one's place in the queue, and is coalesced into it, as is each between them that would have been saved.
+    pub(super) fn yield_to_newest(
+        &mut self,
+        first: ItemRequest,
+        (old, facts): (Option<DirectoryEntry>, Facts),
+    ) -> Option<(ItemTicket, Upsert)> {
+        let mut newest = whole_upsert(&first.action)?;
+        let mut saved = Vec::new();
+        let behind = self.waiting.iter().map_while(|waiting| whole_upsert(&waiting.request.action));
+        for (place, next @ (version, upsert)) in behind.enumerate() {
+            let is_repeat =
+                (&upsert.vector, &upsert.payload) == (&newest.1.vector, &newest.1.payload);
+            if version > newest.0 || version == newest.0 && is_repeat {
+                newest = next;
+                saved.push(place);
+            }
+        }
+        let last = *saved.last()?;
+        let action = self.waiting[last].request.action.clone();
+        let Ok(Verdict::Intend(Resolved::Upsert(upsert))) = judge(self, action, old, facts) else {
+            return None;
+        };
+        saved.into_iter().for_each(|place| self.waiting[place].is_coalesced = true);
+        Some((std::mem::replace(&mut self.waiting[last].request, first).ticket, upsert))
+    }
+}
+
+/// The version of an upsert that leaves nothing of any older one.
+fn whole_upsert(action: &Action) -> Option<(u64, &Upsert)> {
+    let Action::Guarded(upsert, guard) = action else { return None };
+    let Guard::Version(version) = **guard else { return None };
+    let (_, stamps) = Payload::decode_with_stamps(&upsert.payload)?;
+    stamps.is_empty().then_some((version, upsert))
 }

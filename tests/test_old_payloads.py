@@ -78,3 +78,17 @@ def test_a_structure_lacks_the_members_that_only_other_rows_have(load, target, i
     load(rows(seller=[{"name": "Bo"}, {"id": 9}]), "--append", "--payload", "--keep-payloads")
     kept = {"price": 1, "seller": {"id": 7, "name": "Bo"}}
     assert target.get(ids).payloads == [kept, {"seller": {"id": 9}}]
+
+
+def test_a_null_in_json_replaces_no_member_that_is_to_be_kept(load, target, ids, rows):
+    given = '{"price": null, "seller": {"id": 8, "name": null}, "tags": [null]}'
+    load(rows(payload=pa.array([given] * 2, pa.json_())), "--append", "--keep-payloads")
+    kept = {"price": 1, "seller": {"id": 8, "name": "Ann"}, "tags": [None]}
+    assert target.get(ids).payloads == [kept, {"seller": {"id": 8}, "tags": [None]}]
+
+
+def test_rows_with_versions_spare_a_member_that_their_check_did_not_count(load, target, ids, rows):
+    # The check takes a null for no value, so this stands for a member that was saved after it.
+    target.upsert(ids[:1], [[0, 0]], [{"price": 1, "banned": None}])
+    load(rows(price=[2, 3], v=[5, 5]), "--append", "--payload", "--version-column=v")
+    assert target.get(ids).payloads == [{"price": 2, "banned": None}, {"price": 3}]

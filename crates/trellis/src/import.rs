@@ -247,7 +247,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         append(
             &client,
             existing,
-            (rows.len(), batches(&rows)),
+            (rows.len(), old_payloads.batches(&rows)),
             merges,
             &stages.enter("saving rows"),
         )

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use trellis::files::GoodRows;
 use trellis_api::limits::MAX_BATCH;
@@ -14,7 +14,7 @@ use trellis_client::{Client, Collection, Id, Point, RowSource};
 use trellis_types::format::FormatVersion;
 use trellis_types::json_text;
 
-use crate::append::{Merges, PATIENCE, batches};
+use crate::append::{PATIENCE, batches};
 use crate::reads::get;
 
 const GETS_AT_ONCE: usize = 4;
@@ -32,15 +32,21 @@ pub struct OldPayloads {
 
 impl OldPayloads {
     /// Whether rows must be merged into their points, and not replace them.
-    pub async fn must_merge(&self, client: &Client) -> Result<Merges> {
-        let can_merge = client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0);
-        ensure!(
-            can_merge || self.drop_payloads,
-            "nothing was imported, since payloads can be kept only once the upgrade is finalized; \
-             give --drop-payloads if each row is to replace its whole point"
-        );
-        // With no flag, a merge spares whatever is written after `check` has looked. So does a version.
-        Ok(Merges { unversioned: !self.drop_payloads, versioned: self.keep_payloads })
+    /// With no flag, a merge spares whatever is written after [`check`](Self::check) has looked.
+    pub async fn must_merge(&self, client: &Client) -> Result<bool> {
+        Ok(!self.drop_payloads && can_merge(client).await?)
+    }
+
+    /// The rows as they are to be sent. Where members are kept, one that is null counts as lacking.
+    pub fn batches(&self, rows: &Arc<GoodRows>) -> impl Stream<Item = Result<Vec<Point>>> {
+        let spared = |mut row: Point| {
+            // An export's nulls were written as such, with their versions.
+            if self.keep_payloads && row.stamps.is_none() && row.payload().contains("null") {
+                row.payload = row.payload.as_deref().map(without_nulls);
+            }
+            row
+        };
+        batches(rows).map_ok(move |batch| batch.into_iter().map(spared).collect())
     }
 
     /// Unless a flag has decided, fails if a point would lose any member of its payload.
@@ -51,6 +57,11 @@ impl OldPayloads {
         rows: &Arc<GoodRows>,
         progress: impl FnOnce() -> ProgressBar,
     ) -> Result<()> {
+        ensure!(
+            self.drop_payloads || can_merge(client).await?,
+            "nothing was imported, since payloads can be kept only once the upgrade is finalized; \
+             give --drop-payloads if each row is to replace its whole point"
+        );
         if self.keep_payloads || self.drop_payloads {
             return Ok(());
         }
@@ -88,4 +99,14 @@ fn first_lost(stored: &str, row: &str) -> Option<String> {
         None | Some(&"null") => (value != "null").then_some(name),
         Some(own) => first_lost(value, own).map(|inner| format!("{name}.{inner}")),
     })
+}
+
+fn without_nulls(json: &str) -> String {
+    let Some(members) = json_text::members(json) else { return json.to_owned() };
+    let given = members.into_iter().filter(|&(_, value)| value != "null");
+    json_text::object(&given.map(|(name, value)| (name, without_nulls(value))).collect())
+}
+
+async fn can_merge(client: &Client) -> Result<bool> {
+    Ok(client.cluster().await?.format >= u32::from(FormatVersion::EVIDENCE.0))
 }

@@ -49,6 +49,8 @@ pub enum Input {
 pub struct Vitals {
     /// How near the server is to its tightest limit, from 0 to 1. Upkeep yields to this as to the load.
     pub strain: f32,
+    /// The share of the last few seconds for which its threads could not have run, from 0 to 1.
+    pub withheld: f32,
     /// The replicas whose records are still on their way into the cache.
     pub cold: Vec<PartitionId>,
     pub cache: Arc<trellis_store::BlockCache>,

@@ -67,7 +67,7 @@ impl Linker {
     /// Sends a search of one of this server's leaders to its first holder.
     pub fn begin(&mut self, cx: &mut WriteContext, mut search: LinkSearch) {
         let Some(map) = self.maps.get(&search.collection) else { return };
-        match search.baton.begin(cx.me, map, |id| cx.topology.live_replicas(id)) {
+        match search.baton.begin(cx.me, map, |id| cx.topology.linkers(id)) {
             first if first == cx.me => self.enqueue(cx, search),
             first => self.hand_off(cx, first, search),
         }
@@ -96,7 +96,7 @@ impl Linker {
         self.scratches.push(scratch);
         for search in searches {
             let LinkSearch { origin, ticket, ref baton, .. } = search;
-            match baton.next_server(|id| cx.topology.live_replicas(id), ticket.number) {
+            match baton.next_server(|id| cx.topology.linkers(id), ticket.number) {
                 Some(next) => self.hand_off(cx, next, search),
                 None => {
                     cx.send_lazily(origin, ReplicaMessage::Linked { ticket, edges: baton.edges() })

@@ -26,6 +26,8 @@ pub struct Topology {
     /// The servers that are up but shutting down, and are finishing the requests that they have
     /// taken.
     pub leaving: BTreeSet<ServerId>,
+    /// The servers that get far less of their CPU than the others.
+    pub starved: BTreeSet<ServerId>,
     /// The servers whose disks have been slow in the last few seconds.
     pub disk_slow: BTreeSet<ServerId>,
     /// The servers that are up, but whose logs have long been waiting for their disks.
@@ -158,6 +160,13 @@ impl TopologyCache {
     pub fn live_replicas(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> {
         let placement = self.topology.partitions.get(&partition);
         placement.into_iter().flat_map(|p| &p.replicas).copied().filter(|&s| self.is_up(s))
+    }
+
+    /// The replicas that should take part in linking: the live ones that are not starved, if there are any.
+    pub fn linkers(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> {
+        let is_fed = |server: &ServerId| !self.topology.starved.contains(server);
+        let is_any_fed = self.live_replicas(partition).any(|server| is_fed(&server));
+        self.live_replicas(partition).filter(move |server| !is_any_fed || is_fed(server))
     }
 
     /// The server most likely to lead `partition`, or else one that can say who does.

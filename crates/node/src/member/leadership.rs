@@ -12,14 +12,23 @@ use super::MemberContext;
 /// writes that are under way, so it is not worth making to a server that may go down again.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 
-/// Transfers every leadership that this server is unfit for, if another voter is fit. Returns
+/// How well a server could lead a group, from the best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    Fit,
+    Starved,
+    Unfit,
+}
+
+/// Transfers every leadership for which another voter is fitter than this server. Returns
 /// whether any transfer is under way.
 pub fn give_up_unfit_leaderships(cx: &mut MemberContext) -> bool {
     let mut any = false;
     for group in led_groups(cx) {
-        let mut voters = cx.metadata.voters(group).iter().copied();
-        if !is_fit_to_lead(cx, cx.me, group)
-            && let Some(successor) = voters.find(|&server| is_fit_to_lead(cx, server, group))
+        let (own, voters) = (fitness(cx, cx.me, group), cx.metadata.voters(group).iter().copied());
+        if own > Fitness::Fit
+            && let Some(successor) = voters.min_by_key(|&server| fitness(cx, server, group))
+            && fitness(cx, successor, group) < own
         {
             cx.groups.transfer_leadership(group, successor);
             any = true;
@@ -37,7 +46,7 @@ pub fn return_leaderships(cx: &mut MemberContext) {
     for group in led_groups(cx).into_iter().filter(|&group| group != METADATA_GROUP) {
         if let Some(&first) = cx.metadata.placement(group).first()
             && first != cx.me
-            && is_fit_to_lead(cx, first, group)
+            && fitness(cx, first, group) == Fitness::Fit
             && cx.now >= cx.liveness.up_since(first) + STEADY_AFTER
         {
             cx.groups.transfer_leadership(group, first);
@@ -51,12 +60,17 @@ fn led_groups(cx: &MemberContext) -> Vec<PartitionId> {
     cx.groups.ids().filter(|&group| cx.leads(group)).filter(is_listed).collect()
 }
 
-fn is_fit_to_lead(cx: &MemberContext, server: ServerId, group: PartitionId) -> bool {
-    let is_fit = cx.liveness.condition(server).is_some_and(|condition| {
-        let troubled = condition.unloaded.contains(&group) || condition.damaged.contains(&group);
-        !(troubled || condition.leaving || condition.disk_full)
-    });
+fn fitness(cx: &MemberContext, server: ServerId, group: PartitionId) -> Fitness {
+    let Some(condition) = cx.liveness.condition(server) else { return Fitness::Unfit };
+    let troubled = condition.unloaded.contains(&group) || condition.damaged.contains(&group);
     // This server need not be serving, since a new leader gets its own lease only a moment after
     // its election.
-    is_fit && (server == cx.me || cx.serves(server, group))
+    let serves = server == cx.me || cx.serves(server, group);
+    if troubled || condition.leaving || condition.disk_full || !serves {
+        Fitness::Unfit
+    } else if condition.is_starved {
+        Fitness::Starved
+    } else {
+        Fitness::Fit
+    }
 }

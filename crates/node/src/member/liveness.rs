@@ -8,6 +8,7 @@ use trellis_types::format::{self, FormatVersion, Unreadable};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use super::starvation::Starvation;
 use crate::Vitals;
 use crate::wire::{self, Condition, HeartbeatPayload};
 
@@ -18,6 +19,9 @@ pub struct LivenessTable {
     own: HeartbeatPayload,
     /// The replicas that the host last called cold.
     pub cold: Vec<PartitionId>,
+    withheld_percent: u8,
+    starvation: Starvation,
+    pub is_starved: bool,
     up: BTreeMap<ServerId, Present>,
     /// The servers that hold a lease in each group though the metadata no longer has them there.
     outgoing: BTreeMap<PartitionId, Vec<ServerId>>,
@@ -43,6 +47,9 @@ impl LivenessTable {
             started: now,
             own,
             cold: Vec::new(),
+            withheld_percent: 0,
+            starvation: Starvation::default(),
+            is_starved: false,
             up,
             outgoing,
             down_since,
@@ -56,8 +63,10 @@ impl LivenessTable {
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
     }
 
-    pub fn set_vitals(&mut self, Vitals { strain, cold, .. }: Vitals) {
-        (self.own.strain_percent, self.cold) = ((100.0 * strain.clamp(0.0, 1.0)) as u8, cold);
+    pub fn set_vitals(&mut self, Vitals { strain, withheld, cold, .. }: Vitals) {
+        [self.own.strain_percent, self.withheld_percent] =
+            [strain, withheld].map(|share| (100.0 * share.clamp(0.0, 1.0)) as u8);
+        self.cold = cold;
     }
 
     pub fn set_hints(&mut self, digest: u64) {
@@ -80,6 +89,12 @@ impl LivenessTable {
     ) -> Option<(ServerId, Unreadable)> {
         groups.set_disk_full(own.disk_full);
         self.own.condition = own;
+        if metadata.format() >= FormatVersion::WHOLE_WRITES {
+            let peers = self.up.iter().filter(|(server, _)| **server != self.me);
+            let peers = peers.map(|(_, present)| &present.heartbeat);
+            self.is_starved = self.starvation.judge(self.withheld_percent, peers, now);
+            self.own.withheld_percent = self.withheld_percent;
+        }
         groups.set_payload(wire::encode(&self.own));
         let mut unreadable = None;
         self.up.retain(|server, _| metadata.servers.contains_key(server));

@@ -56,6 +56,7 @@ mod router_tiers;
 pub mod scrub;
 mod sizes;
 mod standing;
+mod starvation;
 mod status;
 mod status_poll;
 pub(crate) mod summaries;

@@ -118,6 +118,7 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
+        starved: up().filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.is_starved)).collect(),
         disk_slow,
         disk_hung,
         disk_long_hung,

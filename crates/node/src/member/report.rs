@@ -35,6 +35,7 @@ impl Member {
             takes_deletes: self.resource_monitor.has_room_only_for_deletes() && !self.log.is_full(),
             spared_leavers: if has_evidence { self.cx.groups.spared_leavers() } else { Vec::new() },
             last_saved_server: self.gossip.last_saved_server.filter(|_| has_evidence && disk_full),
+            is_starved: self.cx.liveness.is_starved,
         }
     }
 

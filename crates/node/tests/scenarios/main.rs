@@ -32,6 +32,7 @@ mod serving;
 mod slow_links;
 mod stalled_disks;
 mod stalled_links;
+mod starvation;
 mod summaries;
 mod turnover;
 mod unreadable;

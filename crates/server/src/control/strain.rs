@@ -21,6 +21,19 @@ struct Taken {
     linking: Duration,
     searching: Duration,
     searches_waiting: Duration,
+    /// How long the control thread and the link threads have waited for a core.
+    writes_waiting: Duration,
+}
+
+/// Each of these is from 0 to 1.
+#[derive(Default)]
+pub struct Measured {
+    /// How near the server has been to its tightest limit.
+    pub strain: f32,
+    /// The share of its busy time that writes have taken.
+    pub writes_share: f32,
+    /// The share of the time that its threads wanted for which other programs had their cores.
+    pub crowding: f32,
 }
 
 pub struct StrainMeter {
@@ -33,12 +46,15 @@ impl StrainMeter {
         Self { search_threads, last: (Instant::now(), Taken::read()) }
     }
 
-    /// How near the server has been to its tightest limit since the last call, from 0 to 1, and the share of
-    /// its busy time that writes have taken. This reads two files for each thread.
-    pub fn measure(&mut self) -> (f32, f32) {
+    /// Measures the time since the last call. This reads two files for each thread.
+    pub fn measure(&mut self) -> Measured {
         let (since, before) = std::mem::replace(&mut self.last, (Instant::now(), Taken::read()));
         let (taken, span) = (&self.last.1, since.elapsed());
-        (taken.strain_since(&before, span, self.search_threads), taken.writes_share(&before, span))
+        Measured {
+            strain: taken.strain_since(&before, span, self.search_threads),
+            writes_share: taken.writes_share(&before, span),
+            crowding: taken.crowding_since(&before, span, self.search_threads),
+        }
     }
 }
 
@@ -48,15 +64,15 @@ impl Taken {
         for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
             let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
             let sums = match read("comm").trim_end() {
-                "control" => [Some(&mut taken.control), None],
-                "link" => [Some(&mut taken.linking), None],
+                "control" => [&mut taken.control, &mut taken.writes_waiting],
+                "link" => [&mut taken.linking, &mut taken.writes_waiting],
                 name if name.starts_with("search-") => {
-                    [Some(&mut taken.searching), Some(&mut taken.searches_waiting)]
+                    [&mut taken.searching, &mut taken.searches_waiting]
                 }
                 _ => continue,
             };
             // The file begins with the nanoseconds that the thread has run, and has waited to.
-            for (sum, nanos) in sums.into_iter().flatten().zip(read("schedstat").split(' ')) {
+            for (sum, nanos) in sums.into_iter().zip(read("schedstat").split(' ')) {
                 *sum += Duration::from_nanos(nanos.parse().unwrap_or(0));
             }
         }
@@ -68,6 +84,17 @@ impl Taken {
         let writing = (self.control + self.linking).saturating_sub(earlier);
         let busy = writing + self.searching.saturating_sub(before.searching);
         writing.div_duration_f32(busy.max(Duration::from_nanos(1)))
+    }
+
+    fn crowding_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {
+        let cores = |part: fn(&Self) -> Duration| {
+            part(self).saturating_sub(part(before)).div_duration_f32(span)
+        };
+        let running = cores(|it| it.control + it.linking + it.searching);
+        let waiting = cores(|it| it.searches_waiting + it.writes_waiting);
+        // The threads of a server that has all its cores wait only for each other.
+        let unused = 1.0 - running / search_threads as f32;
+        (waiting / (running + waiting).max(f32::EPSILON)).min(unused).max(0.0)
     }
 
     fn strain_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {
@@ -86,6 +113,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_server_is_crowded_by_other_programs_and_not_by_its_own_threads() {
+        let percent = |ms: [u64; 2]| {
+            let [linking, writes_waiting] = ms.map(Duration::from_millis);
+            let taken = Taken { linking, writes_waiting, ..Taken::default() };
+            (100.0 * taken.crowding_since(&Taken::default(), Duration::from_secs(1), 4)).round()
+        };
+        assert_eq!([[0, 0], [400, 1600], [4000, 8000]].map(percent), [0.0, 80.0, 0.0]);
+    }
+
+    #[test]
     fn writes_are_not_blamed_for_what_an_idle_control_thread_takes() {
         let percent = |ms: [u64; 3]| {
             let [control, linking, searching] = ms.map(Duration::from_millis);
@@ -99,7 +136,7 @@ mod tests {
     fn the_strain_is_that_of_the_tightest_limit() {
         let percent = |ms: [u64; 4]| {
             let [control, linking, searching, searches_waiting] = ms.map(Duration::from_millis);
-            let taken = Taken { control, linking, searching, searches_waiting };
+            let taken = Taken { control, linking, searching, searches_waiting, ..Taken::default() };
             (100.0 * taken.strain_since(&Taken::default(), Duration::from_secs(1), 4)).round()
         };
         assert_eq!(percent([700, 0, 400, 0]), 70.0, "the control thread");

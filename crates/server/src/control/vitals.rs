@@ -4,26 +4,32 @@
 //! It also tells the cache of new segments, so that they are preloaded before any search asks. The
 //! memory thread cannot, since it must not wait for a replica.
 
-use std::time::Duration;
+use std::f64::consts::GOLDEN_RATIO;
+use std::time::{Duration, Instant};
 
 use trellis_node::{Input, Vitals};
 use trellis_search::View;
 
-use super::strain::StrainMeter;
+use super::strain::{Measured, StrainMeter};
 use crate::Handle;
 use crate::host::clock::now;
 use crate::writes::throttle::Period;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_PER_STRAIN: u64 = 3;
+/// About how many looks the withheld time is averaged over, so that one pause counts for little.
+const LOOKS_AVERAGED: f32 = 20.0;
+const LATE: Duration = Duration::from_millis(1);
 /// Segments are preloaded unasked while all of a server's records fit in this share of the cache's budget.
 const EXPECTED_SHARE: f64 = 0.5;
 
 pub fn keep_watch(handle: &Handle) {
-    let (mut meter, mut strain) = (StrainMeter::new(handle.threads()), 0.0);
+    let (mut meter, mut measured) = (StrainMeter::new(handle.threads()), Measured::default());
+    let (mut lateness, mut crowding) = (0.0f32, 0.0);
     let (cache, mut were_cold) = (&handle.memory.cache, Vec::new());
     for look in 1u64.. {
-        std::thread::sleep(LOOK_EVERY);
+        lateness += (f32::from(sleeps_late(look)) - lateness) / LOOKS_AVERAGED;
+        crowding += (measured.crowding - crowding) / LOOKS_AVERAGED;
         let view = handle.view();
         let replicas = view.collections.values().flat_map(|collection| &collection.local);
         let (partitions, records): (Vec<_>, Vec<_>) =
@@ -37,18 +43,37 @@ pub fn keep_watch(handle: &Handle) {
             handle.identity().and_then(|(_, me)| view.loads.get(&me).copied()).unwrap_or(0.0);
         handle.throttle.lock().notice(load);
         if measures {
-            let writes_share;
-            (strain, writes_share) = meter.measure();
+            measured = meter.measure();
             let delays = handle.searchers().take_delays();
-            let period =
-                Period { delays, load, share: writes_share, unlinked: most_unlinked(&view) };
+            let period = Period {
+                delays,
+                load,
+                share: measured.writes_share,
+                unlinked: most_unlinked(&view),
+            };
             handle.throttle.lock().revise(period, now());
         }
         if measures || cold != were_cold {
             were_cold.clone_from(&cold);
-            handle.inbox.input(Input::Vitals(Vitals { strain, cold, cache: cache.clone() }));
+            let (strain, withheld) = (measured.strain, lateness.max(crowding));
+            handle.inbox.input(Input::Vitals(Vitals {
+                strain,
+                withheld,
+                cold,
+                cache: cache.clone(),
+            }));
         }
     }
+}
+
+/// Sleeps until the next look, and says whether it woke late. How often that happens is the share of the time
+/// that a hypervisor or a quota withholds, which no thread's own statistics show.
+fn sleeps_late(look: u64) -> bool {
+    // The length varies, or the looks could keep step with a quota's period.
+    let pause = LOOK_EVERY.mul_f64(0.5 + (look as f64 * GOLDEN_RATIO).fract());
+    let began = Instant::now();
+    std::thread::sleep(pause);
+    began.elapsed() > pause + LATE
 }
 
 fn most_unlinked(view: &View) -> usize {

@@ -16,7 +16,7 @@ use trellis_client::{
     ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
-use crate::append::{append, batches};
+use crate::append::append;
 use crate::existing;
 use crate::interruption::interruption;
 use crate::old_payloads::OldPayloads;

@@ -41,6 +41,19 @@ def test_a_server_that_missed_a_uuid_declaration_never_compares_spellings(lab):
     promised([point["id"] for point in left] == [0, 1, 2], left)
 
 
+@pytest.mark.parametrize("change", [{"fields": {"owner": None}}, {"target_recall": 0.75}])
+def test_a_server_that_missed_a_change_of_settings_never_describes_the_former_ones(lab, change):
+    lab.add_volume(2)
+    lab.up(3)
+    lab.create(fields={"owner": "uuid"})
+    lab.save("upsert", points([0]))
+    with lab.hung(2):
+        changed = lab.ok("PATCH", "/v1/collections/c", change)
+        status, described = lab.call("GET", "/v1/collections/c", via=2)
+    settings = [[one.get(name) for name in change] for one in (changed, described)]
+    promised(status != 200 or settings[0] == settings[1], described)
+
+
 def test_an_append_in_format_8_replaces_payloads_only_if_it_is_told_to(lab):
     lab.up(1, program=old_build("5b5237a6"))
     lab.create()

@@ -118,6 +118,9 @@ pub enum MetadataCommand {
     CreateHidden { settings: Settings, placement: Vec<ServerId>, origin: PartitionOrigin },
     /// Records the hash of an export's `part`, and fails if another `attempt` has. Since format 10.
     Exported { collection: CollectionId, part: u64, attempt: u64 },
+    /// As `Declare`, but any change raises the fences, since a stale copy would describe the collection wrongly
+    /// and read filters by a field that is gone. Since format 10.
+    Redefine(CollectionId, Option<f32>, FieldChanges),
 }
 
 impl MetadataCommand {
@@ -179,9 +182,10 @@ impl Metadata {
             | Abort(id)
             | Prepare(id, ..)
             | Advance(id, _) => Some(id),
-            LayOut { collection, .. } | Alter(collection, ..) | Declare(collection, ..) => {
-                Some(collection)
-            }
+            LayOut { collection, .. }
+            | Alter(collection, ..)
+            | Declare(collection, ..)
+            | Redefine(collection, ..) => Some(collection),
             _ => None,
         };
         match command {
@@ -264,7 +268,10 @@ impl Metadata {
             Refound(id, origin) => self.refound(id, origin)?,
             Alter(id, target_recall, changes) => self.alter(id, target_recall, changes)?,
             Declare(id, target_recall, changes) => {
-                self.declare(ticket, id, target_recall, changes)?
+                self.declare(ticket, id, (target_recall, changes), false)?
+            }
+            Redefine(id, target_recall, changes) => {
+                self.declare(ticket, id, (target_recall, changes), true)?
             }
             SwitchAliases(changes) => self.begin_switch(ticket, changes)?,
             SwitchAliasesIf { assumed, changes } => {
@@ -375,25 +382,29 @@ impl Metadata {
         &mut self,
         ticket: ProposalTicket,
         id: CollectionId,
-        target_recall: Option<f32>,
-        changes: FieldChanges,
+        (target_recall, changes): (Option<f32>, FieldChanges),
+        fences_any: bool,
     ) -> Result<()> {
-        let fields = &self.visible_collection_mut(id)?.point_schema.fields;
-        let is_new =
-            changes.iter().any(|(path, kind)| kind.is_some() && fields.get(path) != kind.as_ref());
+        let collection = self.visible_collection_mut(id)?;
+        let fields = &collection.point_schema.fields;
+        let differs = |(path, kind): (_, &Option<_>)| fields.get(path) != kind.as_ref();
+        let is_new = changes.iter().filter(|(_, kind)| kind.is_some()).any(differs);
+        let is_changed = changes.iter().any(differs)
+            || target_recall.is_some_and(|target| target != collection.target_recall);
         let unfenced = BTreeSet::from_iter(self.partitions_of(id));
         let switches = &self.aliases.switches;
         // A call that repeats an unfinished one must wait too.
         let is_unfinished = switches
             .values()
             .any(|one| one.changes.is_empty() && !one.unfenced.is_disjoint(&unfenced));
-        let must_fence = is_new || is_unfinished && changes.values().any(Option::is_some);
+        let declares = is_new || is_unfinished && changes.values().any(Option::is_some);
+        let must_fence = declares || fences_any && (is_changed || is_unfinished);
         if must_fence && switches.len() >= MAX_ALIASES {
             return Err(Rejection::BeingSwitched);
         }
         self.alter(id, target_recall, changes)?;
         if must_fence {
-            self.collection_mut(id)?.has_later_fields = true;
+            self.collection_mut(id)?.has_later_fields |= declares;
             let switch = AliasSwitch { ticket, changes: AliasChanges::new(), unfenced };
             self.aliases.switches.insert(self.version + 1, switch);
         }

@@ -22,7 +22,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(300);
 const MAX_PROPOSALS: usize = 256;
 const SWITCH_GOES_ON: &str = "the switch will finish by itself, once every partition of the former \
                               collection has a majority; see `trellis status`";
-const DECLARATION_GOES_ON: &str = "the fields are declared, but writes are surely held to them only \
+const DECLARATION_GOES_ON: &str = "the collection is changed, but every server is surely held to that only \
                                    once every partition has a majority; see `trellis status`";
 
 pub struct MetadataChanges {
@@ -102,9 +102,9 @@ impl MetadataChanges {
     pub fn change(&mut self, cx: &mut MemberContext, id: RequestId, command: MetadataCommand) {
         let admitted = match &command {
             MetadataCommand::Drain(server) => sizes::admit_drain(cx, *server),
-            MetadataCommand::Alter(of, _, fields) | MetadataCommand::Declare(of, _, fields) => {
-                sizes::admit_fields(cx, *of, fields)
-            }
+            MetadataCommand::Alter(of, _, fields)
+            | MetadataCommand::Declare(of, _, fields)
+            | MetadataCommand::Redefine(of, _, fields) => sizes::admit_fields(cx, *of, fields),
             _ => Ok(()),
         };
         match admitted {
@@ -279,7 +279,9 @@ impl MetadataChanges {
                     MetadataCommand::SwitchAliases(_) | MetadataCommand::SwitchAliasesIf { .. },
                     _,
                 ) if proposal.is_shown(&cx.metadata) => Error::TimedOut(SWITCH_GOES_ON.into()),
-                (MetadataCommand::Declare(..), _) if proposal.is_shown(&cx.metadata) => {
+                (MetadataCommand::Declare(..) | MetadataCommand::Redefine(..), _)
+                    if proposal.is_shown(&cx.metadata) =>
+                {
                     Error::TimedOut(DECLARATION_GOES_ON.into())
                 }
                 (_, Some(_)) => {

@@ -90,7 +90,10 @@ impl Service {
         let (id, former) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
         let declared = update.fields.iter().filter_map(|(path, &kind)| Some((path.clone(), kind?)));
         self.handle.check_fields(&declared.collect())?;
-        let command = MetadataCommand::Declare(id, update.target_recall, update.fields);
+        let command = match self.handle.metadata()?.format() < FormatVersion::WHOLE_WRITES {
+            true => MetadataCommand::Declare(id, update.target_recall, update.fields),
+            false => MetadataCommand::Redefine(id, update.target_recall, update.fields),
+        };
         self.handle.change_everywhere(command).await.map_err(about(name))?;
         Ok(self.describe_changed(id, former).await)
     }

@@ -14,7 +14,8 @@ The options were weighed by reading, and only the last was built.
 
 `replica/src/gateway/sequence.rs` has the rules. Plain upserts and deletes fold to the last, and plain changes are joined as text, up to 64 KiB. If such a run gets
 a lasting refusal, it is tried again in halves, until the write at fault is alone. Versioned writes are never folded there. Up to 64 go to the directory
-together, which knows the point and judges each. Merges without versions go one at a time, since a merge of two merges is not always the two in turn.
+together, which knows the point and judges each. It logs the changes that are new as one write, and of upserts only the newest (`directory_owner/versions/runs.rs`).
+Before it did, a busy id took about 170 writes a second on a loaded host. Merges without versions go one at a time, since a merge of two merges is not always the two in turn.
 
 It is in the gateway, and not in the server's API, so that the simulator runs it and all rounds share the request's deadline.
 

@@ -7,3 +7,5 @@
 **The likely cause, which was not confirmed.** Its peers took up to three checkpoints a second, so each offer was probably replaced before its blobs were pinned. No fix has been tried.
 
     cargo run -p trellis-sim -- 90000835 --log info
+
+**Test,** expected to fail: `known_issue_841_*`. Any change to the protocol changes what a seed does, so it stages the case instead: the restarted server's background jobs take half a second, beside steady writes.

@@ -1,14 +1,18 @@
-"""What one caller's requests do to another's, and what a caller can learn of another."""
+"""What one caller's requests do to another's, and what a caller is trusted with."""
 
+import contextlib
+import http.client
+import shutil
+import ssl
 import time
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
 from hardships import repeating
-from lab import Lab, known_issue, points, promised, within
+from lab import Lab, known_issue, points, promised, run, within
 
-from harness import Cluster, eventually
+from harness import TRELLIS, Cluster, eventually
 from test_keys import POINT, QUERY, Shop
 
 POINTS = "/collections/c/points"
@@ -83,3 +87,21 @@ def test_a_limited_key_cannot_tell_which_other_collections_exist(shop: Shop) -> 
     key = shop.add_key("read-only", "--collections=own")
     present, absent = (shop.call(key, "GET", f"/v1/collections/{it}")[0] for it in ["other", "no"])
     promised(present == absent, f"{present} and {absent}")
+
+
+@known_issue(905)
+def test_a_certificate_is_revoked_without_a_restart(shop: Shop) -> None:
+    certs = shop.cluster.directory / "certs"
+    run(TRELLIS, "certs", "former", "--dir", certs)
+    former = ssl.create_default_context(cafile=shop.cluster.ca)
+    former.load_cert_chain(certs / "former/cert.pem", certs / "former/key.pem")
+
+    def is_trusted() -> bool:
+        link = http.client.HTTPSConnection(shop.cluster.urls[0].split("/")[-1], context=former)
+        with contextlib.closing(link):
+            link.request("GET", "/v1/cluster")
+            return link.getresponse().status != 401
+
+    assert is_trusted()
+    shutil.copy(certs / "former/cert.pem", certs / "127.0.0.1/revoked.pem")
+    promised(within(5, lambda: not is_trusted()))

@@ -1,4 +1,4 @@
-//! The order in which a server's replicas take their checkpoints.
+//! The order in which a server's replicas take their checkpoints, and servers that need one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +9,23 @@ use trellis_types::ServerId;
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
-/// With a short log and many busy replicas, every replica is always due a routine checkpoint.
-#[test]
-fn a_replica_that_is_moving_does_not_wait_for_the_routine_checkpoints_of_all_others() {
-    let short_log =
-        |address| Config { log_bytes: 48 << 10, tail_bytes: 8 << 10, ..config(address) };
+fn short_log(address: &str) -> Config {
+    Config { log_bytes: 48 << 10, tail_bytes: 8 << 10, ..config(address) }
+}
+
+fn three_with_short_logs() -> Cluster {
     let mut cluster = Cluster::default();
     for address in ["a", "b", "c"] {
         cluster.start(address, short_log(address), Arc::default());
         cluster.until_ready(address);
     }
+    cluster
+}
+
+/// With a short log and many busy replicas, every replica is always due a routine checkpoint.
+#[test]
+fn a_replica_that_is_moving_does_not_wait_for_the_routine_checkpoints_of_all_others() {
+    let mut cluster = three_with_short_logs();
     let mut create = |number: u32| {
         let request = Request::Create(Settings { name: number.to_string(), ..settings() });
         let Reply::Changed { collection, .. } = cluster.ask("a", request) else { panic!() };
@@ -43,4 +50,41 @@ fn a_replica_that_is_moving_does_not_wait_for_the_routine_checkpoints_of_all_oth
     }
     // A step is 10 ms, so this is under a second for each move.
     assert!(steps_with_a_move < 1200, "{steps_with_a_move}");
+}
+
+/// Whether a restarted server, whose background jobs take half a second each, is ready within 20 s.
+/// While writes go on, its peers take several checkpoints a second.
+fn catches_up(do_writes_go_on: bool) -> bool {
+    let mut cluster = three_with_short_logs();
+    let collection = cluster.create();
+    cluster.run_for(2);
+    let mut ids = 0..;
+    let mut write_for = |cluster: &mut Cluster, steps| {
+        for id in ids.by_ref().take(steps) {
+            let writes = Operation::Write((0..40).map(|n| upsert(id % 8 * 40 + n)).collect());
+            let write = Request::Operate(collection, writes, Duration::from_secs(5));
+            cluster.give("a", Input::Request(RequestId(1 << 32 | id), write));
+            cluster.step();
+        }
+    };
+    let disk = cluster.kill("c");
+    write_for(&mut cluster, 300);
+    cluster.start("c", short_log("c"), disk);
+    (0..40).any(|_| {
+        cluster.hung_background = Some("c");
+        if do_writes_go_on {
+            write_for(&mut cluster, 50);
+        } else {
+            (0..50).for_each(|_| cluster.step());
+        }
+        cluster.resume_disks();
+        cluster.hosts["c"].api_view.as_ref().is_some_and(|view| view.ready)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue 841")]
+fn known_issue_841_a_restarted_server_catches_up_while_its_peers_keep_taking_checkpoints() {
+    assert!(catches_up(false));
+    assert!(catches_up(true), "known issue 841");
 }

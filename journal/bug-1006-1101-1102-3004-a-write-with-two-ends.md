@@ -23,6 +23,9 @@ While a sibling cannot take a write, gets of that id fail, and so do scrolls and
 ## What is left: searches of different graphs (902)
 
 Until a write is saved, a search by the first vector, or a count, can still show it before a search by another does. `test_no_search_goes_back_behind_a_search_by_another_vector` shows that, and is expected to fail.
+A search among listed ids counts as one of the graph that it is `using`. In a record of 131,756 values, through an upgrade from format 9 with faults, 444 broke the rule that takes all graphs as one register.
+Judged apart, the first graph and the gets broke no rule of safety. The second broke its register 6 times, and those that were looked at were from before the last server of format 9 had gone.
+
 These ways to end it were thought through, and none was built:
 
 | Way | Why not |

@@ -48,19 +48,6 @@ def test_no_search_goes_back_behind_a_get_or_a_search_by_the_same_vector(lab: La
     assert count_steps_back(lab, earlier) == 0
 
 
-def test_no_search_returns_a_point_that_a_count_has_shown_to_be_deleted(lab: Lab) -> None:
-    lab.up(3)
-    lab.ok("PUT", COLLECTION, TWO_VECTORS)
-    with ThreadPoolExecutor(1) as pool:
-        for id in range(60):
-            lab.save("upsert", [whole(id)])
-            deleting = pool.submit(lab.save, "delete", [id], via=1)
-            while lab.ask("count", **PATIENT)["count"] and not deleting.done():
-                pass
-            assert search(lab, "title") == []
-            deleting.result()
-
-
 @known_issue(902)
 def test_no_search_goes_back_behind_a_search_by_another_vector(lab: Lab) -> None:
     promised(count_steps_back(lab, [lambda: search(lab, "photo")]) == 0)

@@ -15,8 +15,8 @@ def home(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
 
 
-def up(lab, count=3):
-    lab.marker_dir = None
+def up(lab, count=3, marker_dir: str | None = None):
+    lab.marker_dir = marker_dir
     for server in range(count):
         lab.add_volume(server, mib=384)
     lab.up(count)

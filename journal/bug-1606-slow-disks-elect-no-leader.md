@@ -12,8 +12,11 @@
 - A replica that waits like that grants no pre-vote. Without this, the first change alone still elected nobody: the third voter knew nothing of the wait, and began a new term each time that a leader was about to win.
 - An election is prolonged by 3 s at most, as before. If it uses that up, the next gets 12 s, and then 30 s. A voter that returns meanwhile ends the longer wait.
 
+**A second cause.** If the leader had died, its successor's writes all ended unknown or were refused, though they were applied. Beside a dead replica, a disk counts as hung after 1 s, and that was measured by the wait
+of the log's oldest batch. A batch also waits for the sync ahead of it, so syncs of over 0.5 s passed for a hang. A disk has now hung only if no sync has ended for that long (`DiskProgress`).
+
 **Rejected.** To add the disks' recent waits to the time-out. Idle disks have none, so the first election after a quiet time would always fail. To back off after every failed election would slow those that fail for a lost packet.
 
 **Cost.** None on quick disks, where no vote is unsynced for more than a tick. A split vote beside a voter whose disk has just stalled can take 3 s longer.
 
-**Test.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s.
+**Tests.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s, and `a_disk_that_finishes_a_sync_every_second_has_not_hung`.

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use trellis_types::Moment;
+
 use crate::peer_latency::undue;
 
 const SAMPLES: usize = 32;
@@ -57,5 +59,31 @@ impl DiskWaits {
     /// Whether it drags beside disks with this upper quartile.
     pub fn drags_beside(&self, quartile: Duration) -> bool {
         self.median > quartile.saturating_mul(DRAG_FACTOR).saturating_add(DRAG_SLACK)
+    }
+}
+
+/// When a disk last finished a sync. A wait says more than that, since a batch also waits for the sync that is ahead of it.
+#[derive(Debug, Default)]
+pub(crate) struct DiskProgress {
+    /// The last reading: the time on the disk's server, and the wait of its oldest batch.
+    last: (Moment, Duration),
+    /// A sync has ended after this.
+    moved_after: Moment,
+}
+
+impl DiskProgress {
+    pub fn record(&mut self, at: Moment, wait: Duration) {
+        let (last_at, last_wait) = std::mem::replace(&mut self.last, (at, wait));
+        if at < last_at {
+            // The server has another clock.
+            self.moved_after = Moment::ZERO;
+        } else if wait < last_wait.saturating_add(at - last_at) {
+            self.moved_after = last_at;
+        }
+    }
+
+    /// How much of this wait has passed without any sync's ending. A full disk's endless wait is no stall.
+    pub fn stall(&self, at: Moment, wait: Duration) -> Duration {
+        if wait == Duration::MAX { Duration::ZERO } else { wait.min(at - self.moved_after) }
     }
 }

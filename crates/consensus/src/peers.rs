@@ -16,7 +16,7 @@ use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
-use crate::disk_waits::DiskWaits;
+use crate::disk_waits::{DiskProgress, DiskWaits};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
 use crate::peer_distance::{PeerDistance, is_distant};
@@ -59,6 +59,7 @@ struct Peer {
     started_at: Option<Moment>,
     latency: PeerLatency,
     disk_waits: DiskWaits,
+    disk_progress: DiskProgress,
     distance: PeerDistance,
     /// In how many ticks the peer has repeated its latest echo.
     stale_echoes: u32,
@@ -113,6 +114,7 @@ pub(crate) struct Peers {
     /// The zones of the servers that have one.
     pub zones: BTreeMap<ServerId, String>,
     pub own_disk_waits: DiskWaits,
+    pub own_disk_progress: DiskProgress,
     heartbeats_due: BTreeSet<ServerId>,
     /// The first tick at which this server held leases in most of its groups, if it has any. Until then it replays
     /// its log in long turns, which say nothing about its links or its machine.
@@ -381,9 +383,12 @@ impl Peers {
         self.known_spiking_peers.contains(&server)
     }
 
-    /// How long each live peer's log had been waiting for its disk, at its latest heartbeat.
-    pub fn disk_waits(&self) -> impl Iterator<Item = (ServerId, Duration)> {
-        self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))
+    /// How long each live peer's log had been waiting for its disk to finish any sync, at its latest heartbeat.
+    pub fn disk_stalls(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.peers.iter().filter_map(|(&id, peer)| {
+            let last = peer.live_heartbeat()?;
+            Some((id, peer.disk_progress.stall(last.sent.at, last.disk_wait)))
+        })
     }
 
     /// For how many ticks each live peer that reports an outage of `server` has found it down.
@@ -486,6 +491,7 @@ impl Peers {
         if peer.heard.as_ref().is_some_and(overtaken) {
             return;
         }
+        peer.disk_progress.record(heartbeat.sent.at, heartbeat.disk_wait);
         if peer.recent_heartbeat().is_none() {
             self.heartbeats_due.insert(from);
         }

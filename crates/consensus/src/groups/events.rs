@@ -176,6 +176,7 @@ impl Groups {
         self.continuity.tick(|server| self.peers.is_up(server));
         self.peers.note_starts(self.groups.values().map(|it| (it.id(), it.membership())), now);
         self.peers.judge_steadiness(now);
+        self.peers.own_disk_progress.record(now, self.effects.log.disk_wait(now));
         self.outages.tick(self.ticks == 1, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) && !self.is_disk_full {

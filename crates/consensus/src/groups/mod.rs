@@ -640,14 +640,11 @@ impl Groups {
         self.peers.keeps_spiking(server)
     }
 
-    /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks.
+    /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks to finish any sync.
     pub fn hung_disks(&self, span: Duration, now: Moment) -> impl Iterator<Item = ServerId> {
-        let own = (self.config.server, self.effects.log.disk_wait(now));
-        // A server whose disk is nearly full reports an endless wait.
-        let waits = self.peers.disk_waits().chain([own]);
-        waits
-            .filter(move |(_, wait)| (span..Duration::MAX).contains(wait))
-            .map(|(server, _)| server)
+        let own = self.peers.own_disk_progress.stall(now, self.effects.log.disk_wait(now));
+        let stalls = self.peers.disk_stalls().chain([(self.config.server, own)]);
+        stalls.filter(move |&(_, stall)| stall >= span).map(|(server, _)| server)
     }
 
     /// A peer's status, or `None` if nothing has been heard from it in this boot.

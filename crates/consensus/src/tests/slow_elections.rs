@@ -1,7 +1,8 @@
 //! Elections on disks whose syncs take about as long as the election time-out, or longer.
 
-use super::cluster::{Cluster, GROUP, ms};
+use super::cluster::{Cluster, GROUP, ids, ms};
 use super::majorities::at_rest;
+use crate::Urgency;
 
 #[test]
 fn a_leader_is_elected_however_slow_all_disks_are() {
@@ -19,4 +20,19 @@ fn a_leader_is_elected_however_slow_all_disks_are() {
             assert!(is_saved, "{size} servers, syncs of {sync_ms} ms, seed {seed}");
         }
     }
+}
+
+/// A batch that is queued behind another waits for two syncs.
+#[test]
+fn a_disk_that_finishes_a_sync_every_second_has_not_hung() {
+    let mut cluster = at_rest(3, Some(3), 1);
+    cluster.servers.iter_mut().for_each(|server| server.sync_time = ms(700));
+    let hung = |c: &Cluster| Vec::from_iter(c.groups(0).hung_disks(ms(1000), c.now));
+    cluster.keep("no disk has hung", ms(10_000), |c| {
+        _ = c.propose(0, GROUP, Urgency::Prompt);
+        hung(c).is_empty()
+    });
+    [0, 1].into_iter().for_each(|server| cluster.servers[server].sync_time = ms(60_000));
+    cluster.run_for(ms(2000));
+    assert_eq!(hung(&cluster), ids(&[1, 0]));
 }

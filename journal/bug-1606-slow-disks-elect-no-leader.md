@@ -10,7 +10,7 @@
 
 - The time-out also stands still while the replica's own vote is being synced, and while a candidate's majority lacks only voters whose heartbeats show a sync under way.
 - A replica that waits like that grants no pre-vote. Without this, the first change alone still elected nobody: the third voter knew nothing of the wait, and began a new term each time that a leader was about to win.
-- An election is prolonged by 3 s at most, as before. If it uses that up, the next gets 12 s, and then 30 s. A voter that returns meanwhile ends the longer wait.
+- An election is prolonged by 3 s at most, as before. If it uses that up, the next gets 12 s, and then 30 s. The longer wait holds only while some disk is slow, and no voter has returned. At first it held on quick disks too, where a candidate then waited 30 s for the vote of a server that had restarted.
 
 **A second cause.** If the leader had died, its successor's writes all ended unknown or were refused, though they were applied. Beside a dead replica, a disk counts as hung after 1 s, and that was measured by the wait
 of the log's oldest batch. A batch also waits for the sync ahead of it, so syncs of over 0.5 s passed for a hang. A disk has now hung only if no sync has ended for that long (`DiskProgress`).

@@ -405,6 +405,10 @@ impl Peers {
             .map(|it| it.0)
     }
 
+    pub fn is_any_disk_slow(&self) -> bool {
+        self.slow_disks().any(|server| server == self.me || self.is_up(server))
+    }
+
     /// The live servers whose disks drag beside most others, each with its median wait.
     pub fn dragging_disks(&self) -> Vec<(ServerId, Duration)> {
         let live = self.peers.iter().filter(|(_, peer)| peer.is_up());

@@ -13,6 +13,7 @@ use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::lease::{Grant, RECALLED, Stamp};
 use crate::membership::{GroupMember, MemberId};
+use crate::peers::Peers;
 use crate::wire::{Commit, GroupHeartbeat, GroupMessage, MAX_COUNTER, SenderRole};
 use crate::witness::BootId;
 
@@ -70,13 +71,7 @@ pub(super) struct Timers {
 }
 
 impl Group {
-    pub fn tick(
-        &mut self,
-        slow: Vec<ServerId>,
-        is_syncing: &dyn Fn(ServerId) -> bool,
-        now: Moment,
-        effects: &mut Effects,
-    ) {
+    pub fn tick(&mut self, slow: Vec<ServerId>, peers: &Peers, now: Moment, effects: &mut Effects) {
         let had_slow_leader = self.has_slow_leader();
         if std::mem::replace(&mut self.slow, slow) != self.slow {
             tracing::info!(group = %self.id, servers = ?self.slow, "the servers that are too slow to wait for");
@@ -99,7 +94,7 @@ impl Group {
             *ticks > 0
         });
         self.heartbeat_soon();
-        let is_prolonged = self.prolongs_election(is_syncing, effects);
+        let is_prolonged = self.prolongs_election(peers, effects);
         self.repeat_vote(effects);
         if self.node.raft.state == StateRole::Leader {
             self.timers.leader_silent_ticks = 0;

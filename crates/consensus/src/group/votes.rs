@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use trellis_types::ServerId;
 
 use super::Group;
 use crate::effects::Effects;
 use crate::membership::MemberId;
+use crate::peers::Peers;
 use crate::wire::{GroupMessage, Vote};
 use crate::witness::BootId;
 
@@ -42,10 +42,12 @@ impl Patience {
         Self { term, ticks, spent_ticks: 0, heard }
     }
 
-    /// A voter that has returned cuts a long wait short, since an election with all voters needs no notary.
-    fn spend_tick(&mut self, heard: usize) -> bool {
+    /// Only slow disks justify a long wait. Otherwise a vote may have been lost. A voter that has returned ends it too,
+    /// since an election with all voters needs no notary.
+    fn spend_tick(&mut self, heard: usize, are_disks_slow: bool) -> bool {
         self.spent_ticks = self.spent_ticks.saturating_add(1);
-        self.spent_ticks <= if heard > self.heard { PATIENCE_TICKS } else { self.ticks }
+        self.spent_ticks
+            <= if are_disks_slow && heard <= self.heard { self.ticks } else { PATIENCE_TICKS }
     }
 }
 
@@ -117,13 +119,9 @@ impl Group {
 
     /// Whether this tick is kept off the election time-out, because the election waits only for disks and notaries.
     /// Ask before the tick repeats the vote, since a repeat is always held for a moment.
-    pub(super) fn prolongs_election(
-        &mut self,
-        is_syncing: &dyn Fn(ServerId) -> bool,
-        effects: &Effects,
-    ) -> bool {
+    pub(super) fn prolongs_election(&mut self, peers: &Peers, effects: &Effects) -> bool {
         let (term, Ballots { given, received, .. }) = (self.node.raft.term, &self.ballots);
-        let is_busy = |id: MemberId| is_syncing(id.server) && !self.slow.contains(&id.server);
+        let is_busy = |id: MemberId| !peers.can_save(id.server) && !self.slow.contains(&id.server);
         let is_unsynced = self.vote_batch.is_some_and(|batch| !effects.log.is_synced(batch));
         let may_back_me = |id| {
             let has_voted = received.get(&id).is_some_and(|vote| vote.0 == term);
@@ -144,7 +142,7 @@ impl Group {
         if patience.term < term {
             *patience = patience.next(term, heard, self.timers.leader_term);
         }
-        let is_prolonged = is_waiting && patience.spend_tick(heard);
+        let is_prolonged = is_waiting && patience.spend_tick(heard, peers.is_any_disk_slow());
         self.ballots.awaited = is_prolonged.then_some(term);
         is_prolonged
     }

@@ -217,7 +217,7 @@ impl Groups {
         for group in self.groups.values_mut() {
             group.tick_windows(senders);
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
-            group.tick(slow, &|server| !self.peers.can_save(server), now, &mut self.effects);
+            group.tick(slow, &self.peers, now, &mut self.effects);
             group.hand_over_if_stuck(self.is_disk_full);
             group.forget_returned(&incarnation_of);
             let counts = |id: &_| self.peers.is_up(*id) || !self.required.waived.contains(id);

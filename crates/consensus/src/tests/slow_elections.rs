@@ -36,3 +36,18 @@ fn a_disk_that_finishes_a_sync_every_second_has_not_hung() {
     cluster.run_for(ms(2000));
     assert_eq!(hung(&cluster), ids(&[1, 0]));
 }
+
+/// Elections have long failed for want of notaries. The voter then restarts, and so never sends its notarised vote.
+#[test]
+fn an_election_on_quick_disks_is_not_given_the_time_that_slow_ones_need() {
+    for restarted in [1, 2] {
+        let mut cluster = at_rest(4, None, 1);
+        cluster.kill(0);
+        cluster.isolate(3);
+        cluster.run_for(ms(22_000));
+        cluster.kill(restarted);
+        cluster.start(restarted);
+        cluster.cuts.clear();
+        assert!(cluster.try_write(GROUP, ms(6000)).is_some(), "server {restarted}");
+    }
+}

@@ -26,8 +26,14 @@ const PARSING_COST: usize = 4;
 /// A place takes about so many bytes of a payload, and is put to each corner of a polygon.
 const CORNERS_PER_CONDITION: usize = 16;
 
-/// The words of each item of the members that a text condition has looked at, by the member's address.
-type WordsByMember = BTreeMap<*const Value, Vec<OnceCell<Words>>>;
+/// The texts that conditions have cut into words, so that each is cut only once.
+#[derive(Default)]
+struct KnownWords<'f> {
+    /// Of each item of a member, by the member's address.
+    by_member: BTreeMap<*const Value, Vec<OnceCell<Words>>>,
+    /// All the strings at a path as one text, by the path and the address of the object that it starts from.
+    joined: BTreeMap<(*const Value, &'f str), (String, OnceCell<Words>)>,
+}
 
 impl Filter {
     /// The most work that [`Self::matches`] does for a payload, in bytes looked at.
@@ -40,7 +46,7 @@ impl Filter {
     pub fn matches(&self, id: PointKey, stored: &[u8]) -> bool {
         let text =
             if id.is_hashed() { Payload::decode(stored).map_or("", |it| it.id_text) } else { "" };
-        holds(self.root(), (id, text), &Document::parse(stored).0, &mut WordsByMember::new())
+        holds(self.root(), (id, text), &Document::parse(stored).0, &mut KnownWords::default())
     }
 }
 
@@ -82,11 +88,11 @@ impl Document {
     }
 }
 
-fn holds(
-    (test, mut children): Condition,
+fn holds<'f>(
+    (test, mut children): Condition<'f>,
     id: (PointKey, &str),
     object: &Value,
-    words: &mut WordsByMember,
+    words: &mut KnownWords<'f>,
 ) -> bool {
     let mut child_holds = |child| holds(child, id, object, words);
     let any = |path: &str, wanted: &mut dyn FnMut(&Value) -> bool| any_at(object, path, wanted);
@@ -127,18 +133,23 @@ fn holds(
             items(value).iter().filter_map(Place::of).any(|place| area.contains(place))
         }),
         Test::Text(path, wanted) if wanted.rule == TextRule::AllWordsAnywhere => {
-            let mut all = String::new();
-            any(path, &mut |value| {
-                all.extend(
-                    items(value).iter().filter_map(Value::as_str).flat_map(|text| [text, " "]),
-                );
-                false
+            let (all, words) = words.joined.entry((object, path)).or_insert_with(|| {
+                let mut all = String::new();
+                any(path, &mut |value| {
+                    all.extend(
+                        items(value).iter().filter_map(Value::as_str).flat_map(|text| [text, " "]),
+                    );
+                    false
+                });
+                (all, OnceCell::new())
             });
-            wanted.holds_for(&all, &OnceCell::new())
+            wanted.holds_for(all, words)
         }
         Test::Text(path, wanted) => any(path, &mut |value| {
-            let words =
-                words.entry(value).or_insert_with(|| vec![OnceCell::new(); items(value).len()]);
+            let words = words
+                .by_member
+                .entry(value)
+                .or_insert_with(|| vec![OnceCell::new(); items(value).len()]);
             let mut texts = items(value).iter().zip(words);
             texts.any(|(item, words)| {
                 item.as_str().is_some_and(|text| wanted.holds_for(text, words))

@@ -59,6 +59,8 @@ pub(crate) struct Words {
 
 impl Words {
     fn of(spaced: String) -> Self {
+        #[cfg(test)]
+        tests::CUT_BYTES.set(tests::CUT_BYTES.get() + spaced.len());
         let spaced = folded(spaced);
         let gaps = Vec::from_iter(spaced.match_indices(' ').map(|(at, _)| at));
         let mut places = Vec::from_iter(gaps.windows(2).map(|gaps| gaps[0] + 1..gaps[1]));
@@ -174,4 +176,35 @@ fn folded(text: String) -> String {
     let decomposer = DecomposingNormalizer::new_nfd();
     let decomposed = decomposer.normalize(&text);
     decomposer.normalize(&CaseMapper::new().fold_string(&decomposed)).replace("i\u{307}", "i")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use serde_json::json;
+    use trellis_types::payload::Payload;
+    use trellis_types::{FieldType, Fields};
+
+    use crate::{Dialect, Filter};
+
+    thread_local! {
+        pub(super) static CUT_BYTES: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn a_text_is_cut_into_words_once_for_all_conditions() {
+        let fields = Fields::from(["a", "b"].map(|name| (name.into(), FieldType::Text)));
+        let condition = |key| json!({"key": key, "match": {"text": "rare word"}});
+        let filter =
+            json!({"must": condition("b"), "must_not": vec![condition("a"); 100]}).to_string();
+        let text = "some word ".repeat(1000);
+        let json = json!({"a": [text, "more"], "b": "word, rare"}).to_string();
+        for dialect in [Dialect::Own, Dialect::Qdrant] {
+            let filter = Filter::parse_in(dialect, &fields, &filter, &|_| unreachable!()).unwrap();
+            CUT_BYTES.set(0);
+            assert!(filter.matches(1.into(), &Payload { id_text: "", json: &json }.encode()));
+            assert!(CUT_BYTES.get() < 2 * text.len(), "{}", CUT_BYTES.get());
+        }
+    }
 }

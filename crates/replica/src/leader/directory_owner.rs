@@ -10,6 +10,7 @@
 //! get a forwarding pointer to the id's new place.
 
 mod admission;
+mod conditions;
 mod damage;
 mod following;
 mod framing;
@@ -29,6 +30,7 @@ use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::admission::{has_memory, has_room, siblings_have_room};
+use self::conditions::FilterTests;
 use self::framing::Framing;
 use self::rewrites::Rewrites;
 use self::versions::Resolved;
@@ -156,7 +158,8 @@ impl IdQueue {
 enum QueueStep {
     #[default]
     Free,
-    /// The id's directory entry is being read from disk, or its point from a sibling's head.
+    /// The id's directory entry is being read from disk, or its point from a sibling's head. Or its record
+    /// waits for a turn with time to test a filter.
     LookingUp,
     /// The record that this directory entry names is being fetched.
     Fetching(DirectoryEntry),
@@ -180,6 +183,7 @@ pub(super) struct DirectoryOwner {
     held: Option<RangeInclusive<PointKey>>,
     framing: Framing,
     rewrites: Rewrites,
+    filter_tests: FilterTests,
     pub table: TableCache,
     /// When the graves are next to be aged, if there are any.
     grave_tick: Option<Moment>,
@@ -303,6 +307,7 @@ impl DirectoryOwner {
             self.expire(turn.cx, turn.state);
         }
         self.table.poll(turn);
+        self.resume_tests(turn);
         self.resume_changes(turn);
         self.age_graves(turn);
         self.propose_frame(turn);
@@ -414,7 +419,9 @@ impl DirectoryOwner {
     ) -> bool {
         self.pause_for_hung_disk(turn, id, old)
             || old.is_some_and(|old| {
-                self.hold_change(turn, id, old) || self.fetch_record(turn, id, old)
+                self.hold_change(turn, id, old)
+                    || self.fetch_record(turn, id, old)
+                    || self.put_off_test(turn, id, old)
             })
     }
 

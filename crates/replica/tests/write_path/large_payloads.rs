@@ -1,5 +1,7 @@
 //! Small requests that cost much, because the points that they name are large.
 
+use trellis_filter::Filter;
+use trellis_replica::{Edit, Precondition};
 use trellis_types::FieldType;
 use trellis_types::payload::Payload;
 
@@ -49,5 +51,29 @@ fn an_entry_takes_only_so_many_keys_out_of_the_columns() {
             "{entries} entries removed {removed} points of 2,048 keys"
         );
     }
+    assert_sound(&mut cluster, 0);
+}
+
+#[test]
+fn a_leader_tests_a_costly_filter_on_one_large_payload_in_a_turn() {
+    let mut cluster = Cluster::new(1);
+    let is_listed_there = |&id: &u64| cluster.layout.directory_owner(id.into()) == PARTITION;
+    let ids = Vec::from_iter((0..).filter(is_listed_there).take(40));
+    save_all(&mut cluster, &ids, &format!(r#"{{"text":"{}"}}"#, "some words ".repeat(2000)));
+    let words =
+        ["other"; 30].map(|word| format!(r#"{{"key":"text","match":{{"text":"{word}"}}}}"#));
+    let filter = format!(r#"{{"must_not":[{}]}}"#, words.join(","));
+    let only_if =
+        Precondition::Matches(Filter::parse(&filter, &|_| unreachable!()).unwrap().into());
+    let delete =
+        |&id: &u64| Write::Edit { id: id.into(), edit: Edit::Delete, only_if: only_if.clone() };
+
+    let polls = |cluster: &Cluster| {
+        cluster.servers.values().map(|server| server.partitions.polls_of(PARTITION)).max().unwrap()
+    };
+    let before = polls(&cluster);
+    save(&mut cluster, ids.iter().map(delete).collect());
+    let turns = polls(&cluster) - before;
+    assert!(turns >= 39, "{turns}");
     assert_sound(&mut cluster, 0);
 }

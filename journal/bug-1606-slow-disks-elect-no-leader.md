@@ -17,6 +17,8 @@ of the log's oldest batch. A batch also waits for the sync ahead of it, so syncs
 
 **Rejected.** To add the disks' recent waits to the time-out. Idle disks have none, so the first election after a quiet time would always fail. To back off after every failed election would slow those that fail for a lost packet.
 
+**What is left.** With syncs of 0.7 s and a replica dead, a write's entries and their receipts take longer than its 5 s. It is applied, but ends unknown.
+
 **Cost.** None on quick disks, where no vote is unsynced for more than a tick. A split vote beside a voter whose disk has just stalled can take 3 s longer.
 
 **Tests.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s, and `a_disk_that_finishes_a_sync_every_second_has_not_hung`.

@@ -25,7 +25,7 @@ use crate::host::memory::Memory;
 use crate::import::ImportPace;
 use crate::net::transport::Transport;
 use crate::permits::Permits;
-use crate::reads::by_terms::ScanThreads;
+use crate::reads::scan_threads::ScanThreads;
 use crate::recall::RecallMonitor;
 use crate::reports::slow_log::SlowLogger;
 use crate::search_threads::Searchers;

@@ -1,13 +1,11 @@
 //! Ranks points by a sparse vector. Its terms follow no cell, so this is a [scan](super::match_scan) of every partition.
 //!
 //! A sparse vector's column has a key for each term, of its index and then its value. So a query's terms are spans of
-//! keys, and no record is read but those of the best. The scans have threads of their own: see [`ScanThreads`].
+//! keys, and no record is read but those of the best. The scans have [threads of their own](super::scan_threads).
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::oneshot;
 use trellis_api::{Error, ErrorCode, GivenFilter, Result};
 use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_store::SlotKey;
@@ -17,14 +15,10 @@ use super::match_scan::Sought;
 use super::matches::Matches;
 use super::summary::Order;
 use crate::gateway::call::Call;
-use crate::host::panics::contain;
-use crate::host::priority::Priority;
 use crate::service::Service;
 
 /// A collection with more cells, which is one of over 20 million points, would hold those threads for too long.
 const MAX_CELLS: usize = 12_000;
-/// There is one thread for scans to so many that search.
-const SEARCH_THREADS_PER_THREAD: usize = 4;
 
 /// A query's indices in order, and the weight of each.
 #[derive(Clone, Default, PartialEq)]
@@ -72,37 +66,6 @@ pub(super) fn key_of(score: f32) -> u64 {
 fn score_of(key: u64) -> f32 {
     let key = key as u32;
     f32::from_bits(if key >> 31 == 0 { !key } else { key ^ 1 << 31 })
-}
-
-/// A few threads at a low priority, so that however many scans there are, searches of graphs keep their cores.
-pub struct ScanThreads(std::sync::OnceLock<ThreadPool>, usize);
-
-impl ScanThreads {
-    pub fn new(search_threads: usize) -> Self {
-        Self(Default::default(), search_threads.div_ceil(SEARCH_THREADS_PER_THREAD))
-    }
-
-    pub(super) async fn run<T: Send + 'static>(
-        &self,
-        call: &Call,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T> {
-        let pool = self.0.get_or_init(|| {
-            let builder =
-                ThreadPoolBuilder::new().num_threads(self.1).thread_name(|_| "terms".into());
-            builder
-                .start_handler(|_| Priority::Background.assume())
-                .build()
-                .expect("a thread can be started")
-        });
-        let ((reply, done), held) = (oneshot::channel(), call.clone());
-        pool.spawn_fifo(move || {
-            if !reply.is_closed() {
-                drop((reply.send(contain(work)), held));
-            }
-        });
-        done.await.map_err(Error::internal)?
-    }
 }
 
 /// A filter that has been parsed already.

@@ -13,12 +13,14 @@ use trellis_api::proto::ScanReply;
 use trellis_api::proto::scan_step::Name;
 use trellis_api::{Error, Result};
 use trellis_filter::{FieldKeys, Filter, term_of};
+use trellis_search::KeyTag;
 use trellis_store::{BlockCache, SlabKeys, SlotKey};
 use trellis_types::Address;
 
-use super::by_terms::{ScanThreads, Terms, key_of};
+use super::by_terms::{Terms, key_of};
 use super::match_scan::BYTES_PER_KEY;
 use super::replica_scan::{begin_slice, failure, pack_keys};
+use super::scan_threads::ScanThreads;
 use super::summary::{BestValues, MOST_VALUES, Order, Position};
 use crate::gateway::call::Call;
 use crate::query::reply_memory::ReplyMemory;
@@ -28,8 +30,8 @@ pub struct FieldScan {
     pub field: Arc<FieldKeys>,
     pub cache: Arc<BlockCache>,
     pub slabs: Vec<SlabKeys>,
-    /// Present if the field is a sparse vector.
-    pub threads: Option<Arc<ScanThreads>>,
+    /// Present if the field is a sparse vector, with the API key whose turns it takes.
+    pub threads: Option<(Arc<ScanThreads>, KeyTag)>,
     pub memory: ScanMemory,
 }
 
@@ -99,14 +101,15 @@ impl FieldScan {
         .await
     }
 
+    /// `work` is given a test of whether it must pause.
     pub async fn offload<T: Send + 'static>(
         &self,
         call: &Call,
-        work: impl FnOnce() -> T + Send + 'static,
+        work: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T> {
         match &self.threads {
-            Some(threads) => threads.run(call, work).await,
-            None => call.offload(work).await,
+            Some((threads, key)) => threads.run(*key, work).await,
+            None => call.offload(|| work(&begin_slice())).await,
         }
     }
 
@@ -219,11 +222,10 @@ impl FieldScan {
                 (self.filter.clone(), self.field.clone(), self.cache.clone());
             let (mut slabs, work, memory) =
                 (std::mem::take(&mut self.slabs), work.clone(), self.memory.clone());
-            let slice = move || {
-                let is_over = begin_slice();
+            let slice = move |is_over: &dyn Fn() -> bool| {
                 while let Some(slab) = slabs.get_mut(done).filter(|_| !is_over()) {
                     done +=
-                        usize::from(work(&mut state, slab, ((&filter, &field), &cache, &is_over))?);
+                        usize::from(work(&mut state, slab, ((&filter, &field), &cache, is_over))?);
                 }
                 Ok::<_, Error>((slabs, state, done, memory))
             };

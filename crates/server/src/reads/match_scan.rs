@@ -196,6 +196,7 @@ impl Service {
                 by_field,
                 is_facet,
                 is_for_terms,
+                key_tag: call.searcher().key().0.into(),
             };
             steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
             if server == me {

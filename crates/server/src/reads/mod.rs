@@ -11,6 +11,7 @@ pub mod matches;
 pub mod paced_filter;
 pub mod paid_reads;
 pub mod replica_scan;
+pub mod scan_threads;
 mod summary;
 
 use std::future::ready;

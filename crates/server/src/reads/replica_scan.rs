@@ -13,6 +13,7 @@ use trellis_api::proto::{ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::{FieldKeys, Filter};
 use trellis_node::Input;
+use trellis_search::KeyTag;
 use trellis_store::{SharedIndex, SlabKeys, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
@@ -85,6 +86,7 @@ impl ReplicaScan {
             by_field,
             is_facet,
             is_for_terms,
+            key_tag,
         } = begin;
         let partitions = Vec::from_iter(partitions.into_iter().map(PartitionId));
         let (id, view) = (CollectionId(collection), handle.view());
@@ -103,7 +105,7 @@ impl ReplicaScan {
             field: field.into(),
             cache: handle.memory.cache.clone(),
             slabs: Vec::new(),
-            threads: is_for_terms.then(|| handle.scan_threads.clone()),
+            threads: is_for_terms.then(|| (handle.scan_threads.clone(), KeyTag(key_tag as u16))),
             memory: memory.clone(),
         });
         let mut scan = Self {
@@ -142,8 +144,8 @@ impl ReplicaScan {
         while !ids.is_empty() {
             let (replicas, filter, field, memory) =
                 (self.replicas.clone(), self.filter.clone(), field.clone(), self.memory.clone());
-            let slice = move || {
-                let (is_over, mut slabs, mut keyed) = (begin_slice(), Vec::new(), Vec::new());
+            let slice = move |is_over: &dyn Fn() -> bool| {
+                let (mut slabs, mut keyed) = (Vec::new(), Vec::new());
                 while let Some((at, some)) = ids.pop_front_if(|_| !is_over()) {
                     let replica = &replicas[at];
                     match &field {
@@ -169,7 +171,7 @@ impl ReplicaScan {
             let (slabs, keyed);
             (ids, slabs, keyed) = match &self.by_field {
                 Some(scan) => scan.offload(call, slice).await??,
-                None => call.offload(slice).await??,
+                None => call.offload(|| slice(&begin_slice())).await??,
             };
             self.slabs.extend(slabs);
             if let Some(scan) = &mut self.by_field {

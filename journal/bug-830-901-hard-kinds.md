@@ -1,0 +1,28 @@
+# Bugs 830 and 901: poor replies to hard kinds, and cases that were never measured
+
+**Found by** a review of what the documents admit. Up to one search in twenty of some kinds found under half of its neighbours, traffic made that worse, and most of `tests/hard` had not been run on the ladder.
+
+## What the baseline mended
+
+Those kinds are like a part of their neighbours, as [faint rows](bug-1401-1404-faint-rows.md) are, and what protected them was that their bins were rare. Their rung now comes from the baseline, which traffic cannot lower.
+
+| In one process | Recall before | Now | Under a half, before | Now |
+|---|---|---|---|---|
+| `centres-and-parts/part`, k = 100 | [0.962 to 0.987](bug-830-floor-for-a-hundred.md) | 0.9999 | 1.4 to 4.4% | 0 |
+| Faint styles among 250,000 upserted rows, k = 10 | 0.889 | 0.998 | 2.8% | 0 |
+
+## What is left
+
+A search for one result either finds it or has nothing, so the target of 0.95 allows ten times the suite's limit of 0.5%. Three kinds were over that limit, and all were over the target:
+`hybrid-catalogue/brand-elsewhere` with 2.3%, `words-cosine/analogy` with 1.7%, and half a style on 1401's data with 1.0%. No kind was over it for 10 or 100 results.
+
+We tried higher rungs for the first. Rungs 6, 7 and 8 miss 2.8%, 1.5% and none, and rung 8 scans the whole collection. Faint rows show nothing there. A longer fallback for one result would make more of those searches
+partial in large collections, where too many are already (2201). So it was left, and `known_issue_830_...` shows it.
+
+## The suite
+
+COUNT more cases were run in the `hard` example, imported on ten servers, with 300 queries of each kind at k of 1, 10 and 100. The least recall of their ROWS rows was LEAST, and that of a quickest tenth QUICK.
+
+LIST
+
+The rest were not run, for lack of time, and none on real servers. So 901 stays: a kind that looks like stored rows, and like no made-up query, still gets their effort until its own trials refute that.

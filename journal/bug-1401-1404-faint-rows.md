@@ -42,8 +42,13 @@ All of this needs format 10, since trials now say where they came from. Until th
 searches go by it, but at rung 4 or more until the first faint rows have been tried, and under the baseline from then on. Once the baseline is complete, it replaces the old counts.
 Starting from `Evidence::inherited` would have held every search at rung 4 for all of that time, and taken rung 7 from the rare kinds that need it.
 
+## Results
+
+On real servers, at two new seeds, 1401's queries have 0.995 to 0.999 and 1404's 0.999 or more. Among 250,000 upserted rows in one process, faint styles went from 0.889 to 0.998.
+
 ## Cost
 
+The stand-in at 1M, in one process, has the same rungs, steps, scanned codes and hand-offs as before, for six kinds at k of 1, 10 and 100. It was not measured at 10M.
 An import makes 750 more trials, beside up to 13,800. The saved evidence has up to nine more tables. Collections whose faint rows miss much pay far more:
 an ordinary search on 1401's data takes about 2.7 times the work, and [some scan](bug-1402-quick-searches.md#why-the-fallback).
 

@@ -21,8 +21,11 @@ partial in large collections, where too many are already (2201). So it was left,
 
 ## The suite
 
-COUNT more cases were run in the `hard` example, imported on ten servers, with 300 queries of each kind at k of 1, 10 and 100. The least recall of their ROWS rows was LEAST, and that of a quickest tenth QUICK.
+27 cases were run in the `hard` example, imported on ten servers, with 300 queries of each kind at k of 1, 10 and 100. The least recall of their 324 rows was 0.983, and that of a quickest tenth 0.967.
 
-LIST
+They were `clumps`, `clumps-later`, `clumps-later-dot`, `far-region`, `long-100`, `long-100-later`, `varied-norms-dot`, `mostly-deleted`, `clusters-emptied`,
+`uneven-clusters`, `clusters-128`, `tight-blobs`, `strange-queries`, `gaussian-8`, `gaussian-32-dot`, `heavy-tails`, `grid`, `offset`, `words-cosine`, `fashion`,
+`recommendations`, `taxonomy`, `crossing-manifolds`, `two-modalities`, `hubs`, `unscaled-table`, `model-replaced`. No list says which 54 cases had been measured before,
+so some may be among them. Those under 50,000 rows earn no evidence, and so fell back.
 
 The rest were not run, for lack of time, and none on real servers. So 901 stays: a kind that looks like stored rows, and like no made-up query, still gets their effort until its own trials refute that.

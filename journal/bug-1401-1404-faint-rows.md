@@ -44,7 +44,7 @@ Starting from `Evidence::inherited` would have held every search at rung 4 for a
 
 ## Results
 
-On real servers, at two new seeds, 1401's queries have 0.995 to 0.999 and 1404's 0.999 or more. Among 250,000 upserted rows in one process, faint styles went from 0.889 to 0.998.
+On real servers, at three new seeds, 1401's queries have 0.995 to 0.999 and 1404's 0.999 or more. Among 250,000 upserted rows in one process, faint styles went from 0.889 to 0.998.
 
 ## Cost
 

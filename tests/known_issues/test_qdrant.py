@@ -102,6 +102,7 @@ def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
         ("POST", "/v1/collections/c/delete-by-filter", {"filter": {"must": [{}]}}),
         ("POST", f"{POINTS}/delete", {"filter": unfilled}),
         ("POST", f"{POINTS}/delete", {"points": [3], "keys": ["a"]}),
+        ("POST", f"{POINTS}/delete", {"points": ["3"]}),
         ("POST", f"{POINTS}/payload/clear", {"points": [3], "keys": ["c"]}),
         ("POST", f"{POINTS}/query", {"prefetch": {"query": [0, 0]}}),
         ("POST", f"{POINTS}/query/groups", {"query": [0, 0], "group_by": "a", "offset": 1}),
@@ -110,7 +111,6 @@ def test_a_call_that_says_too_little_or_too_much_changes_nothing(lab):
         ("PUT", "/collections/d", {"vectors": {"a": PLANE}, "sparse_vectors": {"a": {}}}),
     ]:
         assert lab.call(method, path, body)[0] == 400, body
-    qdrant(lab, "/delete", points=["3"])
     assert lab.ask("count", filter=matching("a.b", value=1))["count"] == 1
     advised = {"must": {"is_empty": {"key": "no_such_field"}}}
     assert lab.ask("delete-by-filter", filter=advised)["count"] == 1

@@ -66,6 +66,10 @@ def test_large_calls_and_long_streams_go_through_the_proxy(shipped, tmp_path):
                 hits = points.search(vectors[row], k=2, deadline=10)
                 assert sorted(hits.ids) == [row, 6000 + row]
             client.create("other", dim=2).drop()
+        # Qdrant's gRPC needs the trailers too. The request is one empty message.
+        curl = ["curl", "-si", "--http2", "--noproxy", "*", "--cacert", ca, "--data-binary", "@-"]
+        curl += ["-H", "content-type: application/grpc", f"{url}/qdrant.Qdrant/HealthCheck"]
+        assert b"grpc-status: 0" in subprocess.check_output(curl, input=bytes(5))
 
     eventually(lambda: (tmp_path / "calls").read_text().count("/search ") >= 20)
     assert all(call in (tmp_path / "calls").read_text() for call in ["/SendRows ", "/Merge "])

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use trellis_api::Hit;
 use trellis_standin::{ExactSearch, distance};
 use trellis_types::{Datatype, Metric, Schema};
@@ -23,7 +23,19 @@ pub struct Sample {
     pub span: SearchSpan,
     /// The reply's hits. They are empty if the search failed, was late or broke a rule, so that its
     /// recall is zero.
+    #[serde(deserialize_with = "with_integer_ids")]
     pub hits: Vec<Hit>,
+}
+
+/// A hit's JSON has an id from 2^53 on as a string.
+fn with_integer_ids<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<Hit>, D::Error> {
+    let mut hits = Vec::<Hit>::deserialize(json)?;
+    for hit in &mut hits {
+        if let Some(digits) = hit.string_id.take() {
+            hit.id = digits.parse().map_err(serde::de::Error::custom)?;
+        }
+    }
+    Ok(hits)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,6 +156,13 @@ mod tests {
     /// Points on a line, which is searched from 0 for the nearest two. The first five are imported.
     /// Id 0 is deleted, and id 5 inserted, between 10 and 20 ms.
     const LINE: [f32; 6] = [1.0, 2.0, -2.0, 3.0, 4.0, 0.5];
+
+    #[test]
+    fn a_saved_sample_keeps_a_long_id() {
+        let hits = vec![Hit { id: 1 << 62, ..Hit::default() }];
+        let saved = serde_json::to_string(&Sample { hits: hits.clone(), ..Sample::default() });
+        assert_eq!(serde_json::from_str::<Sample>(&saved.unwrap()).unwrap().hits, hits);
+    }
 
     fn honest(ids: &[u64]) -> Vec<Hit> {
         ids.iter()

@@ -88,7 +88,6 @@ impl Backups {
         let (handle, (events, mut queued)) = (self.handle.clone(), mpsc::channel(16));
         let run = move || {
             Priority::Background.assume();
-            crate::host::cores::roam();
             let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let outcome = outcome.map_err(anyhow::Error::from).and_then(|runtime| {
                 place.prepare()?;

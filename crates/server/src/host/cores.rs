@@ -105,6 +105,7 @@ mod tests {
     use std::thread::spawn;
 
     use super::*;
+    use crate::host::priority::Priority;
 
     fn mine() -> Vec<usize> {
         let set = sched_getaffinity(None).unwrap();
@@ -126,6 +127,15 @@ mod tests {
             keep_to_own();
             (mine(), spawn(started).join().unwrap(), *OF_PROCESS)
         };
+        let in_background = || {
+            Priority::Background.assume();
+            mine()
+        };
+        let parent = move || {
+            keep_to_own();
+            spawn(in_background).join().unwrap()
+        };
+        assert_eq!(spawn(parent).join().unwrap(), all);
         let of_process = available_parallelism().unwrap().get();
         assert_eq!(spawn(busy).join().unwrap(), (shared.to_vec(), all, of_process));
 

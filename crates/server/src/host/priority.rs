@@ -30,7 +30,11 @@ impl Priority {
         match self {
             Self::Prompt => _ = ask_for_short_slices(),
             Self::Search => _ = rustix::process::nice(SEARCH_NICENESS),
-            Self::Background => _ = rustix::process::nice(BACKGROUND_NICENESS),
+            Self::Background => {
+                _ = rustix::process::nice(BACKGROUND_NICENESS);
+                // A thread inherits the cores of the one that started it, which may be a driver on its own core.
+                super::cores::roam();
+            }
         }
     }
 }

@@ -30,7 +30,6 @@ use self::keeper::Keeper;
 pub use self::trials::earn_evidence;
 use self::trials::{BATCH, LiveSearch};
 use crate::Handle;
-use crate::host::cores;
 use crate::host::priority::Priority;
 use crate::reports::usage::UsageClients;
 use crate::search_threads::Callback;
@@ -74,7 +73,6 @@ impl RecallMonitor {
         handle.recall.runtime.get_or_init(|| runtime.handle().clone());
         let run = move || {
             Priority::Background.assume();
-            cores::roam();
             runtime.spawn(keeper::keep_evidence(handle.clone()));
             runtime.block_on(trials::keep_trying(&handle));
         };

@@ -16,7 +16,8 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::rounds::Rounds;
 use crate::Handle;
-use crate::gateway::access::{check_scope, listable};
+use crate::gateway::Call;
+use crate::gateway::access::{absent, check_scope, listable, no_such_collection};
 use crate::handle::from_node;
 use crate::service::Service;
 
@@ -54,7 +55,8 @@ impl Service {
 
     pub async fn alias(&self, alias: &str) -> Result<Alias> {
         validate_name(alias)?;
-        let found = describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias)?;
+        let found = describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias);
+        let found = found.map_err(|error| absent(Call::current_key().as_deref(), alias, error))?;
         check_scope(&found.collection).map(|()| found)
     }
 
@@ -81,7 +83,7 @@ impl Service {
         changes.keys().chain(collections).try_for_each(|name| check_scope(name))?;
         let id_of = |name: String| match metadata.meaning_of(&name) {
             Some((id, _)) => Ok(id),
-            None => Err(Error::no_such_collection(&name)),
+            None => Err(no_such_collection(&name)),
         };
         let change = |(alias, name): (_, Option<_>)| Ok((alias, name.map(id_of).transpose()?));
         let changes = changes.into_iter().map(change).collect::<Result<_>>()?;

@@ -19,7 +19,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use crate::gateway::Call;
-use crate::gateway::access::{check_scope, listable};
+use crate::gateway::access::{check_scope, listable, no_such_collection};
 use crate::gateway::target::note_target;
 use crate::handle::from_node;
 use crate::service::{Service, about};
@@ -294,7 +294,7 @@ impl Service {
             false => self.handle.look_up(Some(name), patience).await?,
         };
         let found = metadata.meaning_of(name).map(|(id, stored)| (id, stored.clone()));
-        let (id, stored) = found.ok_or_else(|| Error::no_such_collection(name))?;
+        let (id, stored) = found.ok_or_else(|| no_such_collection(name))?;
         check_scope(&stored.name)?;
         note_target(id, stored.point_schema.id_type);
         Ok((id, stored))

@@ -52,10 +52,11 @@ pub async fn run(
 ) -> Result<()> {
     let name = &request.collection;
     validate_name(name)?;
+    // It is filed under `name`, among the backups of whatever else has had that name.
+    check_key(key.as_deref(), name)?;
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
-    // It is filed under `name`, among the backups of whatever else has had that name.
-    [name, &stored.name].into_iter().try_for_each(|name| check_key(key.as_deref(), name))?;
+    check_key(key.as_deref(), &stored.name)?;
     let (repository, began_s) = (place.open(name)?, UNIX_EPOCH.elapsed()?.as_secs());
     reach(&repository).await?;
     // Until it hears this, the caller may turn to another server.

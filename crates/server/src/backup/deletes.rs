@@ -27,7 +27,7 @@ pub async fn restore(
         Some((id, metadata.collections.get(&id).filter(|it| it.name == name)?))
     });
     let found = reserved.or_else(|| metadata.meaning_of(&name));
-    let (id, stored) = found.ok_or_else(|| Error::no_such_collection(&name))?;
+    let (id, stored) = found.ok_or_else(|| crate::gateway::access::no_such_collection(&name))?;
     crate::gateway::access::check_scope(&stored.name)?;
     let has_strings = stored.point_schema.id_type == IdType::String;
     let fits = |key: PointKey| key.is_integer() || has_strings && key <= PointKey::LAST;

@@ -94,6 +94,17 @@ pub fn check_key(key: Option<&Key>, name: &str) -> Result<()> {
     }
 }
 
+/// The error for a name, or `NAME@ID`, that stands for nothing. If the key is not for that name, it is
+/// the same as for a collection that exists, so that a key cannot tell which do.
+pub fn absent(key: Option<&Key>, name: &str, error: Error) -> Error {
+    check_key(key, name.split('@').next().unwrap_or_default()).err().unwrap_or(error)
+}
+
+/// The same for a collection that the current call names.
+pub fn no_such_collection(name: &str) -> Error {
+    absent(Call::current_key().as_deref(), name, Error::no_such_collection(name))
+}
+
 /// Fails if the key has been removed since its call began, or no longer allows that call.
 pub fn check_unrevoked(key: Option<&Key>) -> Result<()> {
     match key {

@@ -1,5 +1,6 @@
 //! Facets, and scrolling in the order of a field.
 
+use prost::Message;
 use serde_json::Value;
 use trellis_api::{
     Error, ErrorCode, FacetReply, FacetRequest, FacetValue, GivenFilter, Id, Result, limits,
@@ -119,13 +120,14 @@ impl Service {
                 else {
                     continue;
                 };
-                bytes += size_of_val(&point.vector[..]) + point.payload.len();
+                let shown = stored_point(point.clone(), matches.id_type)?;
+                bytes += shown.encoded_len();
                 if bytes > MAX_PAGE_BYTES {
                     next = Some((rank, id));
                     break 'page;
                 }
                 held += held_bytes(point);
-                found.page.points.push(stored_point(point.clone(), matches.id_type)?);
+                found.page.points.push(shown);
                 found.values.extend(field.value_of(order.rank_of(rank)));
             }
             matches.hold(held)?;

@@ -1,5 +1,6 @@
 //! Scrolling through the points that match a filter, counting them, and editing or deleting them.
 
+use prost::Message;
 use trellis_api::{
     Error, ErrorCode, FilterRequest, GivenFilter, Id, PointCount, PointPage, Result, ScrollRequest,
     limits,
@@ -74,12 +75,14 @@ impl Service {
                 found => found?,
             };
             for point in found {
-                bytes += size_of_val(&point.vector[..]) + point.payload.len();
+                let (key, own_bytes) = (point.id, held_bytes(&point));
+                let point = stored_point(point, id_type)?;
+                bytes += point.encoded_len();
                 if bytes > MAX_PAGE_BYTES {
-                    break 'page Some(point.id);
+                    break 'page Some(key);
                 }
-                held += held_bytes(&point);
-                points.push(stored_point(point, id_type)?);
+                held += own_bytes;
+                points.push(point);
             }
             matches.hold(held)?;
         };
@@ -127,7 +130,7 @@ impl Service {
         edit: Edit,
     ) -> Result<PointCount> {
         // How many points would have been written is unknown, so such a failure counts as one.
-        let count_unwritten = |error: &_| self.count_failed(name, Traffic::Writes, 1, error);
+        let count_unwritten = |error: &_| self.count_failed(call, name, Traffic::Writes, 1, error);
         let mut matches = Matches::of((self, call), name, filter, None, deadline_ms)
             .await
             .inspect_err(count_unwritten)?;

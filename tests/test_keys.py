@@ -17,6 +17,8 @@ import pytest
 from harness import TRELLIS, Cluster, eventually, random_vectors
 
 POINT = {"points": [{"id": 1, "vector": [1, 0]}]}
+# A key must get the same for these as for what exists.
+ABSENT = ("absent", "@999", "absent@999")
 QUERY = {"vector": [1, 0], "deadline_ms": 20_000}
 
 
@@ -90,7 +92,7 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
     key = shop.add_key("admin", "--collections=own,own-*")
     for call in calls_on("own"):
         assert shop.call(key, *call)[0] == 200, call
-    for name in ("other", "own-live", f"@{shop.other_id}", f"other@{shop.other_id}"):
+    for name in ("other", "own-live", f"@{shop.other_id}", f"other@{shop.other_id}", *ABSENT):
         for call in calls_on(name):
             assert "not for this collection" in shop.call(key, *call)[1], call
     for call in [
@@ -101,6 +103,10 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
         ("PUT", "/v1/aliases/own-live", {"collection": "own"}),
         ("PUT", "/v1/aliases/next", {"collection": "own"}),
         ("GET", "/v1/aliases/own-live"),
+        ("GET", "/v1/aliases/absent"),
+        ("GET", "/collections/absent/exists"),
+        ("DELETE", "/v1/collections/absent"),
+        ("PUT", "/v1/aliases/own-next", {"collection": "absent"}),
         ("GET", "/metrics"),
         ("GET", "/v1/slow-log"),
         ("POST", "/v1/servers/0/drain"),
@@ -116,10 +122,13 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
         (["import", tmp_path / "rows.npy"], "own-2", "new"),
         (["export", tmp_path / "rows.parquet"], "own", "own-live"),
         (["backup", "create"], "own", "own-live"),
+        (["backup", "create"], "own", "absent"),
     ]:
         assert shop.run(key, *words, "--collection", allowed).returncode == 0, words
         assert "not for this collection" in shop.run(key, *words, "--collection", refused).stderr
     assert shop.call(key, "DELETE", "/v1/collections/own-2")[0] == 200
+    assert shop.call(key, "GET", "/v1/collections/own-2")[0] == 404
+    assert shop.run(key, "slow-log").returncode == 1
 
 
 def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) -> None:
@@ -168,6 +177,19 @@ def test_a_list_is_whole_or_fails_if_its_key_changes_meanwhile(
             assert found == ((401, False) if is_removed else (200, True))
 
 
+def test_a_keys_counters_leave_out_its_mistakes(shop: Shop) -> None:
+    key = shop.add_key("write", "--name=app", "--collections=own")
+    for path, body, status in [
+        ("own/search", QUERY, 200),
+        ("own/search", QUERY | {"vector": [1]}, 400),
+        ("other/search", QUERY, 403),
+        ("own/payload", {"points": [{"id": id, "set": {"a": 1}} for id in (1, 2)]}, 200),
+    ]:
+        assert shop.call(key, "POST", f"/v1/collections/{path}", body)[0] == status
+    metrics = shop.call(shop.admin, "GET", "/metrics")[1].splitlines()
+    assert {f'trellis_key_{it}_total{{key="app"}} 1' for it in ("searches", "writes")} < {*metrics}
+
+
 def test_the_slow_log_names_the_key(shop: Shop) -> None:
     key = shop.add_key("read-only", "--name=web")
     with shop.cluster.client() as client:
@@ -190,6 +212,8 @@ def test_a_key_searches_named_vectors_but_looks_up_nothing_beyond(shop: Shop) ->
     point = {"id": 1, "vector": {"b": [1, 0], "s": terms}, "payload": {"n": 1}}
     assert shop.call(key, "PUT", path, settings)[0] == 200
     assert shop.call(key, "PUT", f"{path}/points", {"points": [point]})[0] == 200
+    partitions = json.loads(shop.call(key, "GET", "/v1/cluster")[1])["partitions"]
+    assert {partition["collection"] for partition in partitions} == {"named", "named/b"}
     for query in [{"query": [1, 0], "using": "b"}, {"query": terms, "using": "s"}]:
         assert '"id":1' in shop.call(key, "POST", f"{path}/points/query", query)[1]
     for call, query in [

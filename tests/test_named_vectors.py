@@ -1,7 +1,9 @@
 """Named and sparse vectors through the Python client, exports and backups."""
 
+import json
 import os
 import subprocess
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -123,3 +125,19 @@ def test_a_create_can_be_repeated_once_a_point_lacks_the_first_vector(client: tr
         client.create(name, vectors=VECTORS).upsert([1], {"title": [COLUMNS["title"][1]]})
     with pytest.raises(trellis.TrellisError, match="exists"):
         client.create("repeated", vectors={"title": VECTORS["title"]})
+
+
+def test_a_sparse_query_with_no_terms_has_no_hits(client: trellis.Client) -> None:
+    shop = client.create("no-terms", 2, sparse_vectors={"words": {"idf": True}})
+    shop.upsert([1], {"": [[1, 0]], "words": [Sparse([7], [1])]})
+    assert shop.search(Sparse([], []), using="words", deadline=30).ids.tolist() == []
+
+
+def test_a_page_of_f16_vectors_fits_grpcs_limit(cluster: Cluster, client: trellis.Client) -> None:
+    vectors = {name: {"dim": 1536, "datatype": "f16"} for name in ("a", "b", "c")}
+    client.create("halves", vectors=vectors).upsert(
+        IDS, dict.fromkeys(vectors, np.ones((COUNT, 1536)))
+    )
+    url, body = f"{cluster.urls[0]}/v1/collections/halves/scroll", b'{"limit": 1000}'
+    with urllib.request.urlopen(url, body) as reply:
+        assert 0 < len(json.load(reply)["points"]) * 3 * 1536 * 4 < 4 << 20

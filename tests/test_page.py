@@ -36,6 +36,14 @@ def figure(page, title):
     return page.locator("#traffic .card", has_text=title).locator("b")
 
 
+def test_it_traces_a_search_of_a_named_vector(page, tmp_path):
+    with Cluster(tmp_path, 1) as cluster, cluster.client() as client:
+        shop = client.create("named", vectors={"photo": {"dim": 8}})
+        shop.upsert(range(20), {"photo": random_vectors(20)})
+        page.goto(cluster.urls[0])
+        expect(page.locator("#route")).to_have_text(re.compile(r"^server \d"))
+
+
 def test_it_shows_a_live_cluster_a_real_baton_and_a_death(page, tmp_path):
     with Cluster(tmp_path, 4) as cluster:
         cluster.load("photos", random_vectors(5000))

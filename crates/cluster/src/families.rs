@@ -11,6 +11,11 @@ use crate::{CollectionMetadata, Metadata, PartitionOrigin, Settings};
 /// Comes between the head's name and the vector's in a sibling's. No other name has it.
 const SEPARATOR: char = '/';
 
+/// The name of the head of the collection that has this name, which may be a sibling's.
+pub fn head_name(name: &str) -> &str {
+    name.split_once(SEPARATOR).map_or(name, |(head, _)| head)
+}
+
 impl CollectionMetadata {
     /// A sibling's head, and the name of its vector.
     pub fn sibling_of(&self) -> Option<(CollectionId, &str)> {

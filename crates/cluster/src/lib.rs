@@ -24,6 +24,7 @@ mod zones;
 
 pub use aliases::{AliasChanges, AliasSwitch, Aliases};
 pub use command::{CommandOutcome, MetadataCommand, ProposalTicket, Rejection};
+pub use families::head_name;
 pub use generation::Generation;
 pub use metadata::{
     ClusterId, ClusterSettings, CollectionMetadata, Endpoint, FIRST_SERVER, HistoryMark,

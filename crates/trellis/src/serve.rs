@@ -3,12 +3,14 @@
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
-use std::{env, fs, process, thread};
+use std::{env, fmt, fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tracing_appender::non_blocking::NonBlockingBuilder;
+use tracing_subscriber::field::RecordFields;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
+use tracing_subscriber::fmt::format::{DefaultFields, FormatFields, Writer};
 use trellis_server::Config;
 
 /// While this many lines of the log wait to be written, further ones are dropped.
@@ -56,7 +58,7 @@ pub fn run(mut args: Args) -> Result<()> {
     if log_json {
         log.json().flatten_event(true).init();
     } else {
-        log.with_ansi(io::stderr().is_terminal()).init();
+        log.fmt_fields(OneLine).with_ansi(io::stderr().is_terminal()).init();
     }
     if args.exit_with_stdin {
         thread::spawn(|| {
@@ -72,6 +74,20 @@ pub fn run(mut args: Args) -> Result<()> {
             process::exit(1)
         }
         outcome => outcome,
+    }
+}
+
+/// Escapes the control characters of a log's fields, so that no text from a client can begin a line of its own.
+struct OneLine;
+
+impl<'w> FormatFields<'w> for OneLine {
+    fn format_fields<R: RecordFields>(&self, mut line: Writer<'w>, fields: R) -> fmt::Result {
+        let mut text = String::new();
+        DefaultFields::new().format_fields(Writer::new(&mut text), fields)?;
+        text.chars().try_for_each(|it| match it.is_control() || "\u{2028}\u{2029}".contains(it) {
+            true => write!(line, "{}", it.escape_default()),
+            false => line.write_char(it),
+        })
     }
 }
 

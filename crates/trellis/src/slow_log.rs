@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use trellis_client::{Access, Client, SearchParts, SlowLog, SlowSearch, Stall};
 
 use crate::output::{print, table};
@@ -38,6 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error) => eprintln!("warning: server {server} is left out: {error}"),
         }
     }
+    ensure!(!logs.is_empty(), "no server gave its log");
     if args.json {
         return print(&serde_json::to_string_pretty(&logs)?);
     }

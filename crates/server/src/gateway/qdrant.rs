@@ -221,7 +221,7 @@ impl OwnCalls<'_> {
         if let Some(traffic) = traffic
             && !self.has_counted_failure.load(Ordering::Relaxed)
         {
-            self.service.count_failed(name, traffic, 1, error);
+            self.service.count_failed(self.call, name, traffic, 1, error);
         }
     }
 

@@ -21,12 +21,12 @@ mod memory;
 mod plan;
 pub mod reply_memory;
 mod rounds;
+mod slow;
 mod target;
 mod terms;
 
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -136,7 +136,6 @@ impl Searches {
     }
 
     pub fn prepare(&self, query: Query) -> Search {
-        self.call.key().iter().for_each(|key| _ = key.counts().searches.fetch_add(1, Relaxed));
         let plan =
             self.known.as_ref().and_then(|target| Plan::new(&self.service, &query, target).ok());
         Search { query, plan, charge: self.call.new_charge() }
@@ -145,8 +144,7 @@ impl Searches {
     /// The walk that will probably be all that a search needs, if its memory can be had at once.
     pub fn only_walk(&self, search: &mut Search) -> Option<EngineRequest> {
         let Search { query, plan, charge } = search;
-        let plan =
-            plan.as_ref().filter(|plan| plan.listed.is_none() && query.grouping.is_none())?;
+        let plan = plan.as_ref().filter(|plan| plan.walks() && query.grouping.is_none())?;
         let Near::Vector(vector) = &query.near else { return None };
         charge.resize(memory::expected_bytes(&self.service, query, plan)).ok()?;
         let round = (plan.filter.clone(), query.k);
@@ -185,7 +183,7 @@ impl Searches {
         {
             return Continue(None);
         }
-        Break(self.finish(plan, answer.map(|answer| (collector, answer))))
+        Break(self.finish(query, plan, answer.map(|answer| (collector, answer))))
     }
 
     /// Runs a search that may need a lookup, memory, reads or several walks.
@@ -210,7 +208,7 @@ impl Searches {
                 continue;
             }
             if plan.is_proved_by(&self.name, found.as_ref().map(|(_, answer)| answer)) {
-                return self.finish(&plan, found);
+                return self.finish(query, &plan, found);
             }
             drop(found);
             plan = self.plan_anew(query).await?;
@@ -229,7 +227,9 @@ impl Searches {
             self.call.scope(lookup).boxed().shared()
         });
         let target = timeout(self.time_left(query), lookup.clone()).await;
-        let count = |error: &_| self.service.count_failed(&self.name, Traffic::Searches, 1, error);
+        let count = |error: &_| {
+            self.service.count_failed(&self.call, &self.name, Traffic::Searches, 1, error)
+        };
         let target = target.unwrap_or_else(|_| Err(late_lookup())).inspect_err(count)?;
         note_target(target.id, target.id_type);
         Plan::new(&self.service, query, &target)
@@ -247,13 +247,21 @@ impl Searches {
     }
 
     /// Counts a search in the metrics, and makes its result.
-    fn finish(&self, plan: &Plan, found: Result<(Collector, Answer)>) -> Result<Found> {
+    fn finish(
+        &self,
+        query: &Query,
+        plan: &Plan,
+        found: Result<(Collector, Answer)>,
+    ) -> Result<Found> {
         if plan.bare.is_some() {
             self.service.bare_scores.note(plan.target.id, false);
         }
         if found.as_ref().err().is_none_or(is_failure) {
             let answer = found.as_ref().ok().map(|(_, answer)| answer);
-            self.service.count_search(plan.target.graph, answer, self.began.elapsed());
+            self.service.count_search(&self.call, plan.target.graph, answer, self.began.elapsed());
+            if !plan.walks() {
+                self.log_if_slow(query, plan, found.as_ref().map(|(_, answer)| answer));
+            }
         }
         found.map(|(collector, answer)| collector.finish(answer))
     }

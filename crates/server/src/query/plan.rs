@@ -47,13 +47,15 @@ impl Plan {
         let sparse = target.points().and_then(|points| points.sparse(&query.using));
         let target = &match (&query.near, sparse) {
             (Near::Terms(_), None) => return Err(no_such_vector("sparse", &query.using)),
+            // In Trellis's own API, a sparse vector with no terms looks like an empty dense one.
+            (Near::Vector(vector), Some(_)) if vector.is_empty() => target.clone(),
             (Near::Vector(_), _) | (_, None) => service.target_using(target, &query.using)?,
             _ => target.clone(),
         };
         if query.corpus.is_some() && !sparse.is_some_and(|sparse| sparse.idf) {
             return Err(Error::invalid("only a sparse vector with an IDF has a `corpus`"));
         }
-        if let Near::Vector(vector) = &query.near {
+        if let (Near::Vector(vector), None) = (&query.near, sparse) {
             let or_id = if vector.is_empty() { "; give either `vector` or `id`" } else { "" };
             let checked = target.space.check_query(vector);
             checked.map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
@@ -123,6 +125,11 @@ impl Plan {
     pub fn leave_out_bare(&mut self, query: &Query) {
         let filter = self.filter.take().map(Arc::unwrap_or_clone);
         (self.filter, self.bare) = (Some(without_bare(filter, query).into()), None);
+    }
+
+    /// Whether its candidates come from the graph.
+    pub fn walks(&self) -> bool {
+        self.listed.is_none() && self.sparse.is_none()
     }
 
     /// Whether candidates are read whole after they have been found, so that they need carry nothing.

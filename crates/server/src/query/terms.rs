@@ -19,7 +19,7 @@ impl Finder<'_> {
                 let own = vectors::section(&point.payload).and_then(|it| it.get(&self.query.using));
                 own.ok_or_else(lacking)?.terms().unzip()
             }
-            Near::Vector(_) => unreachable!("it has been planned"),
+            Near::Vector(_) => Default::default(),
         };
         let mut terms = Terms { indices, weights };
         limits::within("the number of `indices`", terms.indices.len(), 0..=limits::MAX_DIM)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -12,9 +13,11 @@ use prometheus_client::registry::Registry;
 use trellis_api::proto::Usage;
 use trellis_api::{Error, ErrorCode, Outcome, WriteResult};
 use trellis_search::Answer;
+use trellis_security::{Key, KeyCounts};
 use trellis_types::CollectionId;
 
 use super::latencies::LatencyHistogram;
+use crate::gateway::call::Call;
 use crate::service::Service;
 
 const SEARCH_OUTCOMES: [&str; 3] = ["full", "partial", "error"];
@@ -30,6 +33,14 @@ pub enum Traffic {
 /// Whether an error is the cluster's failure, and not the caller's mistake.
 pub fn is_failure(error: &Error) -> bool {
     error.code == ErrorCode::Overloaded || error.code.http_status() >= 500
+}
+
+fn count_for_key(call: &Call, traffic: Traffic, items: usize) {
+    let Some(KeyCounts { searches, writes, .. }) = call.key().map(Key::counts) else { return };
+    match traffic {
+        Traffic::Searches => searches.fetch_add(items as u64, Relaxed),
+        Traffic::Writes => writes.fetch_add(items as u64, Relaxed),
+    };
 }
 
 pub struct Metrics {
@@ -75,7 +86,14 @@ impl Metrics {
 }
 
 impl Service {
-    pub fn count_search(&self, of: CollectionId, answer: Option<&Answer>, took: Duration) {
+    pub fn count_search(
+        &self,
+        call: &Call,
+        of: CollectionId,
+        answer: Option<&Answer>,
+        took: Duration,
+    ) {
+        count_for_key(call, Traffic::Searches, 1);
         self.metrics.handoffs.inc_by(answer.map_or(0, |answer| answer.trace.handoffs() as u64));
         self.add_to_counts(of, |counts| {
             let [full, partial, error] = &counts.searches;
@@ -84,20 +102,29 @@ impl Service {
         });
     }
 
-    pub fn count_writes(&self, of: CollectionId, results: &[WriteResult]) {
+    pub fn count_writes(&self, call: &Call, of: CollectionId, results: &[WriteResult]) {
+        // An item has a code only if it was refused for what it asked.
+        let counted = || results.iter().filter(|result| result.code.is_none());
+        count_for_key(call, Traffic::Writes, counted().count());
         self.add_to_counts(of, |counts| {
-            // An item has a code only if it was refused for what it asked.
-            let counted = results.iter().filter(|result| result.code.is_none());
-            counted.for_each(|result| _ = counts.writes[result.outcome as usize].inc())
+            counted().for_each(|result| _ = counts.writes[result.outcome as usize].inc())
         });
     }
 
     /// Counts the items of a call that failed as a whole, such as in the lookup of an alias. They
     /// are charged to what this server last knew by that name.
-    pub fn count_failed(&self, name: &str, traffic: Traffic, items: usize, error: &Error) {
+    pub fn count_failed(
+        &self,
+        call: &Call,
+        name: &str,
+        traffic: Traffic,
+        items: usize,
+        error: &Error,
+    ) {
         if !is_failure(error) {
             return;
         }
+        count_for_key(call, traffic, items);
         let add = |counts: &Counts| {
             let ([.., failed], [.., refused]) = (&counts.searches, &counts.writes);
             match traffic {

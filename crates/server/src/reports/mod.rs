@@ -74,11 +74,12 @@ impl Service {
         cluster.servers = servers;
         cluster.warnings.extend(warnings.into_iter().flatten());
         if let Some(key) = crate::gateway::Call::current_key().filter(|key| !key.is_for_all()) {
+            let is_own = |name: &str| key.is_for(trellis_cluster::head_name(name));
             cluster.warnings.clear();
-            cluster.partitions.retain(|partition| key.is_for(&partition.collection));
+            cluster.partitions.retain(|partition| is_own(&partition.collection));
             for server in &mut cluster.servers {
-                server.measured_recall.retain(|name, _| key.is_for(name));
-                server.measured_recall_error.retain(|name, _| key.is_for(name));
+                server.measured_recall.retain(|name, _| is_own(name));
+                server.measured_recall_error.retain(|name, _| is_own(name));
                 server.no_marker = None;
             }
         }

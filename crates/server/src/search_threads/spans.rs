@@ -17,7 +17,7 @@ use trellis_types::{CollectionId, Moment};
 
 use crate::reports::slow_log::SlowLogger;
 
-const SLOW_SEARCH: Duration = Duration::from_millis(10);
+pub const SLOW_SEARCH: Duration = Duration::from_millis(10);
 /// Lower than [`SLOW_SEARCH`], because a few visits of this length add up to a slow search.
 const SLOW_VISIT: Duration = Duration::from_millis(2);
 /// The engine drops a baton silently once its search is over, so a visit's span may never end. One

@@ -11,7 +11,6 @@ pub mod throttle;
 pub mod vectors;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -136,7 +135,7 @@ impl Service {
         let (collection, (id_type, _, keys)) = self
             .resolve_ids(name, &ids, |_| Ok(()))
             .await
-            .inspect_err(self.count_unwritten(name, ids.len()))?;
+            .inspect_err(self.count_unwritten(call, name, ids.len()))?;
         let delete = |(at, id)| match versions.get(at) {
             Some(&version) => Write::Versioned { id, write: Versioned::Delete(version) },
             None => Write::Delete { id },
@@ -162,8 +161,8 @@ impl Service {
         .await
     }
 
-    fn count_unwritten(&self, name: &str, items: usize) -> impl Fn(&Error) {
-        move |error| self.count_failed(name, Traffic::Writes, items, error)
+    fn count_unwritten(&self, call: &Call, name: &str, items: usize) -> impl Fn(&Error) {
+        move |error| self.count_failed(call, name, Traffic::Writes, items, error)
     }
 
     /// Validates a batch, and waits for the memory that writing it takes.
@@ -198,7 +197,7 @@ impl Service {
         let (collection, (id_type, dim, valid)) = self
             .resolve(name, items.len(), check)
             .await
-            .inspect_err(self.count_unwritten(name, items.len()))?;
+            .inspect_err(self.count_unwritten(call, name, items.len()))?;
         let spent = began.elapsed();
         call.claim(copy_bytes + if copy_bytes > UNCLAIMED_BYTES { WRITE_PATH_BYTES } else { 0 })
             .await?;
@@ -245,7 +244,7 @@ impl Service {
             self.metrics.time_write(began.elapsed());
             let WritePathReply::Written(written) = written
                 .map_err(about(name))
-                .inspect_err(self.count_unwritten(name, results.len()))?
+                .inspect_err(self.count_unwritten(call, name, results.len()))?
             else {
                 unreachable!()
             };
@@ -258,10 +257,7 @@ impl Service {
         if bare.iter().any(|&at| results[at].outcome != Outcome::Refused) {
             self.note_bare_write(batch.collection).await;
         }
-        call.key()
-            .iter()
-            .for_each(|key| _ = key.counts().writes.fetch_add(results.len() as u64, Relaxed));
-        self.count_writes(batch.collection, &results);
+        self.count_writes(call, batch.collection, &results);
         Ok(WriteReply { results })
     }
 }

@@ -46,7 +46,10 @@ export async function tracedSearch(collection) {
     knownIds.delete(collection);
     throw new Error(`id ${id} has just been deleted`);
   }
-  const search = { vector: points[0].vector, trace: true, deadline_ms: SEARCH_DEADLINE_MS };
+  const vectors = Object.entries({ "": points[0].vector, ...points[0].vectors });
+  const [using, vector] = vectors.find(([, values]) => values?.length > 0) ?? [];
+  if (!vector) throw new Error(`id ${id} has no dense vector`);
+  const search = { vector, using: using || undefined, trace: true, deadline_ms: SEARCH_DEADLINE_MS };
   const reply = await call(`collections/${collection}/search`, JSON.stringify(search));
   return { id, ...(await reply.json()) };
 }

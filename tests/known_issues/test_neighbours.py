@@ -83,10 +83,12 @@ def test_a_bulk_change_gets_no_write_of_another_key_refused(shop: Shop) -> None:
 
 
 @known_issue(904)
-def test_a_limited_key_cannot_tell_which_other_collections_exist(shop: Shop) -> None:
-    key = shop.add_key("read-only", "--collections=own")
-    present, absent = (shop.call(key, "GET", f"/v1/collections/{it}")[0] for it in ["other", "no"])
-    promised(present == absent, f"{present} and {absent}")
+def test_a_limited_key_cannot_tell_that_a_name_is_the_alias_of_another_collection(
+    shop: Shop,
+) -> None:
+    key = shop.add_key("read-only", "--collections=own*")
+    alias, free = (shop.call(key, "GET", f"/v1/collections/own-{it}")[0] for it in ["live", "no"])
+    promised(alias == free, f"{alias} and {free}")
 
 
 @known_issue(905)

@@ -25,6 +25,8 @@ the worst mean of the cheapest n, for any n from 30 on. That is what the worst d
 The quickest searches at rung 6 are those whose check found nothing, and that includes those whose neighbours are all beyond its 64 cells. Only the fallback asks how many cells could hold a result.
 The rule that was kept has no steps of its own. On these three it reaches rung 7 at odds of about 1, 5 and 2.
 
+On real servers of a busy host, deadlines of 10, 15 and 25 ms left 17, 145 and 295 of 1,000 replies full, with 0.994 to 0.997. The first report's own deadlines left too few to judge.
+
 **Cost.** In such a collection, searches that resemble faint rows scan much of it. On 1401's data that is about one ordinary search in six, and on 1404's most of those with a rare style.
 Where a collection is too large for that, their replies are partial.
 

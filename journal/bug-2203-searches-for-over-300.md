@@ -15,4 +15,6 @@
 
 Borrowing the evidence for a hundred was not built, since a wider walk has other signs. Trying rows for a thousand would make an import's measuring much longer.
 
+**Not shown.** On real servers with 600,000 made-up texts, these searches now took rung 6. But the host was overloaded, and 5% were still partial, or 13% with a filter. Some also scanned every row, as in 2201.
+
 **Test.** `a_search_for_more_results_than_rows_are_tried_for_checks_its_walk_until_trials_refute_that`.

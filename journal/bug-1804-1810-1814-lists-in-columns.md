@@ -28,6 +28,8 @@ It also searched a slot's scattered keys directly, which made one value in a lon
 `an_entry_takes_only_so_many_keys_out_of_the_columns` counts the points that each entry removes.
 
 **Cost.** A key in a list takes 14.5 bytes, up from 10. Selecting a slab by a few values of a list takes 1.1 to 1.5 times as long. Fields without lists are as they were.
+A server of 256 MiB took 124,000 documents of up to 70 terms before it refused more, and had taken 180,013. Each was one run, and they are not alike:
+the earlier server ended 20 MiB larger and its facets were 30 times slower, probably since many of its points had found no room in the columns.
 
 The old and the new columns ran by turns in one process, on slabs of 1,700 points that were filled one by one. The figures are nanoseconds of the thread's CPU time,
 before → after, in the `dev` profile on a busy host. Tests are the best of five or nine runs. Writes ran once, and include parsing the payload.

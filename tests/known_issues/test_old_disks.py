@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from lab import Lab, points, promised, run, within
+from lab import Lab, known_issue, points, promised, run, within
 
 from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
@@ -253,8 +253,16 @@ def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
     assert_no_old_answer(lab)
 
 
-@pytest.mark.parametrize(("is_clone", "has_name"), [(False, True), (True, True), (True, False)])
-def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name):
+@pytest.mark.parametrize(
+    ("is_clone", "has_name", "can_be_named"),
+    [
+        (False, True, True),
+        (True, True, True),
+        (True, False, True),
+        pytest.param(True, False, False, marks=known_issue(121)),
+    ],
+)
+def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name, can_be_named):
     def hide_the_devices_name() -> None:
         if not has_name:
             number = run("mountpoint", "--fs-devno", lab.volume(1)).strip()
@@ -262,6 +270,9 @@ def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name):
 
     lab.add_volume(0)
     lab.add_volume(1)
+    if not can_be_named:
+        lab.data(1).mkdir()
+        run("chattr", "+i", lab.volume(1))
     own, twin = lab.volume(1).with_suffix(".img"), lab.directory / "twin.img"
     lab.unmount(1)
     run("cp", "--sparse=always", own, twin)
@@ -279,12 +290,14 @@ def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name):
     hide_the_devices_name()
     for server in range(3):
         lab.start(server)
-    assert not within(15, lambda: lab.post("get", {"ids": [2]})[1].get("points") == [])
+    patience_s = 15 if can_be_named else PATIENCE_S
+    promised(not within(patience_s, lambda: lab.post("get", {"ids": [2]})[1].get("points") == []))
     assert "has its own volume mounted" in str(lab.status()["warnings"])
 
 
-@pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="FUSE stands in for NFS")
-def test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks(lab: Lab) -> None:
+def up_on_a_share_with_no_locks(lab: Lab) -> None:
+    if not Path("/dev/fuse").exists():
+        pytest.skip("FUSE stands in for NFS")
     share = lab.directory / "share"
     share.mkdir()
     for server in range(2):
@@ -294,6 +307,21 @@ def test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks(
     lab.up(1)
     lab.create()
     lab.save("upsert", points([1]))
+
+
+@known_issue(122)
+def test_a_second_server_stays_out_of_the_shared_directory_of_a_paused_one(lab: Lab) -> None:
+    up_on_a_share_with_no_locks(lab)
+    with lab.paused(0):
+        lab.start(1, "--alone", join=[])
+        eventually(lambda: lab.is_ready(1) or lab.processes[1].poll() is not None)
+        is_refused = "another server is using" in lab.log(1).read_text()
+        lab.kill(1)
+    promised(is_refused)
+
+
+def test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks(lab: Lab) -> None:
+    up_on_a_share_with_no_locks(lab)
     lab.start(1, "--alone", join=[])
     assert lab.processes[1].wait(30) != 0
     assert "another server is using" in lab.log(1).read_text()

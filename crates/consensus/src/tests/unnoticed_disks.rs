@@ -205,31 +205,38 @@ fn a_server_on_another_volume_vouches_for_no_old_disk() {
 }
 
 /// The others log the stand-in as their notary, and lose power before any group has rebuilt it.
+/// Server 1 has run on a bare mount point, and is back on its own volume after a power cut.
+fn mounted_again(is_rebuilt: bool) -> Cluster {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(3000));
+    cluster.kill(1);
+    let own = cluster.servers[1].disk.clone();
+    cluster.servers[1].volume = 1;
+    cluster.restart_with(1, Disk::new());
+    cluster.run_for(ms(150));
+    if is_rebuilt {
+        wait_for_three_voters(&mut cluster);
+        cluster.write();
+        cluster.run_for(ms(3000));
+    }
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    cluster.servers[1].volume = 0;
+    cluster.restart_with(1, own);
+    [0, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster
+}
+
 #[test]
 fn a_volume_that_is_mounted_again_vouches_unless_its_stand_in_has_been_rebuilt() {
-    for is_rebuilt in [false, true] {
-        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-        cluster.run_for(ms(3000));
-        cluster.kill(1);
-        let own = cluster.servers[1].disk.clone();
-        cluster.servers[1].volume = 1;
-        cluster.restart_with(1, Disk::new());
-        cluster.run_for(ms(150));
-        if is_rebuilt {
-            wait_for_three_voters(&mut cluster);
-            cluster.write();
-            cluster.run_for(ms(3000));
-        }
-        (0..3).for_each(|server| cluster.kill(server));
-        cluster.run_for(ms(100));
-        cluster.servers[1].volume = 0;
-        cluster.restart_with(1, own);
-        [0, 2].into_iter().for_each(|server| cluster.start(server));
-        match is_rebuilt {
-            true => cluster.assert_waits(0, &[1]),
-            false => drop(cluster.write()),
-        }
-    }
+    mounted_again(false).write();
+    mounted_again(true).assert_waits(0, &[1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 655")]
+fn known_issue_655_two_sound_servers_serve_although_a_rebuilt_stand_in_is_gone() {
+    assert!(mounted_again(true).try_write(GROUP, ms(8000)).is_some(), "known issue 655");
 }
 
 #[test]

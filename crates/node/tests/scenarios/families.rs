@@ -218,8 +218,8 @@ fn a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room(
     save(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
 }
 
-#[test]
-fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
+/// Whether a collection that begins with so many points without a vector has a frame once it has grown.
+fn grows_in_a_frame(bare_points: u64) -> bool {
     let growth = Some(Growth { min_writes: 500, reassignments_per_s: 8000, magnification: 100 });
     let mut cluster = Cluster::default();
     cluster.start("a", Config { growth, ..config("a") }, Arc::default());
@@ -230,7 +230,9 @@ fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
         vector: vectors::stand_in(id.into()).repeat(2),
         payload: vectors::with_entries(&Payload::default().encode(), []).into(),
     };
-    save(&mut cluster, head, (0..600).map(bare));
+    for first in (0..bare_points).step_by(600) {
+        save(&mut cluster, head, (first..first + 600).map(bare));
+    }
     cluster.run_for(20);
     let with_time = |id| {
         let mut write = upsert(id, DIM);
@@ -240,8 +242,20 @@ fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
         write
     };
     save(&mut cluster, head, (300..900).map(with_time));
-    cluster.until("the collection has grown in a frame", |cluster| {
-        let layout = &cluster.hosts["a"].view.collections[&head].layout;
-        layout.version.generation > 0 && layout.space.frame().is_some()
+    cluster.until("the collection has grown", |cluster| {
+        cluster.hosts["a"].view.collections[&head].layout.version.generation > 0
     });
+    cluster.hosts["a"].view.collections[&head].layout.space.frame().is_some()
+}
+
+#[test]
+fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
+    assert!(grows_in_a_frame(600));
+}
+
+#[test]
+#[ignore = "it takes too long for CI"]
+#[should_panic(expected = "known issue 2002")]
+fn known_issue_2002_the_frame_waits_for_vectors_however_many_points_come_first() {
+    assert!(grows_in_a_frame(102_000), "known issue 2002");
 }

@@ -1,0 +1,28 @@
+"""Imports into collections that are in use, and creates that are repeated."""
+
+from lab import known_issue, promised
+
+from harness import PATIENCE_S, eventually, random_vectors
+
+
+@known_issue(3223)
+def test_an_import_into_an_empty_collection_undoes_no_write(lab):
+    lab.up(1)
+    lab.load(random_vectors(10_000, 2))
+    assert lab.succeeds("export", "c.parquet")
+    lab.create("shop")
+    tool = lab.begin("import", "c.parquet", name="shop")
+    while not lab.ask("get", "shop", ids=[0])["points"] and tool.poll() is None:
+        pass
+    lab.save("delete", [9_999], "shop")
+    tool.communicate(timeout=PATIENCE_S)
+    promised(not lab.ask("get", "shop", ids=[9_999])["points"])
+
+
+@known_issue(3224)
+def test_a_create_can_be_repeated_once_a_point_lacks_the_only_vector(lab):
+    lab.up(1)
+    lab.create(id_type="string")
+    lab.ok("PUT", "/collections/c/points?wait=true", {"points": [{"id": 1, "vector": {}}]})
+    eventually(lambda: lab.ok("GET", "/v1/collections/c").get("optional_vector"))
+    promised(lab.call("PUT", "/v1/collections/c", {"dim": 2, "id_type": "string"})[0] == 200)

@@ -87,8 +87,8 @@ def test_a_null_in_json_replaces_no_member_that_is_to_be_kept(load, target, ids,
     assert target.get(ids).payloads == [kept, {"seller": {"id": 8}, "tags": [None]}]
 
 
-def test_rows_with_versions_spare_a_member_that_their_check_did_not_count(load, target, ids, rows):
-    # The check takes a null for no value, so this stands for a member that was saved after it.
-    target.upsert(ids[:1], [[0, 0]], [{"price": 1, "banned": None}])
+def test_a_row_with_a_version_makes_an_older_upsert_stale(load, target, ids, rows):
+    target.delete(ids)
     load(rows(price=[2, 3], v=[5, 5]), "--append", "--payload", "--version-column=v")
-    assert target.get(ids).payloads == [{"price": 2, "banned": None}, {"price": 3}]
+    assert target.upsert(ids, [[0, 0]] * 2, [{"discount": 1}] * 2, versions=[3, 3]).size == 2
+    assert target.get(ids).payloads == [{"price": 2}, {"price": 3}]

@@ -29,12 +29,18 @@ const FIRST_SLOW_BUCKET: usize = 13;
 /// How long a batch may go without any of its points being saved.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// If it `merges`, a point keeps the members of its payload that its row lacks.
+/// Whether a point keeps the members of its payload that its row lacks.
+#[derive(Clone, Copy)]
+pub struct Merges {
+    pub unversioned: bool,
+    pub versioned: bool,
+}
+
 pub async fn append(
     client: &Client,
     collection: &Collection,
     (rows, batches): (u64, impl Stream<Item = Result<Vec<Point>>>),
-    merges: bool,
+    merges: Merges,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
     let name = &format!("{}@{}", collection.name, collection.id);
@@ -187,10 +193,10 @@ async fn save(
     client: &Client,
     name: &str,
     batch: Vec<Point>,
-    merges: bool,
+    merges: Merges,
     (progress, stale): (&ProgressBar, &Cell<u64>),
 ) -> Result<Vec<WriteResult>> {
-    let upsert = async |points| {
+    let upsert = async |points, merges| {
         let results = match merges {
             true => client.merge(name, points).await?,
             false => client.upsert(name, points).await?,
@@ -202,9 +208,12 @@ async fn save(
     let (versioned, plain): (Vec<_>, _) = batch.into_iter().partition(|row| row.version.is_some());
     let mut unsaved = Vec::new();
     if !plain.is_empty() {
-        unsaved = resend_refused(plain, PATIENCE, upsert).await?;
+        unsaved =
+            resend_refused(plain, PATIENCE, async |rows| upsert(rows, merges.unversioned).await)
+                .await?;
     }
     if !versioned.is_empty() {
+        let upsert = async |rows| upsert(rows, merges.versioned).await;
         unsaved.extend(resend_versioned(versioned, PATIENCE, upsert).await?);
     }
     Ok(unsaved)

@@ -14,7 +14,7 @@ use trellis_client::{Client, Collection, Id, Point, RowSource};
 use trellis_types::format::FormatVersion;
 use trellis_types::json_text;
 
-use crate::append::{PATIENCE, batches};
+use crate::append::{Merges, PATIENCE, batches};
 use crate::reads::get;
 
 const GETS_AT_ONCE: usize = 4;
@@ -32,9 +32,11 @@ pub struct OldPayloads {
 
 impl OldPayloads {
     /// Whether rows must be merged into their points, and not replace them.
-    /// With no flag, a merge spares whatever is written after [`check`](Self::check) has looked.
-    pub async fn must_merge(&self, client: &Client) -> Result<bool> {
-        Ok(!self.drop_payloads && can_merge(client).await?)
+    /// With no flag, a merge spares whatever is written after [`check`](Self::check) has looked. But a row
+    /// with a version must make every older write stale, and a merge would let one add members.
+    pub async fn must_merge(&self, client: &Client) -> Result<Merges> {
+        let unversioned = !self.drop_payloads && can_merge(client).await?;
+        Ok(Merges { unversioned, versioned: self.keep_payloads })
     }
 
     /// The rows as they are to be sent. Where members are kept, one that is null counts as lacking.

@@ -139,6 +139,15 @@ impl Key {
         self.grant().name.clone().unwrap_or_else(|| self.number().to_string())
     }
 
+    /// Text that is the same on every server, and after any edit of the file. It does not give the secret away.
+    pub fn identity(&self) -> String {
+        self.grant().name.clone().unwrap_or_else(|| {
+            let digest =
+                ring::digest::digest(&ring::digest::SHA256, self.standing.secret.as_bytes());
+            digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+        })
+    }
+
     /// It tells the key from any other that this server has had.
     pub fn number(&self) -> usize {
         self.standing.number
@@ -340,6 +349,17 @@ mod tests {
         fn right_of(&self, shown: &[u8]) -> Option<Right> {
             self.find(shown).map(|(key, _)| key.grant().right)
         }
+    }
+
+    #[test]
+    fn an_unnamed_key_keeps_its_identity_when_another_is_removed() {
+        let [a, b] = ["a", "b"].map(|letter| letter.repeat(32));
+        let identity = |file: String, key: &str| {
+            file.parse::<Keys>().unwrap().find(key.as_bytes()).unwrap().0.identity()
+        };
+        let alone = identity(format!("write {b}"), &b);
+        assert_eq!(identity(format!("write {a}\nwrite {b}"), &b), alone);
+        assert_ne!(identity(format!("write {a}"), &a), alone);
     }
 
     #[test]

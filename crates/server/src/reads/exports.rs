@@ -79,7 +79,7 @@ impl Service {
         if self.handle.metadata()?.format() < FormatVersion::WHOLE_WRITES {
             return Ok(());
         }
-        let key = call.key().map(|key| key.name()).unwrap_or_default();
+        let key = call.key().map(|key| key.identity()).unwrap_or_default();
         let part = xxh3_64(format!("{part} {parts} {} {key}{run}", key.len()).as_bytes());
         match self.handle.commit(MetadataCommand::Exported { collection: id, part, attempt }).await
         {

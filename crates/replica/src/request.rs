@@ -320,7 +320,8 @@ pub enum WritePathReply {
     FoundSome(Vec<StoredVector>, Vec<PartitionId>),
     Listed(IdPage),
     Report(CheckSummary),
-    Graves(Graves),
+    /// They come with the version of the replica's layout, and the partitions that share the directory in it.
+    Graves(Graves, LayoutVersion, Vec<PartitionId>),
     Inserts(Vec<PointKey>),
 }
 

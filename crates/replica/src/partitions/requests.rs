@@ -47,16 +47,25 @@ impl Partitions {
             }
             Operation::List(from) => self.gateway.list(cx, request, from),
             Operation::Graves(partition) => {
-                let graves =
-                    self.replicas.get(&partition).map(|it| it.state.protocol.graves.clone());
-                cx.reply(
-                    id,
-                    graves.map(crate::WritePathReply::Graves).ok_or_else(Error::not_served),
-                )
+                let graves = self.replicas.get(&partition).map(|it| {
+                    let (graves, layout) = (&it.state.protocol.graves, &it.state.layout);
+                    crate::WritePathReply::Graves(
+                        graves.clone(),
+                        layout.version,
+                        layout.directory_owners().to_vec(),
+                    )
+                });
+                cx.reply(id, graves.ok_or_else(Error::not_served))
             }
             Operation::Inserts(partition) => {
                 let inserts = self.replicas.get(&partition).map(|replica| {
-                    let intents = replica.state.protocol.intents.iter();
+                    // Those of a sealed partition never end.
+                    let intents = replica
+                        .state
+                        .protocol
+                        .intents
+                        .iter()
+                        .filter(|_| !replica.state.is_sealed());
                     intents.filter(|(_, it)| it.old.is_none()).map(|(&id, _)| id).collect()
                 });
                 cx.reply(

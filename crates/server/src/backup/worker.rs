@@ -63,12 +63,13 @@ impl Worker<'_> {
         // Otherwise the watch could keep a point whose delete was saved before the backup began.
         catch_up(&replicas).await?;
         let watches = Vec::from_iter(replicas.iter().cloned().map(Watch::new));
+        let stable = graves::stable_version(self.handle, id);
         self.tell(Event::Watching(Empty {})).await?;
         let partitions = Vec::from_iter(order.partitions.keys().copied().map(PartitionId));
         let (mut step, mut graves) = (next(&mut steps).await?, None);
         if let Step::CopyGraves(_) = step {
             catch_up(&replicas).await?;
-            graves = Some(graves::copy(self.handle, id, &partitions).await?);
+            graves = Some(graves::copy(self.handle, id, (&partitions, stable)).await?);
             graves::await_inserts(self.handle, id, &partitions).await?;
             self.tell(Event::HasGraves(Empty {})).await?;
             step = next(&mut steps).await?;
@@ -81,17 +82,21 @@ impl Worker<'_> {
         let graves = match graves {
             Some(graves) => graves,
             // The coordinator is of format 9's release.
-            None => graves::copy(self.handle, id, &partitions).await?,
+            None => graves::copy(self.handle, id, (&partitions, stable)).await?,
         };
 
         for (((partition, earlier), cut), graves) in
             order.partitions.into_iter().zip(cuts).zip(graves)
         {
             let (rows, earlier) = (cut.rows(), earlier.parse().ok());
+            // The remains are copied, and then encoded into a buffer that grows by doubling.
+            let _remains = self.handle.memory.claim(3 * graves.remains_bytes() as u64).ok().context(
+                "it has no memory to copy the changes of deleted points; restart it with a larger --memory",
+            )?;
             let Copied { part, new_bytes } = trellis_backup::copy(
                 &repository,
                 backup,
-                (cut, graves.within(..).collect(), graves.all_remains().collect()),
+                (cut, graves.deletes(), graves.remains()),
                 earlier,
                 self,
             )

@@ -568,7 +568,10 @@ impl DirectoryOwner {
             _ if is_reassignment => Ok(()),
             Some(new) => has_memory(turn, from, state.owner(new.cell))
                 .and_then(|()| siblings_have_room(turn, id, [&old_payload, &new.payload])),
-            None => siblings_have_room(turn, id, [&old_payload, &[]]),
+            None if remains.is_empty() => siblings_have_room(turn, id, [&old_payload, &[]]),
+            // This delete frees no memory, since it moves the newer members from the disk into the grave.
+            None => has_memory(turn, None, state.partition)
+                .and_then(|()| siblings_have_room(turn, id, [&old_payload, &[]])),
         };
         if let Err(why) = admitted {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));

@@ -72,6 +72,10 @@ impl Graves {
         self.remains.by_id.get(&id).cloned().unwrap_or_default()
     }
 
+    pub fn remains_bytes(&self) -> usize {
+        self.remains.bytes as usize
+    }
+
     pub fn all_remains(&self) -> impl Iterator<Item = (PointKey, Vec<u8>)> {
         self.remains.by_id.iter().map(|(&id, remains)| (id, remains.to_vec()))
     }
@@ -148,9 +152,9 @@ impl Graves {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         let count: usize = self.periods.iter().map(|(_, graves)| graves.len()).sum();
-        // A checkpoint encodes a second copy of the remains.
+        // A checkpoint or a backup copies the remains, and encodes them into a buffer that grows by doubling.
         let remains = REMAINS_BYTES * self.remains.by_id.len() + self.remains.bytes as usize;
-        GRAVE_BYTES * count + 2 * remains
+        GRAVE_BYTES * count + 4 * remains
     }
 }
 

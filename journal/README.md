@@ -554,3 +554,76 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-851-rarity-among-many-terms.md](bug-851-rarity-among-many-terms.md): among many terms, a sparse search scored a common one as the rarest.
 - [bug-852-answers-that-differ-from-qdrants.md](bug-852-answers-that-differ-from-qdrants.md): ties in facets and `mmr`, and why the other differences from Qdrant stay.
 - [bug-853-scans-stalled-on-a-lone-server.md](bug-853-scans-stalled-on-a-lone-server.md): after a restart of a lone server, counts, facets and sparse searches read every point.
+
+### Bugs of fcdde5a4
+The designs come first. Ids from 3001 on were found while the others were being fixed.
+
+- [repeated-ids.md](repeated-ids.md): an id that comes several times in one call.
+- [stamps-as-a-tree.md](stamps-as-a-tree.md): stamps as a tree, and points that are derived from it.
+- [bug-902-1312-1313-revived-graphs-differ.md](bug-902-1312-1313-revived-graphs-differ.md): a revival left a point's graphs different.
+- [bug-1001-1008-1103-writes-that-a-sibling-refuses.md](bug-1001-1008-1103-writes-that-a-sibling-refuses.md): the head committed writes that a sibling refused.
+- [bug-1002-late-delete-left-the-point.md](bug-1002-late-delete-left-the-point.md): a versioned delete that a change had overtaken left its point for good.
+- [bug-1003-1004-2001-2004-spelt-stamps.md](bug-1003-1004-2001-2004-spelt-stamps.md): stamps spelt their paths out.
+- [bug-1005-1201-1207-2003-one-id-twice-in-a-call.md](bug-1005-1201-1207-2003-one-id-twice-in-a-call.md): one id twice in a call.
+- [bug-1006-1101-1102-3004-a-write-with-two-ends.md](bug-1006-1101-1102-3004-a-write-with-two-ends.md): a write had two ends.
+- [bug-1007-1904-2005-removals-and-declared-types.md](bug-1007-1904-2005-removals-and-declared-types.md): a removal made an object, and types were checked on the wrong thing.
+- [bug-1009-early-change-refused-for-good.md](bug-1009-early-change-refused-for-good.md): a change that came early was refused as if for good.
+- [bug-1010-graves-passed-memory.md](bug-1010-graves-passed-memory.md): graves took a server to nearly twice its `--memory`.
+- [bug-1011-1912-2205-points-with-no-vector.md](bug-1011-1912-2205-points-with-no-vector.md): a flag had to be set before a point could lack its vector.
+- [bug-1104-1206-sparse-searches-are-counts.md](bug-1104-1206-sparse-searches-are-counts.md): a sparse search needs all that a count needs (open).
+- [bug-1202-1203-missing-groups.md](bug-1202-1203-missing-groups.md): missing groups.
+- [bug-1204-1911-dates-and-polygons-that-differ-from-qdrants.md](bug-1204-1911-dates-and-polygons-that-differ-from-qdrants.md): dates and polygons that Qdrant reads otherwise.
+- [bug-1208-idf-counted-empty-vectors.md](bug-1208-idf-counted-empty-vectors.md): the IDF counted empty vectors.
+- [bug-1301-1302-1304-1305-1309-restores-public-too-early.md](bug-1301-1302-1304-1305-1309-restores-public-too-early.md): a restore was public before it was whole.
+- [bug-1303-older-export-drops-vectors-and-versions.md](bug-1303-older-export-drops-vectors-and-versions.md): format 8's `export` dropped named vectors and versions.
+- [bug-1306-backup-lacks-grave-and-write.md](bug-1306-backup-lacks-grave-and-write.md): a backup had neither a delete nor the write that replaced it.
+- [bug-1307-3205-appended-exports-altered-points.md](bug-1307-3205-appended-exports-altered-points.md): an appended export did not give a point its row.
+- [bug-1308-import-keeps-the-older-version.md](bug-1308-import-keeps-the-older-version.md): `--skip-bad-rows` kept an id's last row, and not its newest.
+- [bug-1310-one-column-taken-twice.md](bug-1310-one-column-taken-twice.md): a named vector was also imported as the unnamed one.
+- [bug-1311-uuid-index-refused-during-upgrade.md](bug-1311-uuid-index-refused-during-upgrade.md): a Qdrant `uuid` index was refused until the upgrade was finalized.
+- [bug-1401-1404-faint-rows.md](bug-1401-1404-faint-rows.md): stored rows flattered the graph.
+- [bug-1402-quick-searches.md](bug-1402-quick-searches.md): when time was short, the replies that stayed full were the poor ones.
+- [bug-1403-repeated-queries.md](bug-1403-repeated-queries.md): a few repeated queries counted as proof.
+- [bug-1405-changed-target.md](bug-1405-changed-target.md): changing `target_recall` made searches exact.
+- [bug-1501-a-server-short-of-cpu.md](bug-1501-a-server-short-of-cpu.md): a server that was short of CPU got writes refused.
+- [bug-1601-restarted-witness.md](bug-1601-restarted-witness.md): 1601: one restart of any witness stranded a returning server.
+- [bug-1602-1603-dead-witness-beside-a-bad-disk.md](bug-1602-1603-dead-witness-beside-a-bad-disk.md): 1602, 1603: a full or slow disk kept a dead server as a witness for ever.
+- [bug-1604-1605-absent-notaries.md](bug-1604-1605-absent-notaries.md): 1604, 1605: committees followed deaths too fast for a power cut, and too slowly for a pause.
+- [bug-1606-slow-disks-elect-no-leader.md](bug-1606-slow-disks-elect-no-leader.md): 1606: slow disks never elected a leader.
+- [bug-1607-1608-markers-that-did-not-work.md](bug-1607-1608-markers-that-did-not-work.md): 1607, 1608: a server had no working marker, and did not know.
+- [bug-1801-1802-a-name-copied-for-every-point.md](bug-1801-1802-a-name-copied-for-every-point.md): a name was copied for every point or member.
+- [bug-1803-1815-memory-of-scans.md](bug-1803-1815-memory-of-scans.md): scans took memory that they had not claimed, and misread a refusal.
+- [bug-1804-1810-1814-lists-in-columns.md](bug-1804-1810-1814-lists-in-columns.md): a list cost as much as its whole slab.
+- [bug-1806-joined-filters-break-a-link.md](bug-1806-joined-filters-break-a-link.md): joined filters break a link between servers (open).
+- [bug-1808-late-changes-froze-a-server.md](bug-1808-late-changes-froze-a-server.md): one call of late versioned changes stopped the control thread.
+- [bug-1811-trimming-groups-holds-a-thread.md](bug-1811-trimming-groups-holds-a-thread.md): trimming the payloads of groups holds a search thread (open).
+- [bug-1812-bulk-change-refuses-others.md](bug-1812-bulk-change-refuses-others.md): one bulk change gets the writes of other keys refused (open).
+- [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): large columns were freed on the control thread.
+- [bug-1901-1902-editing-a-key.md](bug-1901-1902-editing-a-key.md): editing a key broke its calls.
+- [bug-1903-removed-key-keeps-its-import.md](bug-1903-removed-key-keeps-its-import.md): a removed key's import went on.
+- [bug-1909-1910-1952-older-spellings-of-vectors.md](bug-1909-1910-1952-older-spellings-of-vectors.md): the older spellings of a vector.
+- [bug-1951-a-fraction-as-the-start-of-an-order.md](bug-1951-a-fraction-as-the-start-of-an-order.md): a fraction as the start of an order.
+- [bug-2002-stand-ins-choose-the-frame.md](bug-2002-stand-ins-choose-the-frame.md): points with no vector chose the frame.
+- [bug-2101-2103-2108-waits-for-a-lease.md](bug-2101-2103-2108-waits-for-a-lease.md): moves wait for a server that has no lease (open).
+- [bug-2102-2104-servers-that-cannot-receive.md](bug-2102-2104-servers-that-cannot-receive.md): plans count on a server that can take nothing (open).
+- [bug-2105-read-replicas-fill-disks-again.md](bug-2105-read-replicas-fill-disks-again.md): read replicas fill a disk again and again (open).
+- [bug-2106-2107-retired-replicas-stay.md](bug-2106-2107-retired-replicas-stay.md): retired read replicas are not deleted (open).
+- [bug-2109-fourth-collection-never-spreads.md](bug-2109-fourth-collection-never-spreads.md): a fourth collection never spreads (open).
+- [bug-2203-searches-for-over-300.md](bug-2203-searches-for-over-300.md): a search for 301 results took the fallback.
+- [bug-2204-scans-in-slices.md](bug-2204-scans-in-slices.md): the scans that measure recall failed searches in bursts.
+- [bug-2301-2302-named-searches-of-the-rust-client.md](bug-2301-2302-named-searches-of-the-rust-client.md): the Rust client's named searches fail beside a slow server (open).
+- [bug-2303-2309-reads-keep-to-a-slow-server.md](bug-2303-2309-reads-keep-to-a-slow-server.md): sparse and by-id searches keep going to a slow server (open).
+- [bug-2304-2305-2310-damaged-survivor.md](bug-2304-2305-2310-damaged-survivor.md): a damaged survivor could not be mended.
+- [bug-2306-a-dict-of-versions.md](bug-2306-a-dict-of-versions.md): Python took a dict's keys for versions.
+- [bug-3001-repeated-create-refused.md](bug-3001-repeated-create-refused.md): a create could not be repeated once a point lacked the first vector.
+- [bug-3002-3202-plain-writes-kept-versions.md](bug-3002-3202-plain-writes-kept-versions.md): writes without a version did not make an id forget its versions.
+- [bug-3003-tie-was-made-in-part.md](bug-3003-tie-was-made-in-part.md): a different write with a used version overwrote a member.
+- [bug-3005-scan-on-a-lagging-replica.md](bug-3005-scan-on-a-lagging-replica.md): a scan on a lagging replica left out live points.
+- [bug-3006-3007-stale-settings.md](bug-3006-3007-stale-settings.md): a server acted on a collection's former settings.
+- [bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md](bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md): calls of Qdrant's API that succeeded with a wrong answer.
+- [bug-3201-a-structures-nulls-erased-members.md](bug-3201-a-structures-nulls-erased-members.md): a structure's nulls erased members.
+- [bug-3203-salvage-overlooks-a-cut-log.md](bug-3203-salvage-overlooks-a-cut-log.md): `salvage` says nothing of a log that was cut short (open).
+- [bug-3204-an-append-with-versions-erased-members.md](bug-3204-an-append-with-versions-erased-members.md): an append with versions erased members.
+- [bug-3401-3402-3403-what-versions-still-get-wrong.md](bug-3401-3402-3403-what-versions-still-get-wrong.md): what versioned writes still get wrong.
+- [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).
+- [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.

@@ -50,7 +50,8 @@ def test_a_restore_buries_no_id_whose_grave_was_forgotten_after_its_collection_s
     lab.save("upsert", points(range(12_000)))
     eventually(has_spread)
     lab.save("delete", forgotten)
-    assert lab.succeeds("backup", "create") and lab.succeeds("backup", "restore", "--as=copy", f"--backups={lab.directory}/backups")
+    assert lab.succeeds("backup", "create")
+    assert lab.succeeds("backup", "restore", "--as=copy", f"--backups={lab.directory}/backups")
     late = [point | {"version": 5} for point in points(forgotten + kept)]
     results = lab.ask("upsert", name="copy", points=late)["results"]
     promised([one.get("code") for one in results] == [None] * 100 + ["stale"] * 100)

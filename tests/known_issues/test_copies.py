@@ -1,8 +1,8 @@
-"""Imports into collections that are in use, and creates that are repeated."""
+"""Imports and backups of collections that are in use, or that have been revived."""
 
-from lab import known_issue, promised
+from lab import known_issue, promised, run
 
-from harness import PATIENCE_S, eventually, random_vectors
+from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
 
 @known_issue(3223)
@@ -26,3 +26,23 @@ def test_a_create_can_be_repeated_once_a_point_lacks_the_only_vector(lab):
     lab.ok("PUT", "/collections/c/points?wait=true", {"points": [{"id": 1, "vector": {}}]})
     eventually(lambda: lab.ok("GET", "/v1/collections/c").get("optional_vector"))
     promised(lab.call("PUT", "/v1/collections/c", {"dim": 2, "id_type": "string"})[0] == 200)
+
+
+def test_a_collection_that_became_read_only_during_inserts_can_be_backed_up(lab):
+    lab.up(5, f"--backups={lab.directory}/backups")
+    vectors = random_vectors(6000, 8)
+    lab.load(vectors[:5000])
+    rows = [{"id": id, "vector": list(map(float, vectors[id]))} for id in range(5000, 6000)]
+    placements = [partition["replicas"] for partition in lab.status()["partitions"]]
+    behind, *lost = next(servers for servers in placements if 0 not in servers)
+    lab.kill(behind)
+    lab.save("upsert", rows[:500])
+    lab.kill(*lost)
+    assert not lab.saves("upsert", rows[500:])
+    lab.wipe(*lost)
+    for server in [behind, *lost]:
+        lab.start(server)
+    run(TRELLIS, "revive", f"--url={lab.url()}")
+    eventually(lambda: all(partition["read_only"] for partition in lab.status()["partitions"]))
+    assert lab.succeeds("export", "c.parquet")
+    promised(lab.succeeds("backup", "create"))

@@ -560,7 +560,10 @@ The designs come first. Ids from 3001 on were found while the others were being 
 
 - [repeated-ids.md](repeated-ids.md): an id that comes several times in one call.
 - [stamps-as-a-tree.md](stamps-as-a-tree.md): stamps as a tree, and points that are derived from it.
+- [bug-219-cut-off-servers.md](bug-219-cut-off-servers.md): a server that is cut off misses new outliers (still open).
+- [bug-830-901-hard-kinds.md](bug-830-901-hard-kinds.md): poor replies to hard kinds, and cases that were never measured.
 - [bug-902-1312-1313-revived-graphs-differ.md](bug-902-1312-1313-revived-graphs-differ.md): a revival left a point's graphs different.
+- [bug-904-a-limited-key-could-tell-what-exists.md](bug-904-a-limited-key-could-tell-what-exists.md): a limited key could tell which collections exist.
 - [bug-1001-1008-1103-writes-that-a-sibling-refuses.md](bug-1001-1008-1103-writes-that-a-sibling-refuses.md): the head committed writes that a sibling refused.
 - [bug-1002-late-delete-left-the-point.md](bug-1002-late-delete-left-the-point.md): a versioned delete that a change had overtaken left its point for good.
 - [bug-1003-1004-2001-2004-spelt-stamps.md](bug-1003-1004-2001-2004-spelt-stamps.md): stamps spelt their paths out.
@@ -586,6 +589,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1403-repeated-queries.md](bug-1403-repeated-queries.md): a few repeated queries counted as proof.
 - [bug-1405-changed-target.md](bug-1405-changed-target.md): changing `target_recall` made searches exact.
 - [bug-1501-a-server-short-of-cpu.md](bug-1501-a-server-short-of-cpu.md): a server that was short of CPU got writes refused.
+- [bug-1502-bench-score-read-a-long-id-as-0.md](bug-1502-bench-score-read-a-long-id-as-0.md): `bench score` read a long id as 0.
 - [bug-1601-restarted-witness.md](bug-1601-restarted-witness.md): 1601: one restart of any witness stranded a returning server.
 - [bug-1602-1603-dead-witness-beside-a-bad-disk.md](bug-1602-1603-dead-witness-beside-a-bad-disk.md): 1602, 1603: a full or slow disk kept a dead server as a witness for ever.
 - [bug-1604-1605-absent-notaries.md](bug-1604-1605-absent-notaries.md): 1604, 1605: committees followed deaths too fast for a power cut, and too slowly for a pause.
@@ -594,36 +598,57 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1801-1802-a-name-copied-for-every-point.md](bug-1801-1802-a-name-copied-for-every-point.md): a name was copied for every point or member.
 - [bug-1803-1815-memory-of-scans.md](bug-1803-1815-memory-of-scans.md): scans took memory that they had not claimed, and misread a refusal.
 - [bug-1804-1810-1814-lists-in-columns.md](bug-1804-1810-1814-lists-in-columns.md): a list cost as much as its whole slab.
+- [bug-1805-turns-of-scans.md](bug-1805-turns-of-scans.md): one key's sparse searches starved another's.
 - [bug-1806-joined-filters-break-a-link.md](bug-1806-joined-filters-break-a-link.md): joined filters break a link between servers (open).
+- [bug-1807-filters-of-writes.md](bug-1807-filters-of-writes.md): a write's filter held the control thread.
 - [bug-1808-late-changes-froze-a-server.md](bug-1808-late-changes-froze-a-server.md): one call of late versioned changes stopped the control thread.
+- [bug-1809-words-of-a-text.md](bug-1809-words-of-a-text.md): Qdrant's text conditions each cut the text into words.
 - [bug-1811-trimming-groups-holds-a-thread.md](bug-1811-trimming-groups-holds-a-thread.md): trimming the payloads of groups holds a search thread (open).
 - [bug-1812-bulk-change-refuses-others.md](bug-1812-bulk-change-refuses-others.md): one bulk change gets the writes of other keys refused (open).
-- [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): large columns were freed on the control thread.
+- [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): large columns were freed on the control thread (fixed in part).
 - [bug-1901-1902-editing-a-key.md](bug-1901-1902-editing-a-key.md): editing a key broke its calls.
 - [bug-1903-removed-key-keeps-its-import.md](bug-1903-removed-key-keeps-its-import.md): a removed key's import went on.
+- [bug-1905-to-1908-logs-counters-and-status.md](bug-1905-to-1908-logs-counters-and-status.md): the logs, counters and `status` misled.
 - [bug-1909-1910-1952-older-spellings-of-vectors.md](bug-1909-1910-1952-older-spellings-of-vectors.md): the older spellings of a vector.
 - [bug-1951-a-fraction-as-the-start-of-an-order.md](bug-1951-a-fraction-as-the-start-of-an-order.md): a fraction as the start of an order.
 - [bug-2002-stand-ins-choose-the-frame.md](bug-2002-stand-ins-choose-the-frame.md): points with no vector chose the frame.
+- [bug-2006-qdrants-grpc-behind-nginx.md](bug-2006-qdrants-grpc-behind-nginx.md): Qdrant's gRPC failed behind the shipped nginx settings.
+- [bug-2007-sparse-scans-tied-to-a-drivers-core.md](bug-2007-sparse-scans-tied-to-a-drivers-core.md): sparse scans could be tied to a driver's core.
 - [bug-2101-2103-2108-waits-for-a-lease.md](bug-2101-2103-2108-waits-for-a-lease.md): moves wait for a server that has no lease (open).
 - [bug-2102-2104-servers-that-cannot-receive.md](bug-2102-2104-servers-that-cannot-receive.md): plans count on a server that can take nothing (open).
 - [bug-2105-read-replicas-fill-disks-again.md](bug-2105-read-replicas-fill-disks-again.md): read replicas fill a disk again and again (open).
 - [bug-2106-2107-retired-replicas-stay.md](bug-2106-2107-retired-replicas-stay.md): retired read replicas are not deleted (open).
 - [bug-2109-fourth-collection-never-spreads.md](bug-2109-fourth-collection-never-spreads.md): a fourth collection never spreads (open).
+- [bug-2201-text-searches-scan-everything.md](bug-2201-text-searches-scan-everything.md): some searches of real text scan the whole collection (open).
+- [bug-2202-long-lists-of-ids.md](bug-2202-long-lists-of-ids.md): a search among a long list of ids is always partial (open).
 - [bug-2203-searches-for-over-300.md](bug-2203-searches-for-over-300.md): a search for 301 results took the fallback.
 - [bug-2204-scans-in-slices.md](bug-2204-scans-in-slices.md): the scans that measure recall failed searches in bursts.
 - [bug-2301-2302-named-searches-of-the-rust-client.md](bug-2301-2302-named-searches-of-the-rust-client.md): the Rust client's named searches fail beside a slow server (open).
 - [bug-2303-2309-reads-keep-to-a-slow-server.md](bug-2303-2309-reads-keep-to-a-slow-server.md): sparse and by-id searches keep going to a slow server (open).
 - [bug-2304-2305-2310-damaged-survivor.md](bug-2304-2305-2310-damaged-survivor.md): a damaged survivor could not be mended.
 - [bug-2306-a-dict-of-versions.md](bug-2306-a-dict-of-versions.md): Python took a dict's keys for versions.
+- [bug-2307-2308-empty-sparse-queries-and-f16-pages.md](bug-2307-2308-empty-sparse-queries-and-f16-pages.md): an empty sparse query, and a page of `f16` vectors.
 - [bug-3001-repeated-create-refused.md](bug-3001-repeated-create-refused.md): a create could not be repeated once a point lacked the first vector.
 - [bug-3002-3202-plain-writes-kept-versions.md](bug-3002-3202-plain-writes-kept-versions.md): writes without a version did not make an id forget its versions.
 - [bug-3003-tie-was-made-in-part.md](bug-3003-tie-was-made-in-part.md): a different write with a used version overwrote a member.
 - [bug-3005-scan-on-a-lagging-replica.md](bug-3005-scan-on-a-lagging-replica.md): a scan on a lagging replica left out live points.
 - [bug-3006-3007-stale-settings.md](bug-3006-3007-stale-settings.md): a server acted on a collection's former settings.
+- [bug-3022-remains-passed-memory.md](bug-3022-remains-passed-memory.md): late deletes moved payloads into memory.
+- [bug-3023-3024-halves-of-a-place.md](bug-3023-3024-halves-of-a-place.md): order and batching show when a place is set in halves.
+- [bug-3025-deep-removals-are-forgotten-early.md](bug-3025-deep-removals-are-forgotten-early.md): removals of deep paths are forgotten before there are 3,000.
+- [bug-3061-3062-a-stuck-write-holds-up-other-reads.md](bug-3061-3062-a-stuck-write-holds-up-other-reads.md): a stuck write holds up reads of other ids.
 - [bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md](bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md): calls of Qdrant's API that succeeded with a wrong answer.
+- [bug-3121-groups-with-a-prefetch-end-early.md](bug-3121-groups-with-a-prefetch-end-early.md): groups with a prefetch end early.
+- [bug-3122-a-removed-key-changes-the-cluster.md](bug-3122-a-removed-key-changes-the-cluster.md): a removed key finishes its change of the cluster.
 - [bug-3201-a-structures-nulls-erased-members.md](bug-3201-a-structures-nulls-erased-members.md): a structure's nulls erased members.
 - [bug-3203-salvage-overlooks-a-cut-log.md](bug-3203-salvage-overlooks-a-cut-log.md): `salvage` says nothing of a log that was cut short (open).
-- [bug-3204-an-append-with-versions-erased-members.md](bug-3204-an-append-with-versions-erased-members.md): an append with versions erased members.
+- [bug-3204-an-append-with-versions-erased-members.md](bug-3204-an-append-with-versions-erased-members.md): an append with versions erases members that are saved without one (open).
+- [bug-3221-3225-outdated-graves-and-unnamed-keys.md](bug-3221-3225-outdated-graves-and-unnamed-keys.md): a backup had outdated graves, and an export's record followed a key's position.
+- [bug-3223-import-into-an-empty-collection.md](bug-3223-import-into-an-empty-collection.md): an import into an empty collection undoes writes (open).
+- [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create cannot be repeated once a point has lacked the only vector (open).
+- [bug-3226-read-only-collection-had-no-backup.md](bug-3226-read-only-collection-had-no-backup.md): a collection that a revival made read-only could not be backed up.
 - [bug-3401-3402-3403-what-versions-still-get-wrong.md](bug-3401-3402-3403-what-versions-still-get-wrong.md): what versioned writes still get wrong.
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).
+- [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it (open).
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.
+- [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counts hits that do not exist as missed (open).

@@ -22,3 +22,5 @@ A job in one of the node's lanes was the other way. But the room would then come
 
 The last write that failed was refused for memory, and the last search had missed its deadline before it began. Neither cause has been traced. Columns may grow a little beyond the size at which upserts are
 refused (`columns_stop_at_bytes`), so a build that does not fit can by itself make a server full. Freeing and trimming also lock the allocator's arenas, which searches share.
+
+**Test** of what is left, expected to fail: `test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls`. It takes minutes, so it runs only if `IDLE_HOST` is set.

@@ -55,10 +55,10 @@ def fill_disk(lab: Lab, server: int, left_mib: int = 8) -> None:
     run("fallocate", f"--length={free_mib(lab, server) - left_mib}MiB", lab.volume(server) / "fill")
 
 
-def slow_down_disk(lab: Lab, server: int) -> None:
-    """From now on, each of the server's syncs takes half a second more."""
+def slow_down_disk(lab: Lab, server: int, delay_ms: int = 500) -> None:
+    """From now on, each of the server's syncs takes this much longer."""
     pid, syncs = lab.processes[server].pid, "fdatasync,fsync"
-    delay = [f"--trace={syncs}", f"--inject={syncs}:delay_exit=500ms"]
+    delay = [f"--trace={syncs}", f"--inject={syncs}:delay_exit={delay_ms}ms"]
     trace = lab.directory / f"syncs-{server}.log"
     lab.spawn("strace", "-qq", "--follow-forks", f"--output={trace}", *delay, f"--attach={pid}")
     eventually(lambda: "TracerPid:\t0" not in run("cat", f"/proc/{pid}/status"))

@@ -1,4 +1,4 @@
-"""Drains, rebalancing and read replicas, beside disks that are slow, hung or full."""
+"""Drains, rebalancing, read replicas and writes, beside disks that are slow, hung or full."""
 
 import os
 import time
@@ -161,3 +161,19 @@ def test_retired_read_replicas_are_deleted_beside_another_servers_full_disk(lab:
     await_no_lease(lab, 3)
     lab.spawn(TRELLIS, "drain", 4, "--url", lab.url())
     promise_that_their_files_go(lab, retired)
+
+
+@known_issue(1606)
+def test_two_very_slow_disks_save_a_write_in_time(lab: Lab) -> None:
+    lab.up(3)
+    lab.create(dim=8)
+    lab.save("upsert", random_points(1))
+    lab.kill(2)
+    eventually(lambda: lab.saves("upsert", random_points(1)))
+    for server in [0, 1]:
+        slow_down_disk(lab, server, delay_ms=800)
+
+    def ends_unknown() -> bool:
+        return "unknown" in str(lab.post("upsert", {"points": random_points(1)})[1].get("results"))
+
+    promised(not within(PATIENCE_S, ends_unknown))

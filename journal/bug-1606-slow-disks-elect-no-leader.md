@@ -22,3 +22,6 @@ of the log's oldest batch. A batch also waits for the sync ahead of it, so syncs
 **Cost.** None on quick disks, where no vote is unsynced for more than a tick. A split vote beside a voter whose disk has just stalled can take 3 s longer.
 
 **Tests.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s, and `a_disk_that_finishes_a_sync_every_second_has_not_hung`.
+
+**A voter's return.** On quick disks, an election that waited for notaries went on waiting after a missing voter had returned, although an election with all voters needs none. Service resumed
+up to 3.9 s after the return, depending on the moment, and `a_group_with_all_of_its_voters_elects_and_saves_without_any_notary` came to hit such a moment. The return now ends that wait.

@@ -1,4 +1,4 @@
-# 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it (open)
+# 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it
 
 **Found by** an independent test of witnesses and old disks.
 
@@ -7,6 +7,6 @@ fcdde5a4 serves in the same run, and so does format 10. Nothing is lost.
 
 **Cause.** The fix of [1604](bug-1604-1605-absent-notaries.md) keeps dead deputies for 10 s in every format (`consensus/src/notaries/choice.rs`). The list of absent servers, which makes up for that, needs format 10.
 
-**A fix that was not tried.** Below format 10, drop deputies after 0.5 s, as fcdde5a4 does.
+**Fix.** Below format 10, deputies are dropped after 0.5 s, as in fcdde5a4. So 1604 stays until the upgrade is finalized.
 
 **Test.** `test_six_of_nine_servers_restart_soon_after_a_zone_has_died`.

@@ -3,12 +3,12 @@
 import time
 
 import pytest
-from lab import known_issue, old_build, promised, within
+from lab import old_build, promised, within
 
 from harness import TRELLIS
 
 
-@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=known_issue(3621))])
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_six_of_nine_servers_restart_soon_after_a_zone_has_died(lab, is_upgraded):
     def start(server):
         lab.start(server, f"--zone=z{server % 3}")

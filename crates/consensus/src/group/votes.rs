@@ -46,8 +46,12 @@ impl Patience {
     /// since an election with all voters needs no notary.
     fn spend_tick(&mut self, heard: usize, are_disks_slow: bool) -> bool {
         self.spent_ticks = self.spent_ticks.saturating_add(1);
-        self.spent_ticks
-            <= if are_disks_slow && heard <= self.heard { self.ticks } else { PATIENCE_TICKS }
+        let most = match (are_disks_slow, heard > self.heard) {
+            (true, false) => self.ticks,
+            (true, true) | (false, false) => PATIENCE_TICKS,
+            (false, true) => 0,
+        };
+        self.spent_ticks <= most
     }
 }
 

@@ -105,7 +105,8 @@ impl Choice {
         let mut best = Committee::of(chosen.iter().copied().map(incarnation).collect());
         if chosen.len() >= LEAST_WITH_DEPUTIES {
             let running = peers.listed().filter(|&server| peers.is_up(server));
-            let others = running.chain(current.everyone().filter(|&id| candidates.may_return(id)));
+            let others =
+                running.chain(current.everyone().filter(|&id| self.keeps_deputy(id, candidates)));
             let deputies = others.filter(|id| !chosen.contains(id) && !(candidates.is_gone)(*id));
             best.deputies = deputies.map(incarnation).collect();
             leave_out_tying_deputy(&mut best, peers);
@@ -134,6 +135,14 @@ impl Choice {
             && committee.members.len() - members_away >= 2
             && spares_each_zone;
         if is_nearly_a_quorum && is_bearable { away } else { BTreeSet::new() }
+    }
+
+    /// Before format 10 no committee lists the absent, so a deputy that was kept for long would hold up restarts.
+    fn keeps_deputy(&self, server: ServerId, candidates: &Candidates) -> bool {
+        match candidates.format >= FormatVersion::WHOLE_WRITES {
+            true => candidates.may_return(server),
+            false => !self.is_away(server),
+        }
     }
 
     fn is_away(&self, server: ServerId) -> bool {
@@ -165,8 +174,12 @@ impl Choice {
         let stays = |id| partners.contains(&id) || is_kept && current.members.contains_key(&id);
         pool.retain(|&id| !is_gone(id) && (!draining.contains(&id) || stays(id)));
 
-        let is_kept_deputy =
-            |&&id: &&ServerId| !peers.is_up(id) && !is_gone(id) && candidates.may_return(id);
+        let is_kept_deputy = |&&id: &&ServerId| {
+            !peers.is_up(id)
+                && !is_gone(id)
+                && self.keeps_deputy(id, candidates)
+                && candidates.format >= FormatVersion::WHOLE_WRITES
+        };
         let kept_deputies = current.deputies.keys().filter(is_kept_deputy).count();
         let size =
             if pool.len() + kept_deputies > FULL_SIZE { FULL_SIZE } else { LEAST_WITH_DEPUTIES };

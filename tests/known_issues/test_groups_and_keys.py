@@ -6,13 +6,12 @@ from http.client import HTTPSConnection
 from typing import Any
 
 import pytest
-from lab import Lab, known_issue, promised
+from lab import Lab, promised
 
 from harness import Cluster, eventually
 from test_keys import Shop
 
 
-@known_issue(3121)
 @pytest.mark.parametrize(
     "ranking", [{"using": "b", "score_threshold": 1}, {"using": "c"}], ids=["threshold", "absent"]
 )
@@ -40,7 +39,6 @@ def test_groups_are_complete_if_their_query_drops_a_hit_of_its_prefetch(
     promised(found == list(range(10)), found)
 
 
-@known_issue(3122)
 def test_a_key_that_is_removed_before_its_body_comes_cannot_change_the_cluster(lab: Lab) -> None:
     with Cluster(lab.directory, 1, "--tls") as cluster:
         shop, tls = Shop(cluster), ssl.create_default_context(cafile=cluster.ca)

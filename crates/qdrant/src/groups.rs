@@ -159,7 +159,7 @@ impl<B: Backend> Points<'_, B> {
                     }
                     Ranking::Order(..) => return Err(unsupported("`order_by` in this query")),
                 };
-            let is_all = candidates.len() < asked;
+            let (is_short, known) = (candidates.len() < asked, places.len());
             for hit in candidates {
                 let key = hit.point.id().key(self.target.id_type)?;
                 let rank = if is_by_distance { hit.distance } else { hits.len() as f32 };
@@ -170,7 +170,8 @@ impl<B: Backend> Points<'_, B> {
                     self.backend.release(&hit.point);
                 }
             }
-            if is_all {
+            // A query may drop some of its prefetch's hits, so there a short list need not be the last.
+            if is_short && (!has_prefetch || places.len() == known) {
                 groups.note_exhausted();
             }
             is_first = false;

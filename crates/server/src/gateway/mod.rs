@@ -269,6 +269,8 @@ impl ApiSession {
         let body = bodies::receive(&head, body, call, terms).await?;
         // This waits for the body, so that the client gets the refusal and not a broken connection.
         access::check_cluster(&head.headers, &self.api.handle)?;
+        // The key may have lost its right while the body was on its way.
+        access::check_unrevoked(call.key())?;
         head.extensions.insert(call.clone());
         let Ok(mut response) =
             call.scope(self.api.routes.call(Request::from_parts(head, body))).await;

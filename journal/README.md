@@ -608,7 +608,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): large columns were freed on the control thread (fixed in part).
 - [bug-1901-1902-editing-a-key.md](bug-1901-1902-editing-a-key.md): editing a key broke its calls.
 - [bug-1903-removed-key-keeps-its-import.md](bug-1903-removed-key-keeps-its-import.md): a removed key's import went on.
-- [bug-1905-to-1908-logs-counters-and-status.md](bug-1905-to-1908-logs-counters-and-status.md): the logs, counters and `status` misled.
+- [bug-1905-1906-1907-1908-logs-counters-and-status.md](bug-1905-1906-1907-1908-logs-counters-and-status.md): the logs, counters and `status` misled.
 - [bug-1909-1910-1952-older-spellings-of-vectors.md](bug-1909-1910-1952-older-spellings-of-vectors.md): the older spellings of a vector.
 - [bug-1951-a-fraction-as-the-start-of-an-order.md](bug-1951-a-fraction-as-the-start-of-an-order.md): a fraction as the start of an order.
 - [bug-2002-stand-ins-choose-the-frame.md](bug-2002-stand-ins-choose-the-frame.md): points with no vector chose the frame.

@@ -70,6 +70,10 @@ use crate::search_threads::gate::WalkGate;
 /// exit afterwards.
 pub fn serve(config: Config, build: &str) -> anyhow::Result<()> {
     prepare_process();
+    // If no thread can be started, this frees them at once.
+    trellis_store::Columns::free_large_ones_by(|fields| {
+        _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(fields))
+    });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run(config, build));
     runtime.shutdown_background();

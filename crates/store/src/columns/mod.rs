@@ -191,11 +191,18 @@ impl Columns {
 /// thread that applies writes, so another does that. Their room is given back at once.
 impl Drop for Columns {
     fn drop(&mut self) {
-        if self.share.bytes() > SLOW_TO_FREE_BYTES {
-            let fields = std::mem::take(&mut self.fields);
-            // If no thread can be started, this frees them here.
-            _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(fields));
+        if let Some(free) = FREE_LARGE.get().filter(|_| self.share.bytes() > SLOW_TO_FREE_BYTES) {
+            free(Box::new(std::mem::take(&mut self.fields)));
         }
+    }
+}
+
+static FREE_LARGE: std::sync::OnceLock<fn(Box<dyn Send>)> = std::sync::OnceLock::new();
+
+impl Columns {
+    /// Lets a host that has threads say how large columns are freed. Until then they are freed where they are dropped.
+    pub fn free_large_ones_by(free: fn(Box<dyn Send>)) {
+        FREE_LARGE.get_or_init(|| free);
     }
 }
 

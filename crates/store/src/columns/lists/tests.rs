@@ -97,6 +97,7 @@ fn a_large_area_is_decided_by_a_few_places_of_each_vertex() {
 
 #[test]
 fn large_columns_are_freed_by_another_thread_and_give_back_their_room_at_once() {
+    crate::Columns::free_large_ones_by(|fields| _ = std::thread::spawn(move || drop(fields)));
     for (len, freed_here) in [(LEN, 0), (2, 1)] {
         let columns = filled(FieldType::Integer, |slot| numbers(slot)[..len].into());
         let room = columns.share.room.clone();

@@ -125,7 +125,7 @@ impl<B: Backend> Points<'_, B> {
             let changing =
                 || Error::unavailable("the points kept changing their groups; try again");
             let (of_round, k) = groups.next_round(None).ok_or_else(changing)?;
-            let mut round = request.clone();
+            let (mut round, mut may_drop_hits) = (request.clone(), has_prefetch);
             round.limit = Some(k);
             let outer = Some(Arc::new(Filter::of_round(of_round)));
             let most = if has_prefetch { k } else { limits::MAX_K };
@@ -146,6 +146,8 @@ impl<B: Backend> Points<'_, B> {
                     Ranking::Search(mut search, Some(mmr)) => {
                         // Points that are in no group still have a say in the order of the first candidates.
                         search.filter.outer.take_if(|_| is_first);
+                        // It chooses among one set of candidates.
+                        may_drop_hits = false;
                         let asked = if mmr.candidates_limit.is_some() { usize::MAX } else { most };
                         let all = (limits::MAX_K, limits::MAX_K);
                         (self.find_diverse(search, mmr, all, needed).await?, asked, false)
@@ -171,7 +173,7 @@ impl<B: Backend> Points<'_, B> {
                 }
             }
             // A query may drop some of its prefetch's hits, so there a short list need not be the last.
-            if is_short && (!has_prefetch || places.len() == known) {
+            if is_short && (!may_drop_hits || places.len() == known) {
                 groups.note_exhausted();
             }
             is_first = false;

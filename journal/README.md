@@ -648,8 +648,8 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create cannot be repeated once a point has lacked the only vector (open).
 - [bug-3226-read-only-collection-had-no-backup.md](bug-3226-read-only-collection-had-no-backup.md): a collection that a revival made read-only could not be backed up.
 - [bug-3401-3402-3403-what-versions-still-get-wrong.md](bug-3401-3402-3403-what-versions-still-get-wrong.md): what versioned writes still get wrong.
+- [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.
-- [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
 - [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counts hits that do not exist as missed (open).

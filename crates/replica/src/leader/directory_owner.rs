@@ -29,7 +29,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::misfit::contain_request;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
-use self::admission::{has_memory, has_room, siblings_have_room};
+use self::admission::{admit_remains, has_memory, has_room, siblings_have_room};
 use self::conditions::FilterTests;
 use self::framing::Framing;
 use self::rewrites::Rewrites;
@@ -570,7 +570,7 @@ impl DirectoryOwner {
                 .and_then(|()| siblings_have_room(turn, id, [&old_payload, &new.payload])),
             None if remains.is_empty() => siblings_have_room(turn, id, [&old_payload, &[]]),
             // This delete frees no memory, since it moves the newer members from the disk into the grave.
-            None => has_memory(turn, None, state.partition)
+            None => admit_remains(turn, remains.len())
                 .and_then(|()| siblings_have_room(turn, id, [&old_payload, &[]])),
         };
         if let Err(why) = admitted {

@@ -24,6 +24,8 @@ const KEPT_TICKS: u64 = 25 * 60;
 const PERIOD_TICKS: u64 = 3 * 60;
 /// A grave takes 25 bytes. A checkpoint may hold as much again, and up to 29 for its encoding.
 const GRAVE_BYTES: usize = 80;
+/// A checkpoint or a backup copies the remains, and encodes them into a buffer that grows by doubling.
+pub(crate) const REMAINS_COPIES: usize = 4;
 /// What remains take beside their own bytes.
 const REMAINS_BYTES: usize = 128;
 /// A range's remains end with the one that passes this.
@@ -152,9 +154,8 @@ impl Graves {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         let count: usize = self.periods.iter().map(|(_, graves)| graves.len()).sum();
-        // A checkpoint or a backup copies the remains, and encodes them into a buffer that grows by doubling.
         let remains = REMAINS_BYTES * self.remains.by_id.len() + self.remains.bytes as usize;
-        GRAVE_BYTES * count + 4 * remains
+        GRAVE_BYTES * count + REMAINS_COPIES * remains
     }
 }
 

@@ -43,7 +43,7 @@ pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
-pub(crate) use self::graves::GRAVE_TICK;
+pub(crate) use self::graves::{GRAVE_TICK, REMAINS_COPIES};
 pub use self::graves::{Grave, Graves};
 use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};

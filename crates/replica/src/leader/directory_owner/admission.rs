@@ -4,6 +4,7 @@
 use trellis_types::{PartitionId, PointKey};
 
 use crate::leader::LeaderTurn;
+use crate::state::REMAINS_COPIES;
 use crate::{Family, Refusal};
 
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
@@ -32,6 +33,15 @@ pub(super) fn has_memory(
         Family::Sibling(..) => Ok(()),
         _ => turn.cx.topology.has_memory_to_move(from, to),
     }
+}
+
+/// Takes memory for a grave with remains of this size. Whether servers are full is judged only once a second, and
+/// remains can come far faster than vectors. So they also draw on what this server last had to spare.
+pub(super) fn admit_remains(turn: &mut LeaderTurn, bytes: usize) -> Result<(), Refusal> {
+    turn.cx.topology.has_memory_to_move(None, turn.state.partition)?;
+    let left = turn.cx.spare_bytes.checked_sub((REMAINS_COPIES * bytes) as u64);
+    turn.cx.spare_bytes = left.ok_or(Refusal::MemoryFull(turn.cx.me))?;
+    Ok(())
 }
 
 /// Whether some sibling might refuse a write. Only then is the old record fetched to see which partitions it needs.

@@ -13,6 +13,7 @@ use trellis_types::payload::{Payload, with_vectors_of};
 use trellis_types::stamps::{self, Age, Draft, Form};
 use trellis_types::vectors::section;
 
+use super::admission::admit_remains;
 use super::payloads::places;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::{Places, Trial, json_of};
@@ -111,9 +112,9 @@ impl DirectoryOwner {
     }
 
     fn bury(&mut self, turn: &mut LeaderTurn, (ticket, id): (ItemTicket, PointKey), grave: Grave) {
-        let (partition, Grave { version, remains }) = (turn.state.partition, grave);
+        let Grave { version, remains } = grave;
         let room = self.has_room_for_grave(turn, false);
-        if let Err(why) = room.and(turn.cx.topology.has_memory_to_move(None, partition)) {
+        if let Err(why) = room.and_then(|()| admit_remains(turn, remains.len())) {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         self.queues.entry(id).or_default().step = QueueStep::Proposed;

@@ -558,6 +558,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 ### Bugs of fcdde5a4
 The designs come first. Ids from 3001 on were found while the others were being fixed.
 
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes of fcdde5a4's bugs cost the main job.
 - [repeated-ids.md](repeated-ids.md): an id that comes several times in one call.
 - [stamps-as-a-tree.md](stamps-as-a-tree.md): stamps as a tree, and points that are derived from it.
 - [bug-219-cut-off-servers.md](bug-219-cut-off-servers.md): a server that is cut off misses new outliers (still open).

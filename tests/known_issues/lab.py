@@ -29,8 +29,9 @@ class BrokenPromise(Exception):
     """The only failure that is expected. A test whose set-up fails is a failure like any other."""
 
 
-def known_issue(bug):
-    return pytest.mark.xfail(reason=f"bug {bug}", raises=BrokenPromise, strict=True)
+def known_issue(bug, needs_a_race=False):
+    """A pass fails the test, unless the bug shows only by timing, which a fast machine can hide."""
+    return pytest.mark.xfail(reason=f"bug {bug}", raises=BrokenPromise, strict=not needs_a_race)
 
 
 def promised(is_kept, seen=""):

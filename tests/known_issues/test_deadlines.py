@@ -12,7 +12,7 @@ from lab import Lab, known_issue, promised, run
 from harness import TRELLIS, eventually, random_vectors
 
 
-@known_issue(2202)
+@known_issue(2202, needs_a_race=True)
 def test_a_search_among_as_many_listed_ids_as_are_allowed_is_full(lab: Lab) -> None:
     lab.up(3)
     lab.load(random_vectors(10_000))

@@ -131,7 +131,7 @@ def promise_that_their_files_go(lab: Lab, retired: set[tuple[int, int]]) -> None
     promised(within(MOVES_WITHIN_S, lambda: not files()), f"{len(files())} files are left")
 
 
-@known_issue(2105)
+@known_issue(2105, needs_a_race=True)
 def test_read_replicas_that_gave_way_do_not_fill_the_disk_again(lab: Lab) -> None:
     def is_filled_again() -> bool:
         return bool(read_replicas(lab, [3])) and free_mib(lab, 3) < RESERVE_MIB
@@ -163,7 +163,7 @@ def test_retired_read_replicas_are_deleted_beside_another_servers_full_disk(lab:
     promise_that_their_files_go(lab, retired)
 
 
-@known_issue(1606)
+@known_issue(1606, needs_a_race=True)
 def test_two_very_slow_disks_save_a_write_in_time(lab: Lab) -> None:
     lab.up(3)
     lab.create(dim=8)

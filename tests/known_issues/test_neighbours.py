@@ -47,7 +47,7 @@ def test_the_filters_of_a_query_and_its_prefetch_break_no_link_between_servers(l
     promised(not within(20, breaks_a_link))
 
 
-@known_issue(1811)
+@known_issue(1811, needs_a_race=True)
 def test_leaving_members_out_of_groups_holds_up_no_other_search(shop: Shop) -> None:
     other = shop.add_key("read-only")
     fill(shop, points(range(700), lambda id: {"g": id, "l": [{}] * 10_000}), batch=50)
@@ -67,7 +67,7 @@ def test_leaving_members_out_of_groups_holds_up_no_other_search(shop: Shop) -> N
     promised(max(waits_s) < 0.6, f"a search took {max(waits_s):.1f} s")
 
 
-@known_issue(1812)
+@known_issue(1812, needs_a_race=True)
 def test_a_bulk_change_gets_no_write_of_another_key_refused(shop: Shop) -> None:
     other = shop.add_key("write")
     fill(shop, points(range(9000)), batch=1000)

@@ -39,7 +39,7 @@ def spread_documents(lab: Lab) -> None:
     lab.await_whole()
 
 
-@known_issue(1104)
+@known_issue(1104, needs_a_race=True)
 def test_a_sparse_search_waits_for_no_write_of_other_terms(lab: Lab) -> None:
     lab.up(1)
     lab.create(dim=8, sparse_vectors={"words": {}})
@@ -68,7 +68,10 @@ def test_a_sparse_search_beside_a_lost_partition_has_the_others_hits(lab: Lab) -
 
 @pytest.mark.parametrize(
     "search",
-    [pytest.param(by_term, marks=known_issue(2303)), pytest.param(by_id, marks=known_issue(2309))],
+    [
+        pytest.param(by_term, marks=known_issue(2303, needs_a_race=True)),
+        pytest.param(by_id, marks=known_issue(2309, needs_a_race=True)),
+    ],
 )
 def test_searches_go_round_a_server_with_a_slow_link(
     lab: Lab, search: Callable[[int], dict[str, Any]]

@@ -48,7 +48,7 @@ def test_no_search_goes_back_behind_a_get_or_a_search_by_the_same_vector(lab: La
     assert count_steps_back(lab, earlier) == 0
 
 
-@known_issue(902)
+@known_issue(902, needs_a_race=True)
 def test_no_search_goes_back_behind_a_search_by_another_vector(lab: Lab) -> None:
     promised(count_steps_back(lab, [lambda: search(lab, "photo")]) == 0)
 

@@ -565,6 +565,11 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-830-901-hard-kinds.md](bug-830-901-hard-kinds.md): poor replies to hard kinds, and cases that were never measured.
 - [bug-902-1312-1313-revived-graphs-differ.md](bug-902-1312-1313-revived-graphs-differ.md): a revival left a point's graphs different.
 - [bug-904-a-limited-key-could-tell-what-exists.md](bug-904-a-limited-key-could-tell-what-exists.md): a limited key could tell which collections exist.
+- [bug-905-revoking-takes-a-restart.md](bug-905-revoking-takes-a-restart.md): revoking a certificate takes a restart (open).
+- [bug-906-no-long-hold.md](bug-906-no-long-hold.md): no load has been shown to hold for 15 minutes (open).
+- [bug-907-busy-host.md](bug-907-busy-host.md): searches fail during faults and upgrades on a busy host (open).
+- [bug-908-cold-caches.md](bug-908-cold-caches.md): servers with cold caches fail searches of a heavy load (open).
+- [bug-909-long-tail-of-filtered-searches.md](bug-909-long-tail-of-filtered-searches.md): filtered searches for 100 results have a long tail (open).
 - [bug-1001-1008-1103-writes-that-a-sibling-refuses.md](bug-1001-1008-1103-writes-that-a-sibling-refuses.md): the head committed writes that a sibling refused.
 - [bug-1002-late-delete-left-the-point.md](bug-1002-late-delete-left-the-point.md): a versioned delete that a change had overtaken left its point for good.
 - [bug-1003-1004-2001-2004-spelt-stamps.md](bug-1003-1004-2001-2004-spelt-stamps.md): stamps spelt their paths out.
@@ -649,6 +654,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create cannot be repeated once a point has lacked the only vector (open).
 - [bug-3226-read-only-collection-had-no-backup.md](bug-3226-read-only-collection-had-no-backup.md): a collection that a revival made read-only could not be backed up.
 - [bug-3401-3402-3403-what-versions-still-get-wrong.md](bug-3401-3402-3403-what-versions-still-get-wrong.md): what versioned writes still get wrong.
+- [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count can miss a point just after a long outage (suspected).
 - [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.

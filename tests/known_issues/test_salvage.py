@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -12,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from lab import Lab, run
+from lab import Lab, points, run
 
 from harness import TRELLIS, eventually, random_vectors
 
@@ -244,3 +245,16 @@ def test_replicas_that_a_running_server_has_set_aside_are_read(lab):
     eventually(lambda: "`kept-1-*`" in str(lab.status()["warnings"]))
     run(TRELLIS, "salvage", lab.data(1), "--kept=1", "--out", lab.directory / "out")
     assert sorted(pq.read_table(lab.directory / "out/c.parquet")["id"].to_pylist()) == [1, 2]
+
+
+def test_salvage_doubts_a_log_that_was_cut_short(lab: Lab) -> None:
+    lab.up(3)
+    lab.create()
+    lab.save("upsert", points(range(200), lambda id: {"id": id}), batch=1)
+    assert lab.succeeds("check")
+    lab.kill(*lab.ports)
+    log = max(lab.data(0).glob("log-0*"))
+    os.truncate(log, len(log.read_bytes().rstrip(b"\0")) // 2 | 1)
+    saved, doubts = salvage(lab, 0)
+    assert len(saved) < 200
+    assert doubts is not None, f"{200 - len(saved)} points are missing"

@@ -1,13 +1,11 @@
-"""Faults that look harmless to every server or tool. No server here has a marker."""
+"""Faults that look harmless to every server. No server here has a marker."""
 
 import copy
-import os
 import time
 
 from hardships import SlowLink
 from lab import Lab, known_issue, points, promised, within
 from test_markers import found, save_a_point_and_roll_server_0_back, up
-from test_salvage import salvage
 
 from harness import PATIENCE_S
 
@@ -69,17 +67,3 @@ def test_an_upsert_that_a_proxy_held_back_undoes_no_later_delete(lab: Lab) -> No
         lab.save("delete", [2])
     receive()
     promised(not lab.ask("get", ids=[2])["points"])
-
-
-@known_issue(3203)
-def test_salvage_doubts_a_log_that_was_cut_short(lab: Lab) -> None:
-    lab.up(3)
-    lab.create()
-    lab.save("upsert", points(range(200), lambda id: {"id": id}), batch=1)
-    assert lab.succeeds("check")
-    lab.kill(*lab.ports)
-    log = max(lab.data(0).glob("log-0*"))
-    os.truncate(log, len(log.read_bytes().rstrip(b"\0")) // 2 | 1)
-    saved, doubts = salvage(lab, 0)
-    assert len(saved) < 200
-    promised(doubts is not None, f"{200 - len(saved)} points are missing")

@@ -44,7 +44,7 @@ impl DataDirectories {
         for disk in disks {
             copies.extend(Enrolment::load(&disk)?.map(|enrolment| enrolment.metadata));
             let mut logged = Vec::new();
-            for log in Log::remains(&*disk, Recovery::signature)? {
+            for log in Log::remains(&*disk, Log::FILE_BYTES, Recovery::signature)? {
                 let replicas = LoggedReplica::all_in(log.records.values().map(Vec::as_slice));
                 let replicas = replicas.map_err(Error::from)?.into_iter();
                 logged.extend(replicas.map(|(id, replica)| (id, replica, log.has_losses)));

@@ -266,8 +266,10 @@ impl Log {
         }
         batch::encode(&mut self.buffer, self.position, self.next_position, self.floor, records);
         let end = self.position.offset + self.buffer.len();
-        if end > self.allocated_bytes {
-            let target = end.next_multiple_of(GROWTH_BYTES).min(self.file_bytes).max(end);
+        // A page is left after the batch unless the file is full. So one that ends with a batch sooner has been cut short.
+        let needed = (end + PAGE_BYTES).min(self.file_bytes).max(end);
+        if needed > self.allocated_bytes {
+            let target = needed.next_multiple_of(GROWTH_BYTES).min(self.file_bytes).max(end);
             let zeroes = Pages::zeroed(target - self.allocated_bytes);
             self.file.write_at(&zeroes, self.allocated_bytes as u64)?;
             self.allocated_bytes += zeroes.len();

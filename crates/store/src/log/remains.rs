@@ -11,13 +11,17 @@ use crate::{Disk, PAGE_BYTES, Pages, Result};
 pub struct LogRemains {
     /// The records that are sound and not obsolete, by position.
     pub records: BTreeMap<u64, Vec<u8>>,
-    /// Whether the log is known to have had others. A last batch that a crash has torn counts as one.
+    /// Whether the log has had others, or has lost what would show its end. A last batch that a crash has torn counts as one.
     pub has_losses: bool,
 }
 
 impl Log {
-    /// Reads the disk's log, and each log that has been set aside.
-    pub fn remains(disk: &dyn Disk, signature: Signature) -> Result<Vec<LogRemains>> {
+    /// Reads the disk's log, and each log that has been set aside. `file_bytes` is as they were opened with.
+    pub fn remains(
+        disk: &dyn Disk,
+        file_bytes: usize,
+        signature: Signature,
+    ) -> Result<Vec<LogRemains>> {
         let mut logs = BTreeMap::<_, Vec<_>>::new();
         for name in disk.list()? {
             let (prefix, own_name) = files::split_aside(&name);
@@ -25,14 +29,23 @@ impl Log {
                 logs.entry(prefix.to_owned()).or_default().push(own_name.to_owned());
             }
         }
-        Ok(logs.iter().map(|(prefix, names)| read(disk, prefix, names, signature)).collect())
+        Ok(logs
+            .iter()
+            .map(|(prefix, names)| read(disk, prefix, names, file_bytes, signature))
+            .collect())
     }
 }
 
-fn read(disk: &dyn Disk, prefix: &str, names: &[String], signature: Signature) -> LogRemains {
+fn read(
+    disk: &dyn Disk,
+    prefix: &str,
+    names: &[String],
+    file_bytes: usize,
+    signature: Signature,
+) -> LogRemains {
     let (mut records, mut signatures) = (BTreeMap::new(), BTreeSet::new());
     let (mut floor, mut end) = (0, files::reached(names).unwrap_or(0));
-    let mut claimed_firsts = BTreeSet::new();
+    let (mut claimed_firsts, mut is_cut) = (BTreeSet::new(), false);
     for (name, file_number) in names.iter().filter_map(|it| Some((it, files::number_of(it)?))) {
         let contents = readable_pages(disk, &format!("{prefix}{name}")).unwrap_or_default();
         let (mut offset, mut follows_damage) = (0, false);
@@ -51,12 +64,14 @@ fn read(disk: &dyn Disk, prefix: &str, names: &[String], signature: Signature) -
             records
                 .extend((batch.first..=u64::MAX).zip(batch.records.iter().map(|it| it.to_vec())));
             (floor, offset) = (floor.max(batch.floor), offset + batch.padded_bytes);
+            is_cut = offset == contents.len() && offset < file_bytes;
         }
     }
     let records = records.split_off(&floor);
     end = end.max(records.last_key_value().map_or(0, |(last, _)| last.saturating_add(1)));
-    let has_losses =
-        (records.len() as u64) < end.saturating_sub(floor) || claimed_firsts.contains(&end);
+    // Only the marker shows that the newest file is not missing.
+    let is_end_lost = is_cut || files::reached(names).is_none() || claimed_firsts.contains(&end);
+    let has_losses = (records.len() as u64) < end.saturating_sub(floor) || is_end_lost;
     LogRemains { records, has_losses }
 }
 

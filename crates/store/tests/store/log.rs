@@ -1,5 +1,6 @@
 //! The log keeps what it synced, through power cuts, and refuses to open with a hole in it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
@@ -356,4 +357,46 @@ fn such_a_decoy_leaves_the_same_files_as_a_batch_that_was_saved() {
         }))
     };
     assert!(log_files(&decoyed) == log_files(&honest));
+}
+
+#[test]
+fn the_remains_of_a_whole_log_have_no_losses_though_a_batch_ends_where_its_file_grows() {
+    let disk = MemoryDisk::new();
+    let (mut log, _) = Log::open(Arc::new(disk.clone()), Log::FILE_BYTES).unwrap();
+    for n in 0..130 {
+        log.append(&[[n; 100]]).unwrap();
+        assert!(!Log::remains(&disk, Log::FILE_BYTES, |_| None).unwrap()[0].has_losses, "{n}");
+    }
+}
+
+#[test]
+fn the_remains_of_a_log_that_was_cut_short_anywhere_have_losses() {
+    let has_losses = |disk: &MemoryDisk| {
+        let [remains] = &Log::remains(disk, FILE_BYTES, |_| None).unwrap()[..] else {
+            panic!("one log")
+        };
+        (remains.has_losses, remains.records.len())
+    };
+    for batches in 1..=9 {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open(&disk).unwrap();
+        (0..batches).for_each(|n| _ = log.append(&[[n as u8; 100]]).unwrap());
+        assert_eq!(has_losses(&disk), (false, batches));
+
+        // A copy takes the files in the order of their names, or else the marker first.
+        let files = Vec::from_iter(disk.files());
+        let (marker, logs) = files.split_last().unwrap();
+        for (at, (name, contents)) in logs.iter().enumerate() {
+            for (bytes, has_marker) in (0..=contents.len())
+                .step_by(PAGE_BYTES / 2)
+                .flat_map(|bytes| [(bytes, false), (bytes, true)])
+            {
+                let mut copied = BTreeMap::from_iter(logs[..at].to_vec());
+                copied.insert(name.clone(), contents[..bytes].to_vec());
+                copied.extend(has_marker.then(|| marker.clone()));
+                let (doubts, found) = has_losses(&MemoryDisk::with_files(&copied));
+                assert!(doubts || found == batches, "{batches}: {name} was cut at {bytes}");
+            }
+        }
+    }
 }

@@ -5,7 +5,6 @@ from lab import known_issue, promised, run
 from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
 
-@known_issue(3223, needs_a_race=True)
 def test_an_import_into_an_empty_collection_undoes_no_write(lab):
     lab.up(1)
     lab.load(random_vectors(10_000, 2))

@@ -2,12 +2,11 @@
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import known_issue, points, promised
+from lab import points, promised
 
 from harness import eventually
 
 
-@known_issue(3204)
 def test_an_append_with_versions_spares_a_member_that_its_check_did_not_count(lab):
     lab.up(1)
     lab.create()

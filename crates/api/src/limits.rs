@@ -287,7 +287,8 @@ mod tests {
     fn the_memory_of_an_upserts_vectors_is_known_before_they_are_decoded() {
         for dim in [5, 96, 1024, 1025, 4096] {
             let points = [0, 300, u64::MAX].map(|id| Point::new(id, vec![1.0; dim])).into();
-            let sent = UpsertRequest { collection: String::new(), points }.encode_to_vec();
+            let sent = UpsertRequest { collection: String::new(), points, ..Default::default() }
+                .encode_to_vec();
             let decoded = UpsertRequest::decode(&sent[..]).unwrap().points;
             let floats: usize = decoded.iter().map(|point| point.vector.capacity()).sum();
             assert_eq!(decoded_vector_bytes(&sent), floats * size_of::<f32>(), "at {dim}");

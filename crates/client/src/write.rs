@@ -12,7 +12,8 @@ const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
 fn points_request(collection: &str, points: Vec<Point>) -> Result<(Vec<Id>, proto::UpsertRequest)> {
     let ids = points.iter().map(Point::id).collect();
-    let request = proto::UpsertRequest { collection: collection.to_owned(), points };
+    let request =
+        proto::UpsertRequest { collection: collection.to_owned(), points, ..Default::default() };
     limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
     Ok((ids, request))
 }
@@ -35,6 +36,26 @@ impl Client {
         let (ids, request) = points_request(collection, points)?;
         let timeout = timeout(&ids, &request);
         results(&ids, call!(self, merge(request), IfNotTaken, timeout))
+    }
+
+    /// For `trellis import`: has a collection remember deletes, and returns the `fill` for [`upsert_rows`](Self::upsert_rows).
+    pub async fn begin_fill(&self, collection: &str) -> Result<u64> {
+        let request = proto::CollectionName { collection: collection.to_owned() };
+        Ok(call!(self, begin_fill(request), Always, crate::CALL_TIMEOUT)?.number)
+    }
+
+    /// For `trellis import`: an upsert that gives way to other writes, as [`proto::UpsertRequest`] says. It needs format 10.
+    pub async fn upsert_rows(
+        &self,
+        collection: &str,
+        rows: Vec<Point>,
+        fill: Option<u64>,
+        spares_members: bool,
+    ) -> Result<Vec<WriteResult>> {
+        let (ids, request) = points_request(collection, rows)?;
+        let request = proto::UpsertRequest { fill, spares_members, ..request };
+        let timeout = timeout(&ids, &request);
+        results(&ids, call!(self, upsert(request), IfNotTaken, timeout))
     }
 
     /// Merges changes into the payloads of points that exist, and gives one result for each, in order.

@@ -46,7 +46,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
     let create =
         proto::CreateCollectionRequest { collection: collection(), settings: settings.clone() };
     let points = vec![proto::Point::new(2, vector())];
-    let upsert = proto::UpsertRequest { collection: collection(), points };
+    let upsert = proto::UpsertRequest { collection: collection(), points, ..Default::default() };
     let by_id = proto::IdsRequest { collection: collection(), ids: ids(), ..Default::default() };
     let k = Some(3);
     let deadline_ms = Some(50);

@@ -45,6 +45,13 @@ pub enum Guard {
     MergeVersion(u64),
     /// It is a sibling's copy, so only what differs is written.
     Differs,
+    /// As `Version`, for an import's row that may remove no member. This and the next are since format 10.
+    SparingVersion(u64),
+    /// It is a row of the import that began this fill, and gives way to what clients have done to its id since.
+    Fill {
+        fill: u64,
+        version: Option<u64>,
+    },
 }
 
 /// A write with a [version](trellis_types::stamps), and no vector.

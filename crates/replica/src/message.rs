@@ -184,6 +184,11 @@ pub(crate) enum Action {
     Sync,
     /// As `Locate`, for a sibling's read of the write that is waiting for it. Since format 10.
     Follow,
+    /// Begin a [fill](crate::state::Fills). It is sent as `List` is, and answered with an empty page. Since format 10.
+    BeginFill {
+        fill: u64,
+        shares: usize,
+    },
 }
 
 impl Action {

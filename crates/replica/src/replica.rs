@@ -360,7 +360,8 @@ impl Replica {
             field_counts: Vec::new(),
             memory_bytes: (self.memory_gauge.bytes(&index)
                 + directory.memory_bytes()
-                + protocol.graves.memory_bytes()) as u64,
+                + protocol.graves.memory_bytes()
+                + protocol.fills.memory_bytes()) as u64,
         }
     }
 

@@ -50,6 +50,8 @@ pub enum Operation {
     /// Lists a page of ids, starting at this one. The page has every id in its range that exists
     /// from the request until the reply, and none that is absent for all that time.
     List(PointKey),
+    /// Has every directory remember deletes, for the rows with this number in their [`Guard::Fill`]. The reply is an empty page.
+    BeginFill(u64),
     /// Waits for the collection's backlogs to drain, and audits its graph.
     Check,
     /// Copies the graves of this server's replica of a partition.
@@ -220,6 +222,13 @@ pub enum Refusal {
     /// Since format 10.
     #[error("it gives one coordinate of a place that has no other; send it again once that is set")]
     NoSuchPlace,
+    /// This and the next are for an import's rows, and since format 10.
+    #[error(
+        "its point has been given a member that the row would remove; give --keep-payloads or --drop-payloads"
+    )]
+    LosesMember,
+    #[error("the import paused for too long, so it is not known which ids clients have deleted")]
+    FillEnded,
 }
 
 impl Refusal {
@@ -234,6 +243,8 @@ impl Refusal {
                 | Self::WrongFieldType
                 | Self::NotAnObject
                 | Self::Stale
+                | Self::LosesMember
+                | Self::FillEnded
         )
     }
 
@@ -243,7 +254,7 @@ impl Refusal {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
             Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale | Self::AfterUnknown => None,
-            Self::NoSuchPlace => None,
+            Self::NoSuchPlace | Self::LosesMember | Self::FillEnded => None,
             Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
         }
     }

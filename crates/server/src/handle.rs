@@ -318,7 +318,9 @@ impl Handle {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
             Operation::Get(_) | Operation::Read { .. } | Operation::List(_) => REQUEST_TIMEOUT,
-            Operation::Graves(_) | Operation::Inserts(_) => REQUEST_TIMEOUT,
+            Operation::Graves(_) | Operation::Inserts(_) | Operation::BeginFill(_) => {
+                REQUEST_TIMEOUT
+            }
             Operation::Check => CHECK_TIMEOUT,
         };
         let timeout = timeout.saturating_sub(spent);

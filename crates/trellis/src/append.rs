@@ -29,26 +29,43 @@ const FIRST_SLOW_BUCKET: usize = 13;
 /// How long a batch may go without any of its points being saved.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Whether a point keeps the members of its payload that its row lacks.
+/// What a row does to the point with its id.
 #[derive(Clone, Copy)]
-pub struct Merges {
-    pub unversioned: bool,
-    pub versioned: bool,
+pub enum Meeting {
+    Replace,
+    /// The point keeps the members of its payload that the row lacks.
+    Merge,
+    /// The row's version covers the whole payload, but no member is removed.
+    Spare,
+    /// The row gives way to whatever has been written or deleted since this fill began.
+    Yield(u64),
+}
+
+/// That, for the rows without a version and for those with one.
+#[derive(Clone, Copy)]
+pub struct Meetings {
+    pub unversioned: Meeting,
+    pub versioned: Meeting,
+}
+
+/// How a collection is named, so that no row reaches another of that name.
+pub fn reference(collection: &Collection) -> String {
+    format!("{}@{}", collection.name, collection.id)
 }
 
 pub async fn append(
     client: &Client,
     collection: &Collection,
     (rows, batches): (u64, impl Stream<Item = Result<Vec<Point>>>),
-    merges: Merges,
+    meetings: Meetings,
     progress: &ProgressBar,
 ) -> Result<ImportSummary> {
-    let name = &format!("{}@{}", collection.name, collection.id);
+    let name = &reference(collection);
     progress.set_length(rows);
     let (window, interrupted) = (Cell::new(1), interruption()?);
     let stale = &Cell::new(0);
     let saving =
-        save_all(batches, &window, |batch| save(client, name, batch, merges, (progress, stale)));
+        save_all(batches, &window, |batch| save(client, name, batch, meetings, (progress, stale)));
     let saved = tokio::select! {
         saved = saving => saved,
         never = pace(client, &window) => never,
@@ -193,13 +210,15 @@ async fn save(
     client: &Client,
     name: &str,
     batch: Vec<Point>,
-    merges: Merges,
+    meetings: Meetings,
     (progress, stale): (&ProgressBar, &Cell<u64>),
 ) -> Result<Vec<WriteResult>> {
-    let upsert = async |points, merges| {
-        let results = match merges {
-            true => client.merge(name, points).await?,
-            false => client.upsert(name, points).await?,
+    let upsert = async |points, meeting| {
+        let results = match meeting {
+            Meeting::Replace => client.upsert(name, points).await?,
+            Meeting::Merge => client.merge(name, points).await?,
+            Meeting::Spare => client.upsert_rows(name, points, None, true).await?,
+            Meeting::Yield(fill) => client.upsert_rows(name, points, Some(fill), false).await?,
         };
         progress.inc(results.iter().filter(|one| one.is_done()).count() as u64);
         stale.update(|count| count + results.iter().filter(|one| one.is_stale()).count() as u64);
@@ -209,11 +228,11 @@ async fn save(
     let mut unsaved = Vec::new();
     if !plain.is_empty() {
         unsaved =
-            resend_refused(plain, PATIENCE, async |rows| upsert(rows, merges.unversioned).await)
+            resend_refused(plain, PATIENCE, async |rows| upsert(rows, meetings.unversioned).await)
                 .await?;
     }
     if !versioned.is_empty() {
-        let upsert = async |rows| upsert(rows, merges.versioned).await;
+        let upsert = async |rows| upsert(rows, meetings.versioned).await;
         unsaved.extend(resend_versioned(versioned, PATIENCE, upsert).await?);
     }
     Ok(unsaved)

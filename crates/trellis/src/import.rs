@@ -238,7 +238,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
             existing::check_holds_only(&client, existing, &rows).await?;
         }
         let client = Client::connect(access).await?;
-        let merges = old_payloads.must_merge(&client).await?;
+        let meetings = old_payloads.meetings(&client, existing, may_append).await?;
         if may_append {
             old_payloads
                 .check(&client, existing, &rows, || stages.enter("checking payloads"))
@@ -248,7 +248,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
             &client,
             existing,
             (rows.len(), old_payloads.batches(&rows)),
-            merges,
+            meetings,
             &stages.enter("saving rows"),
         )
         .await?

@@ -12,9 +12,9 @@ use trellis::files::GoodRows;
 use trellis_api::limits::MAX_BATCH;
 use trellis_client::{Client, Collection, Id, Point, RowSource};
 use trellis_types::format::FormatVersion;
-use trellis_types::json_text;
+use trellis_types::json_text::{self, first_lost};
 
-use crate::append::{Merges, PATIENCE, batches};
+use crate::append::{Meeting, Meetings, PATIENCE, batches, reference};
 use crate::reads::get;
 
 const GETS_AT_ONCE: usize = 4;
@@ -31,12 +31,29 @@ pub struct OldPayloads {
 }
 
 impl OldPayloads {
-    /// Whether rows must be merged into their points, and not replace them.
-    /// With no flag, a merge spares whatever is written after [`check`](Self::check) has looked. But a row
-    /// with a version must make every older write stale, and a merge would let one add members.
-    pub async fn must_merge(&self, client: &Client) -> Result<Merges> {
-        let unversioned = !self.drop_payloads && can_merge(client).await?;
-        Ok(Merges { unversioned, versioned: self.keep_payloads })
+    /// How rows must be sent, so that they spare whatever is written after the import's checks have looked. A row with
+    /// a version must also make every older write stale, and a merge would let one add members.
+    pub async fn meetings(
+        &self,
+        client: &Client,
+        collection: &Collection,
+        may_append: bool,
+    ) -> Result<Meetings> {
+        let format = client.cluster().await?.format;
+        let has = |version: FormatVersion| format >= u32::from(version.0);
+        let (unversioned, versioned) = if self.drop_payloads || !has(FormatVersion::EVIDENCE) {
+            (Meeting::Replace, Meeting::Replace)
+        } else if self.keep_payloads {
+            (Meeting::Merge, Meeting::Merge)
+        } else if !has(FormatVersion::WHOLE_WRITES) {
+            (Meeting::Merge, Meeting::Replace)
+        } else if may_append {
+            (Meeting::Merge, Meeting::Spare)
+        } else {
+            let fill = client.begin_fill(&reference(collection)).await?;
+            (Meeting::Yield(fill), Meeting::Yield(fill))
+        };
+        Ok(Meetings { unversioned, versioned })
     }
 
     /// The rows as they are to be sent. Where members are kept, one that is null counts as lacking.
@@ -92,15 +109,6 @@ impl OldPayloads {
         while checked.next().await.transpose()?.is_some() {}
         Ok(())
     }
-}
-
-/// The path of a member that has a value in `stored`, and is missing or null in `row`.
-fn first_lost(stored: &str, row: &str) -> Option<String> {
-    let given = json_text::members(row).unwrap_or_default();
-    json_text::members(stored)?.into_iter().find_map(|(name, value)| match given.get(&name) {
-        None | Some(&"null") => (value != "null").then_some(name),
-        Some(own) => first_lost(value, own).map(|inner| format!("{name}.{inner}")),
-    })
 }
 
 fn without_nulls(json: &str) -> String {

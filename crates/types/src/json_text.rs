@@ -74,6 +74,15 @@ fn take<'a, T: Deserialize<'a>>(rest: &mut &'a str) -> Option<(T, &'a str)> {
     Some((value, text.trim_ascii()))
 }
 
+/// The path of a member that has a value in `stored`, and is missing or null in `row`.
+pub fn first_lost(stored: &str, row: &str) -> Option<String> {
+    let given = members(row).unwrap_or_default();
+    members(stored)?.into_iter().find_map(|(name, value)| match given.get(&name) {
+        None | Some(&"null") => (value != "null").then_some(name),
+        Some(own) => first_lost(value, own).map(|inner| format!("{name}.{inner}")),
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,6 +10,7 @@ mod erasure;
 mod families;
 mod family_revivals;
 mod far_groups;
+mod fills;
 mod freshness;
 mod generations;
 mod golden;

@@ -65,9 +65,16 @@ pub(super) enum ItemTask {
     /// A request for one directory's page of ids.
     List {
         directory: PartitionId,
-        from: PointKey,
+        listing: Listing,
         shares: usize,
     },
+}
+
+/// What every directory is asked, and answers only if it has its whole share of the ids.
+#[derive(Clone, Copy)]
+pub(crate) enum Listing {
+    From(PointKey),
+    BeginFill(u64),
 }
 
 impl ItemTask {
@@ -212,7 +219,10 @@ impl PendingItem {
             }
             ItemTask::Get => Action::Locate,
             ItemTask::Peek => Action::Peek,
-            &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
+            &mut ItemTask::List { listing, shares, .. } => match listing {
+                Listing::From(from) => Action::List { from, shares },
+                Listing::BeginFill(fill) => Action::BeginFill { fill, shares },
+            },
             &mut ItemTask::Payload(dir_entry) => {
                 let reader = Reader::Hit(ticket.number);
                 return ReplicaMessage::Fetch { partition, reader, id, dir_entry };

@@ -26,6 +26,7 @@ use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
 
 use self::batch::{RequestBatch, Results};
+pub(crate) use self::item::Listing;
 use self::item::{Flow, ItemTask, PendingItem, UpsertMode};
 use self::sending::{Congestion, DirectoryQueue};
 use self::sequence::Sequence;
@@ -156,9 +157,9 @@ impl Gateway {
     }
 
     /// Asks every directory for its ids from `from` on, and merges their pages.
-    pub fn list(&mut self, cx: &mut WriteContext, request: AcceptedRequest, from: PointKey) {
+    pub fn list(&mut self, cx: &mut WriteContext, request: AcceptedRequest, listing: Listing) {
         let directories = request.layout.directory_owners();
-        let task = |&directory| ItemTask::List { directory, from, shares: directories.len() };
+        let task = |&directory| ItemTask::List { directory, listing, shares: directories.len() };
         let tasks = (0..).map(PointKey::integer).zip(directories.iter().map(task)).collect();
         let results = Results::Listed(IdPage::default());
         self.start(cx, RequestBatch::new(request, Vec::new(), results), tasks);
@@ -207,15 +208,15 @@ impl Gateway {
         let mut outdated_lists = BTreeMap::new();
         for item in own {
             item.set_layout(layout.clone());
-            if let ItemTask::List { from, shares, .. } = item.task
+            if let ItemTask::List { listing, shares, .. } = item.task
                 && shares != layout.directory_owners().len()
             {
-                outdated_lists.insert(item.request, from);
+                outdated_lists.insert(item.request, listing);
             }
         }
-        for (request, from) in outdated_lists {
+        for (request, listing) in outdated_lists {
             let request = AcceptedRequest { layout: layout.clone(), ..self.withdraw(cx, request) };
-            self.list(cx, request, from);
+            self.list(cx, request, listing);
         }
     }
 

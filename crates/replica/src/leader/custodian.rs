@@ -179,6 +179,8 @@ impl Custodian {
             | Action::Sync
             | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),
+            // Its rows will be refused.
+            Action::BeginFill { .. } => ItemResponse::Listed(Default::default()),
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
             // Nothing changes any more, but the collection may have been dropped. The lease does not
             // rule that out, since this machine may have been paused with its clock.

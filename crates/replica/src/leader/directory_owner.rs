@@ -498,7 +498,9 @@ impl DirectoryOwner {
             (Action::Locate | Action::Follow, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
-            (Action::List { .. } | Action::Peek, _) => unreachable!("these wait in no queue"),
+            (Action::List { .. } | Action::BeginFill { .. } | Action::Peek, _) => {
+                unreachable!("these wait in no queue")
+            }
             (Action::Sync, _) => unreachable!("the write that it needs has taken its place"),
             (Action::Delete, None) if self.unbury(turn, ticket, id) => return,
             (Action::Delete, None) => {

@@ -65,6 +65,7 @@ impl Donor {
                     first,
                     graves: graves.unwrap_or_default(),
                     remains: Vec::new(),
+                    fills: Default::default(),
                 }));
                 self.step = HandoverStep::Proposed { last };
             }
@@ -96,7 +97,8 @@ impl Donor {
                 {
                     let last = *state.directory.id_range_from(first).end();
                     let of_graves = state.protocol.graves.end_of_range(first, GRAVES_PER_PERIOD);
-                    let ids = first..=of_graves.map_or(last, |end| end.min(last));
+                    let of_fills = state.protocol.fills.end_of_range(first, GRAVES_PER_PERIOD);
+                    let ids = first..=of_graves.into_iter().chain(of_fills).fold(last, Ord::min);
                     if !directory_owner.is_stuck(state, &ids) {
                         directory_owner.hold(ids.clone());
                         self.go(turn.cx, HandoverStep::Draining(ids));

@@ -23,6 +23,7 @@ mod back_edges;
 mod custodian;
 mod directory_owner;
 mod donor;
+mod filling;
 mod held_records;
 mod linking;
 mod listing;
@@ -50,6 +51,7 @@ use self::anchor_eraser::AnchorEraser;
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::DirectoryOwner;
 use self::donor::Donor;
+use self::filling::Filling;
 use self::linking::Linking;
 use self::matcher::Matcher;
 use self::orphans::Orphans;
@@ -84,6 +86,7 @@ pub(crate) struct Leader {
     reassign_throttle: ReassignThrottle,
     directory_owner: DirectoryOwner,
     peeks: Peeks,
+    filling: Filling,
     outbox_sender: OutboxSender,
     linking: Linking,
     reclaim_scheduler: ReclaimScheduler,
@@ -167,6 +170,7 @@ impl Leader {
             reassign_throttle: ReassignThrottle::default(),
             directory_owner: DirectoryOwner::default(),
             peeks: Peeks::default(),
+            filling: Filling::default(),
             outbox_sender: OutboxSender::default(),
             linking: Linking::new(state),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
@@ -265,6 +269,10 @@ impl Leader {
                 Action::List { from, shares } => {
                     listing::list(turn, (&self.peeks, &self.siblings), request.ticket, from, shares)
                 }
+                Action::BeginFill { fill, shares } => {
+                    let response = Filling::begin(turn, fill, shares);
+                    turn.cx.respond(request.ticket, response)
+                }
                 Action::Peek => match self.peeks.peek(turn, request.ticket, request.id) {
                     Peeked::Now(response) => owner.respond_if_leading(request.ticket, response),
                     Peeked::Reading => {}
@@ -294,7 +302,10 @@ impl Leader {
                 _ if !self.reassign_throttle.admits(turn.cx, state, &request.action) => {
                     turn.cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded))
                 }
-                _ => owner.enqueue(turn.cx, request, patience),
+                _ => {
+                    self.filling.note_request(&request.action, turn.cx.now);
+                    owner.enqueue(turn.cx, request, patience)
+                }
             },
             LeaderEvent::Batch(from, batch) => self.outbox_sender.handle_batch(turn, from, batch),
             LeaderEvent::Ack(from, ack) => {
@@ -356,6 +367,7 @@ impl Leader {
         let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
+        self.filling.poll(turn);
         self.siblings.poll(turn);
         self.matcher.poll(turn);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));

@@ -11,6 +11,7 @@ use trellis_types::{CollectionId, Moment};
 use super::Partitions;
 use crate::check::Check;
 use crate::context::OwnRequest;
+use crate::gateway::Listing;
 use crate::request::AcceptedRequest;
 use crate::{Error, Operation, RequestId, Wanted};
 
@@ -45,7 +46,8 @@ impl Partitions {
             Operation::Read { wanted, most_payload_bytes } => {
                 self.gateway.read(cx, request, wanted, most_payload_bytes)
             }
-            Operation::List(from) => self.gateway.list(cx, request, from),
+            Operation::List(from) => self.gateway.list(cx, request, Listing::From(from)),
+            Operation::BeginFill(fill) => self.gateway.list(cx, request, Listing::BeginFill(fill)),
             Operation::Graves(partition) => {
                 let graves = self.replicas.get(&partition).map(|it| {
                     let (graves, layout) = (&it.state.protocol.graves, &it.state.layout);

@@ -34,10 +34,16 @@ pub(crate) enum PartitionCommand {
         remains: Bytes,
     },
     /// Apply a batch of outbox messages from the partition `from`.
-    Deliver { from: PartitionId, batch: OutboxBatch },
+    Deliver {
+        from: PartitionId,
+        batch: OutboxBatch,
+    },
     /// Record an ack: remove the messages that it covers from the outbox, and take the next step of
     /// their writes.
-    Acknowledge { from: PartitionId, ack: OutboxAck },
+    Acknowledge {
+        from: PartitionId,
+        ack: OutboxAck,
+    },
     /// Give a vertex these edges, and offer their targets edges back. Only older logs have this.
     Link {
         vertex: Address,
@@ -48,7 +54,9 @@ pub(crate) enum PartitionCommand {
     /// As `BeginRound`, but send every partition every slot. Only logs from before format 7 have it.
     Condemn,
     /// Remove the edges to condemned slots from the next few slabs.
-    Sweep { slabs: u32 },
+    Sweep {
+        slabs: u32,
+    },
     /// Give in-edges to vertices that no walk leads to.
     Adopt(Vec<Adoption>),
     /// Go on to a later layout version of the collection.
@@ -62,9 +70,14 @@ pub(crate) enum PartitionCommand {
     Free,
     /// Change nothing, but have the leader tell a revived partition how far this one has got with
     /// it. Going through the log makes that answer current. This and the next two are since format 4.
-    Compare { with: PartitionId, revivals: u32 },
+    Compare {
+        with: PartitionId,
+        revivals: u32,
+    },
     /// Record that this many revivals have lost nothing on which another partition had acted.
-    Resume { revivals: u32 },
+    Resume {
+        revivals: u32,
+    },
     /// Take no write again.
     Seal(Seal),
     /// Give back the memory of the free slots on the slab of this address. Since format 4.
@@ -78,27 +91,43 @@ pub(crate) enum PartitionCommand {
     /// format 4.
     Discard(Vec<Address>),
     /// Record that no such vertex is left, if the ids are divided among so many directories.
-    Tidied { shares: usize },
+    Tidied {
+        shares: usize,
+    },
     /// A leader's first command, with a name for its entries (see `epochs`). Since format 4.
     BeginEpoch(u64),
     /// In a sealed partition, record that another may lack the reassignments of this generation and of
     /// later ones. This and the next are since format 4.
-    Misplaced { partition: PartitionId, since: u32 },
+    Misplaced {
+        partition: PartitionId,
+        since: u32,
+    },
     /// Record that every vector of this revived partition is in its home.
     Placed,
     /// Begin a change of the payload alone. `old` is the id's present directory entry, and `record` its
     /// present record with the new payload. The changes that were `merged` into it end as it does.
-    Amend { ticket: ItemTicket, merged: Vec<ItemTicket>, old: DirectoryEntry, record: WholeRecord },
+    Amend {
+        ticket: ItemTicket,
+        merged: Vec<ItemTicket>,
+        old: DirectoryEntry,
+        record: WholeRecord,
+    },
     /// Begin a round of reclaiming, for the present tombstones.
     BeginRound,
     /// Free so many more slots of a round that every partition has answered, and overwrite their codes.
     FreeSlots(u32),
     /// Give a vertex these edges, and edges back from those of their targets that are in this partition.
-    Connect { vertex: Address, edges: Vec<LinkCandidate> },
+    Connect {
+        vertex: Address,
+        edges: Vec<LinkCandidate>,
+    },
     /// Add edges to vertices that other partitions have linked.
     AddBackEdges(Vec<BackEdge>),
     /// Begin to give the slab of this address other anchors. This and the next are since format 8.
-    Reanchor { slab: Address, anchors: Arc<[f32]> },
+    Reanchor {
+        slab: Address,
+        anchors: Arc<[f32]>,
+    },
     /// Note some vertices' codes for those anchors, and change the slab if no live vertex lacks one.
     Recode(Vec<(Address, AnchoredCode)>),
     /// Remember the version of a delete whose id is absent. This and the next are since format 9.
@@ -113,13 +142,19 @@ pub(crate) enum PartitionCommand {
     AgeGraves,
     /// Record that every sibling has these ids' latest writes. Since format 9.
     Synced(Vec<PointKey>),
-    /// Forget the grave of an absent id. Since format 10.
-    Unbury { ticket: ItemTicket, id: PointKey },
+    /// Delete an absent id: forget its grave, and tell the fills. Since format 10.
+    Unbury {
+        ticket: ItemTicket,
+        id: PointKey,
+    },
     /// Record that a revival may have left the graphs of the points' vectors different, while the ids were divided among
     /// so many directories, or else that they agree again. This and the next are since format 10.
     SetUnmatched(Option<usize>),
     /// Let a blank partition be given a frame for as long as it stores only stand-ins, or end that.
     AwaitFrame(bool),
+    /// Remember from now on which ids are deleted, for the [fill](super::Fills) with this number. This and the next are since format 10.
+    BeginFill(u64),
+    EndFill(u64),
 }
 
 impl Format for PartitionCommand {
@@ -155,7 +190,7 @@ impl PartitionCommand {
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Connect { .. } | Self::AddBackEdges(_) => "link",
             Self::Amend { .. } | Self::Bury { .. } | Self::AgeGraves | Self::Synced(_) => "write",
-            Self::Unbury { .. } => "write",
+            Self::Unbury { .. } | Self::BeginFill(_) | Self::EndFill(_) => "write",
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",

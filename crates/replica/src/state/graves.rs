@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::PointKey;
 use trellis_types::format::Since;
 
-use self::runs::Runs;
+pub(super) use self::runs::Runs;
 
 pub(crate) const GRAVE_TICK: Duration = Duration::from_secs(60);
 /// A day, with an hour to spare for clocks that run fast.
@@ -23,7 +23,7 @@ const KEPT_TICKS: u64 = 25 * 60;
 /// The graves of so many ticks are kept and forgotten together.
 const PERIOD_TICKS: u64 = 3 * 60;
 /// A grave takes 25 bytes. A checkpoint may hold as much again, and up to 29 for its encoding.
-const GRAVE_BYTES: usize = 80;
+pub(super) const GRAVE_BYTES: usize = 80;
 /// A checkpoint or a backup copies the remains, and encodes them into a buffer that grows by doubling.
 pub(crate) const REMAINS_COPIES: usize = 4;
 /// What remains take beside their own bytes.

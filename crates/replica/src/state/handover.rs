@@ -15,7 +15,7 @@ use trellis_store::directory_share;
 use trellis_types::format::Since;
 use trellis_types::{PartitionId, Phase, PointKey};
 
-use super::{DirectoryEntry, OutboxMessage, PartitionState};
+use super::{DirectoryEntry, Fills, OutboxMessage, PartitionState};
 
 /// How far the present generation's hand-over has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub(crate) struct IdRange {
     /// The remains of those graves. The donor fills them in as it applies the command.
     #[serde(with = "Since::<10>")]
     pub remains: Vec<(PointKey, Bytes)>,
+    /// The donor's fills, which it adds at that time too.
+    #[serde(with = "Since::<10>")]
+    pub fills: Fills,
 }
 
 /// A range that a donor has sent, and that its recipient may not have.
@@ -166,13 +169,16 @@ impl PartitionState {
                 .collect();
             let remains = graves.iter().map(|&(id, _)| (id, self.protocol.graves.remains_of(id)));
             let remains = remains.filter(|(_, remains)| !remains.is_empty()).collect();
-            let id_range = IdRange { last, dir_entries, first, graves, remains };
+            let ids = first.unwrap_or(PointKey::FIRST)..=last;
+            let fills = self.protocol.fills.share(ids, |id| self.recipient(id) == recipient);
+            let id_range = IdRange { last, dir_entries, first, graves, remains, fills };
             let last_version = self.protocol.last_version;
             self.enqueue(recipient, OutboxMessage::TakeOver { id_range, last_version });
         }
     }
 
     pub(super) fn take_over(&mut self, donor: PartitionId, id_range: IdRange, last_version: u64) {
+        self.protocol.fills.take_over(id_range.fills, self.protocol.handover.received.is_empty());
         for (id, dir_entry) in id_range.dir_entries {
             self.directory.replace(id, None, Some(dir_entry));
         }

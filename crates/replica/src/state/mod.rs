@@ -10,6 +10,7 @@ mod command;
 mod directory;
 mod edges;
 mod epochs;
+mod fills;
 mod frame;
 mod graves;
 mod handover;
@@ -43,6 +44,7 @@ pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
+pub(crate) use self::fills::Fills;
 pub(crate) use self::graves::{GRAVE_TICK, REMAINS_COPIES};
 pub use self::graves::{Grave, Graves};
 use self::handover::Handover;
@@ -113,6 +115,8 @@ pub(crate) struct ProtocolState {
     /// Whether it has stored only stand-ins, and may still be given a frame.
     #[serde(with = "Since::<10>")]
     pub awaits_frame: bool,
+    #[serde(with = "Since::<10>")]
+    pub fills: Fills,
 }
 
 impl Format for ProtocolState {
@@ -223,6 +227,9 @@ impl PartitionState {
                     (None, Some(_)) => {}
                 }
                 self.protocol.graves.set_remains(id, remains);
+                if new.is_none() {
+                    self.protocol.fills.note_delete(id);
+                }
                 self.protocol.writes_in_generation += u64::from(!is_reassignment);
                 self.protocol.totals.writes += u64::from(!is_reassignment);
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
@@ -246,12 +253,16 @@ impl PartitionState {
             PartitionCommand::Bury { ticket, id, version, remains } => {
                 self.protocol.graves.add(id, version);
                 self.protocol.graves.set_remains(id, remains);
+                self.protocol.fills.note_delete(id);
                 self.events.push(StateEvent::Buried { ticket, id });
             }
             PartitionCommand::Unbury { ticket, id } => {
                 self.protocol.graves.remove(id);
+                self.protocol.fills.note_delete(id);
                 self.events.push(StateEvent::Buried { ticket, id });
             }
+            PartitionCommand::BeginFill(fill) => self.protocol.fills.begin(fill),
+            PartitionCommand::EndFill(fill) => self.protocol.fills.end(fill),
             PartitionCommand::AgeGraves => self.protocol.graves.tick(),
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
             PartitionCommand::Acknowledge { from, ack } => {

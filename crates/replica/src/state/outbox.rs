@@ -131,6 +131,7 @@ impl OutboxMessage {
             Self::TakeOver { id_range, .. } => {
                 size_of_val(id_range.dir_entries.as_slice())
                     + size_of_val(id_range.graves.as_slice())
+                    + id_range.fills.memory_bytes()
                     + id_range.remains.iter().map(|(_, it)| it.len()).sum::<usize>()
             }
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),

@@ -87,6 +87,7 @@ fn record_with_remains() -> Samples {
         let write = |id: u64| Write::Versioned { id: id.into(), write: write.clone() };
         save(&mut cluster, ids.map(write).collect());
     }
+    crate::rows::begin_fill(&mut cluster, 1);
     save(&mut cluster, deletes(62..68));
     cluster.check();
     samples_of(cluster)

@@ -17,6 +17,7 @@ mod pacing;
 mod peeks;
 mod reclaiming;
 mod repeated_ids;
+mod rows;
 mod server;
 mod stamps;
 

@@ -139,7 +139,7 @@ fn heeds_scope(method: &Method, path: &str) -> bool {
             | "ListCollections" | "SwitchAliases" | "ListAliases" | "Upsert" | "Merge" | "Delete"
             | "SetPayload" | "Get" | "ListIds" | "Scroll" | "Count" | "Facet" | "DeleteByFilter"
             | "Search" | "BatchSearch" | "SearchStream" | "GetCluster" | "Check" | "GetRoutes"
-            | "NoteExport",
+            | "NoteExport" | "BeginFill",
         ] => true,
         ["trellis.v1.Import", "Run" | "SendRows"]
         | ["trellis.v1.Backup", "Run" | "RestoreDeletes"] => true,
@@ -216,7 +216,7 @@ fn needed(method: &Method, path: &str) -> Trust {
         [
             "trellis.v1.Trellis",
             "CreateCollection" | "UpdateCollection" | "SwitchAliases" | "Upsert" | "Merge"
-            | "Delete" | "SetPayload" | "DeleteByFilter" | "Check",
+            | "Delete" | "SetPayload" | "DeleteByFilter" | "Check" | "BeginFill",
         ] => Trust::Writer,
         _ => Trust::Admin,
     }

@@ -117,12 +117,25 @@ impl Trellis for Grpc {
     }
 
     async fn upsert(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
-        let (call, UpsertRequest { collection, points }) = open(request);
-        reply(self.0.upsert(&call, &compact(collection), points).await)
+        let (call, mut request) = open(request);
+        request.collection = compact(request.collection).into();
+        if request.fill.is_some() || request.spares_members {
+            return reply(self.0.upsert_rows(&call, request).await);
+        }
+        reply(self.0.upsert(&call, &request.collection, request.points).await)
+    }
+
+    async fn begin_fill(&self, request: Request<CollectionName>) -> GrpcResult<Fill> {
+        reply(
+            self.0.begin_fill(&request.into_inner().collection).await.map(|number| Fill { number }),
+        )
     }
 
     async fn merge(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
-        let (call, UpsertRequest { collection, points }) = open(request);
+        let (call, UpsertRequest { collection, points, fill, spares_members }) = open(request);
+        if fill.is_some() || spares_members {
+            return Err(Error::invalid("`fill` and `spares_members` are only for `Upsert`").into());
+        }
         reply(self.0.merge(&call, &compact(collection), points).await)
     }
 

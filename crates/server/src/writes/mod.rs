@@ -7,6 +7,7 @@ mod changes;
 mod conditions;
 mod dates;
 pub mod edits;
+mod rows;
 pub mod throttle;
 pub mod vectors;
 
@@ -299,9 +300,12 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         ) => Some(ErrorCode::NotFound.name().into()),
         WriteOutcome::Refused(Refusal::Stale) => Some(STALE.into()),
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
-        WriteOutcome::Refused(Refusal::WrongFieldType | Refusal::NotAnObject) => {
-            Some(ErrorCode::InvalidArgument.name().into())
-        }
+        WriteOutcome::Refused(
+            Refusal::WrongFieldType
+            | Refusal::NotAnObject
+            | Refusal::LosesMember
+            | Refusal::FillEnded,
+        ) => Some(ErrorCode::InvalidArgument.name().into()),
         _ => None,
     };
 }

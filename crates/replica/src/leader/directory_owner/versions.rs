@@ -1,6 +1,7 @@
 //! The writes that depend on what their id has: those with a [version](trellis_types::stamps), and upserts with
 //! a precondition. Each is decided while the directory holds the id's queue, and is logged as an ordinary write.
 
+mod rows;
 mod runs;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::{Places, Trial, json_of};
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
-use crate::state::{DirectoryEntry, GRAVE_TICK, Grave, PartitionCommand};
+use crate::state::{DirectoryEntry, Fills, GRAVE_TICK, Grave, PartitionCommand};
 use crate::{Guard, Refusal, Versioned};
 
 /// The intent that such a write comes to.
@@ -46,6 +47,8 @@ struct Facts<'a> {
     /// The one that the cluster's format allows.
     form: Form,
     places: Places<'a>,
+    /// The id, and the imports that are filling its collection.
+    fills: (PointKey, &'a Fills),
 }
 
 impl DirectoryOwner {
@@ -62,7 +65,8 @@ impl DirectoryOwner {
         queue.clear_marks();
         let grave = turn.state.protocol.graves.get(id);
         let (form, places) = (Form::in_format(turn.cx.format), places(turn));
-        let facts = Facts { record: None, grave: grave.as_ref(), form, places };
+        let fills = (id, &turn.state.protocol.fills);
+        let facts = Facts { record: None, grave: grave.as_ref(), form, places, fills };
         let is_change = matches!(action, Action::Versioned(Versioned::Change(_)));
         let behind = if is_change { queue.leading_changes() } else { Vec::new() };
         let first = (!queue.is_empty()).then(|| ItemRequest { ticket, id, action: action.clone() });
@@ -121,16 +125,18 @@ impl DirectoryOwner {
         turn.proposals.push(PartitionCommand::Bury { ticket, id, version, remains });
     }
 
-    /// For a delete without a version of an absent id. Proposes to forget its grave, if it has one, and returns whether it has.
+    /// For a delete without a version of an absent id. Proposes it if it has a grave to forget, or a fill must know of it.
+    /// Returns whether that is so.
     pub(super) fn unbury(
         &mut self,
         turn: &mut LeaderTurn,
         ticket: ItemTicket,
         id: PointKey,
     ) -> bool {
-        if turn.cx.format < FormatVersion::WHOLE_WRITES
-            || turn.state.protocol.graves.version_of(id).is_none()
-        {
+        let protocol = &turn.state.protocol;
+        let forgets = turn.cx.format >= FormatVersion::WHOLE_WRITES
+            && protocol.graves.version_of(id).is_some();
+        if !forgets && protocol.fills.is_empty() {
             return false;
         }
         let partition = turn.state.partition;
@@ -180,6 +186,8 @@ fn judge(
             }),
             Guard::Version(version) => facts().judge_upsert(upsert, version, false),
             Guard::MergeVersion(version) => facts().judge_upsert(upsert, version, true),
+            Guard::SparingVersion(version) => facts().judge_sparing(upsert, version),
+            Guard::Fill { fill, version } => facts().judge_filling(upsert, fill, version),
         },
         Action::Versioned(Versioned::Deleted(_) | Versioned::Buried(..)) if old.is_some() => {
             Err(Refusal::Stale)

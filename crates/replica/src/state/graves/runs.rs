@@ -17,7 +17,7 @@ const STEP: usize = 32;
 
 /// It is encoded as a map.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Runs {
+pub(in crate::state) struct Runs {
     /// None is empty.
     runs: Vec<Arc<Vec<(PointKey, u64)>>>,
     len: usize,

@@ -225,7 +225,7 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
         assert_eq!(target.answer_to(&request), 429);
     }
     let points = Vec::from_iter((0..2000).map(|id| proto::Point::new(id, vec![1.0; 4096])));
-    let points = proto::UpsertRequest { collection: "wide".into(), points };
+    let points = proto::UpsertRequest { collection: "wide".into(), points, ..Default::default() };
     let get = async || grpc_client(&target).await.get(ids.clone()).await.map(drop);
     let upsert = async || grpc_client(&target).await.upsert(points.clone()).await.map(drop);
     for refusal in [target.grpc_answer(get).await, target.grpc_answer(upsert).await] {

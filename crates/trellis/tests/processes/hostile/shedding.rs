@@ -20,7 +20,7 @@ async fn searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes() {
     let search = proto::TaggedSearch { vector, k: 1, time_left_us: 1, ..Default::default() };
     let batch = proto::SearchBatch { collection: "c".into(), searches: vec![search; 20] };
     let points = vec![Point::new(2, vec![0.0, 5.0])];
-    let upsert = proto::UpsertRequest { collection: "c".into(), points };
+    let upsert = proto::UpsertRequest { collection: "c".into(), points, ..Default::default() };
 
     // On a busy host the server can really be overloaded, so its load is followed until well after
     // the last write.
@@ -68,7 +68,7 @@ async fn searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes() {
     }
 
     let points = vec![Point::new(2, vec![0.0, 5.0])];
-    let upsert = proto::UpsertRequest { collection: "c".into(), points };
+    let upsert = proto::UpsertRequest { collection: "c".into(), points, ..Default::default() };
     let (mut stub, began) = (connect().await.unwrap(), Instant::now());
     while began.elapsed() < Duration::from_secs(5) {
         let reply = stub.upsert(upsert.clone()).await.unwrap().into_inner();

@@ -36,7 +36,9 @@ impl Id {
 
     fn write(&mut self, version: u64, event: &Event) -> Result<(), Refusal> {
         let (record, grave) = (self.record.as_ref(), self.grave.as_ref());
-        let facts = Facts { record, grave, form: self.form, places: Places(self.places.as_ref()) };
+        let (places, fills) =
+            (Places(self.places.as_ref()), (PointKey::default(), &Fills::default()));
+        let facts = Facts { record, grave, form: self.form, places, fills };
         let upsert = |json: &Value| Upsert {
             cell: CellId(0),
             generation: 0,

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::FormatVersion;
 
 use super::effort::FEWEST_JUDGED;
 use super::rung::{Rung, Scan, Settings};
@@ -39,7 +40,7 @@ pub(crate) enum Action {
     /// Take more steps.
     Expand,
     Stop,
-    /// Scan so many of the nearest cells. Any scan also takes in the query's far side.
+    /// Scan so many of the nearest cells, and perhaps the query's far side.
     ScanNear(usize),
     /// Scan cells in the router's order.
     ScanRanked,
@@ -58,6 +59,9 @@ pub(crate) struct Climb {
     /// How many checked cells have added a result, and the rank of the last that added to the best vertices.
     surprises: u32,
     deepest_find: u32,
+    /// The cluster's format, which says what the rungs are. Each holder sets it.
+    #[serde(skip)]
+    pub format: FormatVersion,
 }
 
 impl Climb {
@@ -105,7 +109,7 @@ impl Climb {
     }
 
     pub fn settings(&self) -> Settings {
-        self.rung().settings()
+        self.rung().settings(self.format)
     }
 
     pub fn scan(&self) -> Scan {

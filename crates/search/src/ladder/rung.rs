@@ -1,6 +1,7 @@
 //! The rungs of the ladder. Each widens the walk, the hand-off rule and the scan of cells together.
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::FormatVersion;
 
 /// A level of effort. A higher rung does all that a lower one does, and more.
 #[derive(
@@ -20,6 +21,8 @@ pub(crate) struct Settings {
     /// On the margin within which records are read.
     pub margin: f32,
     pub scan: Scan,
+    /// Whether a scan takes in the query's far side even if its results surround it.
+    pub doubts_far_side: bool,
 }
 
 /// The cells that a search scans besides its walk, from the fewest to the most.
@@ -36,7 +39,13 @@ pub(crate) enum Scan {
 }
 
 const fn rung(slack: f32, votes: f32, centroid_weight: f32, margin: f32, scan: Scan) -> Settings {
-    Settings { slack, votes, centroid_weight, margin, scan }
+    Settings { slack, votes, centroid_weight, margin, scan, doubts_far_side: false }
+}
+
+impl Settings {
+    const fn and_far_side(self) -> Self {
+        Self { doubts_far_side: true, ..self }
+    }
 }
 
 /// No rung has a wider slack.
@@ -47,21 +56,27 @@ pub(crate) const WIDEST_SLACK: f32 = 1.4;
 const LADDER: [Settings; Rung::COUNT] = [
     rung(0.6, 0.8, 1.0, 1.0, Scan::Near(0)),
     rung(1.0, 0.8, 1.0, 1.0, Scan::Near(0)),
-    rung(1.0, 1.2, 1.0, 1.0, Scan::Near(1)),
-    rung(1.0, 3.0, 0.7, 1.0, Scan::Near(1)),
-    rung(1.3, 4.0, 0.7, 1.1, Scan::Near(4)),
-    rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Near(16)),
-    rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Check),
-    rung(WIDEST_SLACK, 30.0, 0.0, 1.3, Scan::Fallback(64)),
-    rung(WIDEST_SLACK, 100.0, 0.0, 1.4, Scan::Fallback(256)),
-    rung(WIDEST_SLACK, 300.0, 0.0, 1.5, Scan::Fallback(1024)),
-    rung(WIDEST_SLACK, 300.0, 0.0, 1.5, Scan::Exact),
+    rung(1.0, 1.5, 1.0, 1.0, Scan::Near(1)),
+    rung(1.0, 3.0, 0.7, 1.0, Scan::Near(1)).and_far_side(),
+    rung(1.3, 4.0, 0.7, 1.1, Scan::Near(4)).and_far_side(),
+    rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Near(16)).and_far_side(),
+    rung(WIDEST_SLACK, 30.0, 0.0, 1.2, Scan::Check).and_far_side(),
+    rung(WIDEST_SLACK, 30.0, 0.0, 1.3, Scan::Fallback(64)).and_far_side(),
+    rung(WIDEST_SLACK, 100.0, 0.0, 1.4, Scan::Fallback(256)).and_far_side(),
+    rung(WIDEST_SLACK, 300.0, 0.0, 1.5, Scan::Fallback(1024)).and_far_side(),
+    rung(WIDEST_SLACK, 300.0, 0.0, 1.5, Scan::Exact).and_far_side(),
 ];
+
+/// What [`Rung::RESHAPED`] is until format 10, so that it means the same to all servers during an upgrade.
+/// journal/what-the-ladder-spends.md compares the two.
+const BEFORE_RESHAPING: Settings = rung(1.0, 1.2, 1.0, 1.0, Scan::Near(1)).and_far_side();
 
 impl Rung {
     pub const COUNT: usize = 11;
     /// Where every walk begins.
     pub const LEAN: Self = Self(0);
+    /// The one that format 10 has changed. Earlier trials say nothing of it.
+    pub(crate) const RESHAPED: Self = Self(2);
     /// The least for a search that doubts its edges.
     pub const TRIGGERED: Self = Self(3);
     /// The lowest rung that suits nearly all data.
@@ -92,8 +107,10 @@ impl Rung {
         Self(self.0 + by).min(Self::EXACT)
     }
 
-    pub(crate) fn settings(self) -> Settings {
-        LADDER[self.index()]
+    /// What it asks for in a cluster of this `format`.
+    pub(crate) fn settings(self, format: FormatVersion) -> Settings {
+        let is_former = self == Self::RESHAPED && format < FormatVersion::WHOLE_WRITES;
+        if is_former { BEFORE_RESHAPING } else { LADDER[self.index()] }
     }
 }
 
@@ -103,7 +120,10 @@ mod tests {
 
     #[test]
     fn no_rung_does_less_of_anything_than_the_one_below() {
-        for [lower, higher] in LADDER.array_windows() {
+        let ladders = [FormatVersion::EVIDENCE, FormatVersion::NEWEST]
+            .map(|format| Vec::from_iter(Rung::all().map(|rung| rung.settings(format))));
+        for [lower, higher] in ladders.iter().flat_map(|ladder| ladder.array_windows()) {
+            assert!(lower.doubts_far_side <= higher.doubts_far_side);
             assert!(lower.slack <= higher.slack && higher.slack <= WIDEST_SLACK);
             assert!(lower.votes <= higher.votes && lower.margin <= higher.margin);
             assert!(lower.centroid_weight >= higher.centroid_weight && lower.scan <= higher.scan);

@@ -2,8 +2,11 @@
 //!
 //! Edges vouch only for what is near the results. A vertex on the far side is as near to the query as they are,
 //! and twice as far from them. The router does not lead to it either if its cluster is small, since the results'
-//! own cells score better. A blend of two vectors has one of them just there. So a search that scans at all reflects
-//! the centre of its results in the query, and scans the cells in which that point would be saved.
+//! own cells score better. A blend of two vectors has one of them just there. So a search reflects the centre of
+//! its results in the query, and scans the cells in which that point would be saved.
+//!
+//! The lowest rung that scans does so only if its results lie on one side, or the query is off the data. Around any
+//! other query, the lookup and the scans seldom find anything.
 
 use trellis_types::{CellId, Phase};
 use trellis_vector::{Scoring, dot, squared_distance};
@@ -53,8 +56,10 @@ impl Walk<'_, '_> {
             IN_DOUBT * PATIENCE_FOR_UNLISTED as f32
         } else if side.is_one_sided || self.baton.climb.scans_ranked() {
             IN_DOUBT
-        } else {
+        } else if self.baton.climb.settings().doubts_far_side || self.baton.scans_matches() {
             1.0
+        } else {
+            return false;
         };
         let (count, mut homes) =
             ((factor * self.notes.counts.rules.far_side_cells) as usize, Vec::new());

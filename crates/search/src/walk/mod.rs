@@ -183,6 +183,7 @@ fn walk_over(
     if !is_first && notes.read.iter().any(|&partition| replicas.get(partition).is_none()) {
         return Walked::Invalidated;
     }
+    baton.climb.format = view.format;
     let (deadline, scoring) = (baton.deadline(), baton.scoring(layout));
     let is_in_spare_time = is_within_spare_time(deadline.saturating_sub(time_left), deadline);
     if !is_in_spare_time {

@@ -44,6 +44,21 @@ fn a_higher_rung_works_harder_from_the_same_signs_and_the_top_one_misses_nothing
     assert_eq!(recall(&all[Rung::EXACT.index()], 10), 1.0);
 }
 
+#[test]
+fn from_format_10_the_lowest_rung_that_scans_leaves_out_the_far_side_of_ordinary_queries() {
+    let scanned = |(index, format)| {
+        let mut rig = rig_of(&BUILT);
+        rig.views.values_mut().for_each(|view| view.format = format);
+        let found = answers(&mut rig, |it| EngineRequest { rung: Rung::at(index), ..it });
+        let quick = found.iter().filter(|answer| answer.trace.rung == Rung::at(index));
+        (quick.map(|answer| answer.trace.scanned).sum::<u32>(), recall(&found, 10))
+    };
+    let [former, present] = [FormatVersion::EVIDENCE, FormatVersion::WHOLE_WRITES];
+    let [before, after] = [(2, former), (2, present)].map(scanned);
+    assert!(after.0 < before.0 * 9 / 10 && after.1 >= before.1 - 0.002, "{before:?}, {after:?}");
+    assert!([1, 3].iter().all(|&at| scanned((at, former)) == scanned((at, present))));
+}
+
 /// Bug 517. Signs that no trial has had cost a dear rung, and dear searches leave linking further behind.
 #[test]
 fn vectors_that_wait_to_be_linked_hardly_move_the_signs_of_searches() {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AIM, BLENDS_AIM, FORGOTTEN, PROVEN_AIM, SIGMAS, SKEW_AIM, SPREAD_AIM, SearchKind, TELLING,
-    TRIALS_PER_FADE, Trial, UNSEEN_MISS,
+    TRIALS_PER_FADE, Trial, UNSEEN_MISS, forget_reshaped_rung,
 };
 use crate::{Rung, Signs};
 
@@ -70,9 +70,15 @@ impl Tables {
     }
 
     pub fn scale_misses(&mut self, factor: f32) {
-        for Table { whole, bins } in self.0.values_mut() {
-            bins.values_mut().chain([whole]).for_each(|counts| counts.scale_misses(factor));
-        }
+        self.all_counts().for_each(|counts| counts.scale_misses(factor));
+    }
+
+    pub fn forget_reshaped_rung(&mut self) {
+        self.all_counts().flat_map(Counts::sums).for_each(|(sums, _)| forget_reshaped_rung(sums));
+    }
+
+    fn all_counts(&mut self) -> impl Iterator<Item = &mut Counts> {
+        self.0.values_mut().flat_map(|Table { whole, bins }| bins.values_mut().chain([whole]))
     }
 }
 

@@ -24,18 +24,18 @@ delete, whatever delete comes later. That needs the version of every merge, with
 
 ## Room
 
-Names are 64-bit hashes, and a stamp is its distance from the newest. They have 192 KiB of their own. A point remembers up to 4,096 removals. Beyond that the oldest
+Names are 64-bit hashes, and a stamp is its distance from the newest. They have room of their own, [which they cannot outgrow](bug-3025-deep-removals-are-forgotten-early.md). A point remembers up to 4,096 removals. Beyond that the oldest
 quarter is folded into the stamp of each one's object, so an older write within that object is stale: the removed member cannot come back, but a very late change of its neighbour is dropped.
 Expiry by time would be kinder, but a record has no clock, and its partition is not the one that counts the graves' ticks.
 
 ## Declared types
 
 Only a place has parts, so only `geo` fields need the result. Other collections pay nothing. A versioned write is refused for good only if it would spoil a sound place.
-Half of a place that is not there yet is `not_found`, so that it is sent again.
+Half of a place [is stored](bug-3023-3024-halves-of-a-place.md).
 
 ## What is still open
 
 - `too_large` depends on order: a change that fits only after a late removal is refused if it comes first.
 - A point that format 9 stored keeps the names in its stamps until its payload is next written in format 10.
-- In format 9 a grave has no remains, so a delete drops the changes that overtook it. A returned point breaks a stronger promise than that does.
+- In format 9 a grave has no remains, so [the point stays](bug-3403-a-late-delete-dropped-newer-changes.md) for the changes that overtook its delete.
 - Whoever can read the files can confirm a guess at a removed name from its hash.

@@ -31,7 +31,7 @@ pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointK
     encode(id, json, of)
 }
 
-/// The same for a point that is merged into any stored one.
+/// The same for a point that is merged into any stored one, as a copy with its stamps is.
 pub fn to_merge(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
     json.iter().try_for_each(|json| validate_part(json, &of.fields))?;
     encode(id, json, of)

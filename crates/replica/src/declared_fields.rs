@@ -15,7 +15,7 @@ use trellis_filter::{
 use trellis_types::patch::PatchError;
 use trellis_types::payload::Payload;
 use trellis_types::stamps::{Draft, Form};
-use trellis_types::{CollectionId, Fields, patch};
+use trellis_types::{CollectionId, Fields, json_text, patch};
 
 use crate::message::{Action, ItemResponse};
 use crate::{Edit, Guard, Precondition, Refusal, Versioned, Write};
@@ -56,10 +56,13 @@ impl DeclaredFields {
     }
 }
 
-/// Whether a write can set one coordinate of a place, and keep the other.
+/// Whether a write can set one coordinate of a place without the other. A copy of a point with versions can.
 fn may_be_part(action: &Action) -> bool {
     match action {
-        Action::Guarded(_, guard) => matches!(**guard, Guard::MergeVersion(_)),
+        Action::Guarded(upsert, guard) => {
+            matches!(**guard, Guard::MergeVersion(_))
+                || Payload::decode_with_stamps(&upsert.payload).is_some_and(|it| !it.1.is_empty())
+        }
         _ => matches!(
             action,
             Action::Merge(_) | Action::Edit(Edit::Patch(_), _) | Action::Versioned(_)
@@ -124,41 +127,32 @@ fn versioned_json(write: &Versioned) -> Option<Cow<'_, str>> {
 #[derive(Clone, Copy)]
 pub(crate) struct Places<'a>(pub Option<&'a Fields>);
 
-/// Makes a write to a stored payload, and gives the result.
-pub(crate) trait Trial: Fn(&[u8]) -> Result<Vec<u8>, PatchError> {}
-
-impl<F: Fn(&[u8]) -> Result<Vec<u8>, PatchError>> Trial for F {}
-
-impl<'a> Places<'a> {
-    /// Refuses a write that has changed a field to what is no place.
-    pub fn check_result(self, old: &[u8], new: &[u8]) -> Result<(), Refusal> {
-        self.spoilt(old, new).is_empty().then_some(()).ok_or(Refusal::WrongFieldType)
+impl Places<'_> {
+    /// Whether a change has a path that may lead into a place.
+    pub fn are_entered_by(self, change: &str) -> bool {
+        let Some(fields) = self.0 else { return false };
+        let enters = |name: &String| match patch::steps(name).as_deref() {
+            Some([first, _, ..]) => fields.keys().any(|field| field.starts_with(first)),
+            _ => false,
+        };
+        json_text::members(change).unwrap_or_default().keys().any(enters)
     }
 
-    /// Refuses a versioned write that would spoil a sound place. What its point has now may yet be replaced, and so has no say.
-    pub fn check_alone(self, write: impl Trial) -> Result<(), Refusal> {
+    /// Refuses a write that has changed a field to what is no place.
+    pub fn check_result(self, old: &[u8], new: &[u8]) -> Result<(), Refusal> {
+        let spoils = |fields| !spoilt_fields(&json_of(old), &json_of(new), fields).is_empty();
+        if self.0.is_some_and(spoils) { Err(Refusal::WrongFieldType) } else { Ok(()) }
+    }
+
+    /// Refuses a versioned write that would spoil a sound place. What its point has now may yet be replaced, and so has no
+    /// say: one coordinate is stored even if the other has yet to come. `write` makes it to a stored payload.
+    pub fn check_alone(
+        self,
+        write: impl Fn(&[u8]) -> Result<Vec<u8>, PatchError>,
+    ) -> Result<(), Refusal> {
         let Some(fields) = self.0 else { return Ok(()) };
         let sound = Payload { id_text: "", json: &sample_places(fields).to_string() }.encode();
         write(&sound).map_or(Ok(()), |new| self.check_result(&sound, &new))
-    }
-
-    /// Whether a versioned write suits the places whatever its point has.
-    pub fn are_left_whole(self, write: impl Trial) -> bool {
-        self.0.is_none()
-            || self.check_alone(&write).is_ok()
-                && write(&[]).is_ok_and(|own| self.spoilt(&[], &own).is_empty())
-    }
-
-    /// Whether a versioned write gives only part of a place, and `new` lacks the rest.
-    pub fn is_early(self, old: &[u8], new: &[u8], write: impl Trial) -> bool {
-        let spoilt = self.spoilt(old, new);
-        !spoilt.is_empty()
-            && write(&[])
-                .is_ok_and(|own| self.spoilt(&[], &own).iter().any(|it| spoilt.contains(it)))
-    }
-
-    fn spoilt(self, old: &[u8], new: &[u8]) -> Vec<&'a str> {
-        self.0.map(|fields| spoilt_fields(&json_of(old), &json_of(new), fields)).unwrap_or_default()
     }
 }
 

@@ -219,9 +219,6 @@ pub enum Refusal {
     /// Only a gateway gives this, so no server is sent it.
     #[error("it was not sent, since an earlier write of its id was not confirmed in time")]
     AfterUnknown,
-    /// Since format 10.
-    #[error("it gives one coordinate of a place that has no other; send it again once that is set")]
-    NoSuchPlace,
     /// This and the next are for an import's rows, and since format 10.
     #[error(
         "its point has been given a member that the row would remove; give --keep-payloads or --drop-payloads"
@@ -237,7 +234,6 @@ impl Refusal {
         matches!(
             self,
             Self::NoSuchPoint
-                | Self::NoSuchPlace
                 | Self::PayloadTooLarge
                 | Self::PreconditionFailed
                 | Self::WrongFieldType
@@ -254,7 +250,7 @@ impl Refusal {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
             Self::NoSuchPoint | Self::PayloadTooLarge | Self::Stale | Self::AfterUnknown => None,
-            Self::NoSuchPlace | Self::LosesMember | Self::FillEnded => None,
+            Self::LosesMember | Self::FillEnded => None,
             Self::PreconditionFailed | Self::WrongFieldType | Self::NotAnObject => None,
         }
     }

@@ -22,8 +22,9 @@ pub const MAX_ID_BYTES: usize = 512;
 /// vectors, take their room from the JSON.
 pub const MAX_CONTENT_BYTES: usize =
     2 * size_of::<u16>() + VERSION_BYTES + MAX_ID_BYTES + MAX_JSON_BYTES;
-/// Hashed stamps have room of their own, for about 12,000 paths.
-pub const MAX_STAMPS_BYTES: usize = 192 << 10;
+/// Hashed stamps have room of their own, which they cannot outgrow. A member takes at least 5 bytes of JSON and at most 44
+/// of stamps, and each of 4,096 removals takes at most 28.
+pub const MAX_STAMPS_BYTES: usize = 704 << 10;
 pub const MAX_STORED_BYTES: usize = MAX_CONTENT_BYTES + HASHED_HEADER_BYTES + MAX_STAMPS_BYTES;
 const HASHED_HEADER_BYTES: usize = size_of::<u16>() + size_of::<u32>();
 const VERSION_BYTES: usize = 20;

@@ -14,6 +14,7 @@ mod conditions;
 mod damage;
 mod following;
 mod framing;
+mod patches;
 mod payloads;
 mod rewrites;
 mod versions;
@@ -32,11 +33,14 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey};
 use self::admission::{admit_remains, has_memory, has_room, siblings_have_room};
 use self::conditions::FilterTests;
 use self::framing::Framing;
+use self::patches::patched;
+use self::payloads::places;
 use self::rewrites::Rewrites;
 use self::versions::Resolved;
 use super::table_cache::TableCache;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
+use crate::declared_fields::Places;
 use crate::edit::replaced;
 use crate::job::Product;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
@@ -521,8 +525,9 @@ impl DirectoryOwner {
                 });
             }
             (Action::Edit(Edit::Patch(changes), _), _) => {
+                let (places, format) = (places(turn).0.cloned(), turn.cx.format);
                 return self.amend(turn, ticket, id, old, |_, stored| {
-                    Ok((trellis_types::patch::apply(stored, &changes)?, Vec::new()))
+                    Ok((patched(stored, &changes, Places(places.as_ref()), format)?, Vec::new()))
                 });
             }
             (Action::Reassign { from, has_payload, upsert }, _)

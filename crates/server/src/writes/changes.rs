@@ -1,7 +1,7 @@
 //! Turns a call's changes of payload into writes.
 //!
 //! A change that names only top-level members is merged, which lets a directory log many as one. An id with
-//! any path among its names gets a [patch] instead.
+//! any path among its names gets a [patch] instead. So does one with several changes, since those stay apart in a joined patch.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +13,8 @@ use trellis_types::{Fields, PointKey, PointSchema, Schema, json_text};
 
 use crate::reads::at_item;
 
-/// Gives each change's key, and its JSON as [`write`] takes it.
-pub fn validate<'a>(
+/// Gives each change's key, and its JSON as [`write`] takes it. Format 8 has no patches.
+pub fn validate<'a, const HAS_PATCHES: bool>(
     changes: &'a [PayloadChange],
     _: Schema,
     of: &PointSchema,
@@ -24,7 +24,9 @@ pub fn validate<'a>(
     };
     let changes = changes.iter().enumerate().map(parse).collect::<Result<Vec<_>>>()?;
     // An id's changes have one form, so that the gateway can join them.
-    let patched = BTreeSet::from_iter(changes.iter().filter(|it| it.has_paths).map(|it| it.key));
+    let mut seen = BTreeSet::new();
+    let needs_patch = |it: &&Change| it.has_paths || HAS_PATCHES && !seen.insert(it.key);
+    let patched = BTreeSet::from_iter(changes.iter().filter(needs_patch).map(|it| it.key));
     let spell = |Change { key, json, version, .. }| {
         let json = match version {
             Some(version) => format!("[{version},{json}]"),

@@ -112,8 +112,11 @@ impl Service {
         let write = |sent: PayloadChange, id, change, _| {
             (changes::write(id, change, sent.version.is_some()), Id::of(sent.id, sent.string_id))
         };
-        let batch =
-            self.admit(call, name, changes, [0, text_bytes], changes::validate, write).await?;
+        let validate = match self.handle.metadata()?.format() >= FormatVersion::EVIDENCE {
+            true => changes::validate::<true>,
+            false => changes::validate::<false>,
+        };
+        let batch = self.admit(call, name, changes, [0, text_bytes], validate, write).await?;
         if batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. })) {
             self.handle.require_format(FormatVersion::EVIDENCE, "a path can be changed")?;
         }
@@ -270,9 +273,10 @@ fn validate_points<const MERGES: bool>(
 ) -> Result<Vec<(PointKey, Bytes)>> {
     let spaces = Spaces::new(schema, of);
     let validate = |point: &Point| {
-        let to_store = if MERGES { payload::to_merge } else { payload::to_store };
-        let (key, stored) = to_store(&point.id(), point.payload.as_deref(), of)?;
         let stamps = point.stamps.as_deref().unwrap_or_default();
+        let to_store =
+            if MERGES || !stamps.is_empty() { payload::to_merge } else { payload::to_store };
+        let (key, stored) = to_store(&point.id(), point.payload.as_deref(), of)?;
         if !stamps.is_empty() && Stamps::parse(stamps).and_then(|it| it.newest()) != point.version {
             return Err(Error::invalid("give `stamps` as a get gave them, with their `version`"));
         }
@@ -295,9 +299,9 @@ fn record(result: &mut WriteResult, Written { outcome, partition, .. }: Written)
         }
     };
     result.code = match outcome {
-        WriteOutcome::Refused(
-            Refusal::NoSuchPoint | Refusal::NoSuchPlace | Refusal::PreconditionFailed,
-        ) => Some(ErrorCode::NotFound.name().into()),
+        WriteOutcome::Refused(Refusal::NoSuchPoint | Refusal::PreconditionFailed) => {
+            Some(ErrorCode::NotFound.name().into())
+        }
         WriteOutcome::Refused(Refusal::Stale) => Some(STALE.into()),
         WriteOutcome::Refused(Refusal::PayloadTooLarge) => Some(ErrorCode::TooLarge.name().into()),
         WriteOutcome::Refused(

@@ -64,7 +64,7 @@ impl Rules {
 
     /// A good row's id and the bits of its key, or else the end of a line that begins with its place.
     fn check(&self, row: Row, is_exported: bool) -> Result<(Id, u128), String> {
-        let Point { id, string_id, vector, vectors, payload, .. } =
+        let Point { id, string_id, vector, vectors, payload, stamps, .. } =
             self.conform(row.map_err(|bad| format!(": {bad}"))?, is_exported);
         let (id, payload) = (Id::of(id, string_id), payload.as_deref());
         let bad = |reason: String| format!(", id {id:.80}: {reason}");
@@ -72,6 +72,8 @@ impl Rules {
         let checked = if is_as_stored {
             let undeclared = PointSchema { id_type: self.points.id_type, ..PointSchema::default() };
             payload::to_import(&id, payload, &undeclared)
+        } else if stamps.is_some() {
+            payload::to_merge(&id, payload, &self.points)
         } else {
             payload::to_store(&id, payload, &self.points)
         };

@@ -5,6 +5,7 @@
 //! wrote each path of its payload. **A path has the value of the newest write of it, or of a path that contains it.**
 //! An upsert and a delete write the empty path. **The point exists if its vector is newer than its last delete.**
 
+mod detached;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -49,6 +50,7 @@ impl<'a> Draft<'a> {
         let (Payload { id_text, json }, stamps) =
             Payload::decode_with_stamps(stored).ok_or(PatchError::TooLarge)?;
         let mut stamps = Stamps::parse(stamps).ok_or(PatchError::TooLarge)?;
+        stamps.recall(&[], Some(json));
         stamps.root.attach_root(json);
         let deleted = stamps.root.written.filter(|it| it.is_final).and_then(|it| it.version);
         Ok(Self { id_text, stamps, deleted, progress: Progress::default(), takes_vector: false })
@@ -92,6 +94,11 @@ impl<'a> Draft<'a> {
         self.deleted.filter(|&version| self.stamps.vector <= Some(version))
     }
 
+    /// Whether any member has been written since the last delete.
+    pub fn has_remains(&self) -> bool {
+        self.stamps.newest() > self.deleted
+    }
+
     /// The form in which its stamps were stored, or the newer of that and a copy's.
     pub fn form(&self) -> Form {
         self.stamps.form
@@ -100,6 +107,7 @@ impl<'a> Draft<'a> {
     pub fn upsert(&mut self, version: u64, given: Payload<'a>) {
         self.write_vector(Some(version), given.id_text);
         let json = Some(given.json).filter(|json| !json.is_empty());
+        self.stamps.recall(&[], json);
         self.stamps.root.write(&[], Stamp::of(version), json, &mut self.progress);
     }
 
@@ -125,8 +133,11 @@ impl<'a> Draft<'a> {
     pub fn restore(&mut self, stored: &'a [u8], merges: bool) -> Result<()> {
         let Self { id_text, stamps: mut copy, deleted, .. } = Self::of(stored)?;
         if deleted.is_none() && (copy.vector.is_none() || copy.root.has_unstamped()) {
-            self.forget_before(copy.root.oldest().into_iter().chain(copy.vector).min());
+            let oldest = [copy.root.oldest(), copy.detached.oldest(), copy.vector];
+            self.forget_before(oldest.into_iter().flatten().min());
         }
+        self.stamps.recall_for(&copy);
+        copy.recall_for(&self.stamps);
         self.deleted = self.deleted.max(deleted);
         self.write_vector(copy.vector, id_text);
         if merges && let Some(whole) = copy.root.written.take() {
@@ -135,20 +146,24 @@ impl<'a> Draft<'a> {
         }
         self.stamps.form = self.stamps.form.max(copy.form);
         self.stamps.root.join(copy.root, Stamp::default(), copy.form, &mut self.progress);
+        let whole = self.stamps.root.written.unwrap_or_default();
+        self.stamps.detached.join(copy.detached, whole, copy.form, &mut self.progress);
         Ok(())
     }
 
     /// `changes` is a JSON list in which each version is followed by one object of a [patch].
     pub fn change(&mut self, changes: &'a [u8]) -> Result<()> {
         for (version, change) in each_change(changes)? {
-            let (stamp, root) = (Stamp::of(version), &mut self.stamps.root);
+            let (stamp, stamps) = (Stamp::of(version), &mut self.stamps);
             let members = json_text::members(change).ok_or(PatchError::TooLarge)?;
             if members.is_empty() {
-                self.progress.note(Age::of(Some(stamp), root.written).min(Age::Same));
+                self.progress.note(Age::of(Some(stamp), stamps.root.written).min(Age::Same));
             }
             for (name, value) in members {
                 let steps = patch::steps(&name).ok_or(PatchError::TooLarge)?;
-                root.write(&steps, stamp, (value != "null").then_some(value), &mut self.progress);
+                let value = (value != "null").then_some(value);
+                stamps.recall(&steps, value);
+                stamps.root.write(&steps, stamp, value, &mut self.progress);
             }
         }
         Ok(())
@@ -166,7 +181,7 @@ impl<'a> Draft<'a> {
     /// The upsert that comes between the two may have yet to arrive.
     pub fn remains(mut self) -> Result<Vec<u8>> {
         (self.id_text, self.stamps.vector) = ("", None);
-        if self.stamps.newest() > self.deleted { self.finish(Form::Hashed) } else { Ok(Vec::new()) }
+        if self.has_remains() { self.finish(Form::Hashed) } else { Ok(Vec::new()) }
     }
 
     fn forget_before(&mut self, first: Option<u64>) {
@@ -176,6 +191,7 @@ impl<'a> Draft<'a> {
             self.progress.note(Age::Newer);
         }
         self.stamps.root.forget_before(first, &mut self.progress);
+        self.stamps.detached.forget_before(first, &mut self.progress);
         self.stamps.root.written.get_or_insert_default();
     }
 
@@ -189,6 +205,7 @@ impl<'a> Draft<'a> {
 
     fn overlay(&mut self, stamp: Stamp, given: Payload<'a>) -> Result<()> {
         let members = given.members().ok_or(PatchError::TooLarge)?;
+        self.stamps.recall(&[], Some(given.json));
         self.stamps.root.overlay(members, stamp, &mut self.progress);
         Ok(())
     }

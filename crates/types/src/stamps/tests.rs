@@ -180,7 +180,7 @@ fn stamps_take_no_room_from_a_full_payload() {
 }
 
 #[test]
-fn stamps_that_outgrow_their_room_still_keep_older_writes_out() {
+fn very_many_stamps_keep_out_just_the_older_writes() {
     let nest = r#"{"":{"":{"":{"":{"":{"":{"":1}}}}}}}"#;
     let members = Vec::from_iter((0..1500).map(|at| format!(r#""{at}":{nest}"#))).join(",");
     let wide = format!("{{{members}}}").leak();
@@ -188,8 +188,87 @@ fn stamps_that_outgrow_their_room_still_keep_older_writes_out() {
     let removals = format!("[{}]", Vec::from_iter(removals).join(",")).leak();
     let stored = made_by(&[Write::Merge(u64::MAX, wide), Write::Change(removals)]);
     assert!(stored.len() <= payload::MAX_STORED_BYTES);
-    let (late, ..) = after(&stored, Write::Change(r#"[5,{"r7":1,"7":1}]"#)).unwrap();
-    assert_eq!(json_of(&late), serde_json::from_str::<Value>(wide).unwrap());
+    let (late, ..) = after(&stored, Write::Change(r#"[5,{"r7":1,"7":1,"n":5}]"#)).unwrap();
+    let mut expected = serde_json::from_str::<Value>(wide).unwrap();
+    expected["n"] = json!(5);
+    assert_eq!(json_of(&late), expected);
+}
+
+#[test]
+fn the_last_3000_removals_are_remembered_however_deep_they_are() {
+    let (deep, version) = (".a".repeat(31), |at: usize| (10 + at as u64) << 40);
+    let mut stored = made_by(&[Write::Upsert(0, r#"{"price":0}"#)]);
+    let count = 2 * MAX_REMOVALS;
+    for first in (0..count).step_by(512) {
+        let step = |at| format!(r#"{},{{"s{at}{deep}":null}}"#, version(at));
+        let changes = format!("[{}]", Vec::from_iter((first..first + 512).map(step)).join(","));
+        stored = after(&stored, Write::Change(changes.leak())).unwrap().0;
+    }
+    let late = |at, path: &str| {
+        let change = format!(r#"[{},{{"{path}":1}}]"#, version(at) - 1);
+        json_of(&after(&stored, Write::Change(change.leak())).unwrap().0)
+    };
+    assert_eq!(late(count - 3000, "price"), json!({"price": 1}));
+    for at in [0, count / 2, count - 3000, count - 1] {
+        assert!(!late(at, &format!("s{at}{deep}")).to_string().contains(":1"), "{at}");
+    }
+}
+
+/// Stores a draft with its deep removals detached, however few they are.
+fn with_detached(mut draft: Draft) -> Vec<u8> {
+    draft.stamps.root.settle_root();
+    draft.stamps.detach();
+    draft.finish(Form::Hashed).unwrap()
+}
+
+#[test]
+fn detached_removals_do_what_those_in_the_tree_do() {
+    let feed = [
+        Write::Upsert(1, r#"{"a":{"b":{"c":1,"d":1}},"e":{"f":{"g":1}}}"#),
+        Write::Merge(2, r#"{"a":{"b":{"c":2}},"e":{"f":{"h":2}}}"#),
+        Write::Change(r#"[3,{"a.b":{"c":3,"d":3,"x":{"y":3}},"e.f.g.i":3}]"#),
+        Write::Change(r#"[4,{"a.b.c":null,"a.b.x.y":null,"e.f.g":null,"e.f.h":null}]"#),
+        Write::Change(r#"[5,{"e.f":null,"a.b.d.z":null}]"#),
+        Write::Change(r#"[6,{"e.f.h.j":6}]"#),
+    ];
+    let detached = |stored: &[u8]| with_detached(Draft::of(stored).unwrap());
+    let (mut orders, mut detachments) = (vec![(Vec::new(), Vec::new(), 0)], 0);
+    while let Some((plain, own, made)) = orders.pop() {
+        for (at, &write) in feed.iter().enumerate() {
+            let [(plain, age, _), (own, own_age, _)] =
+                [&plain, &own].map(|stored| after(stored, write).unwrap());
+            assert_eq!((json_of(&own), own_age), (json_of(&plain), age), "{made:06b}, {write:?}");
+            if made >> at & 1 == 0 {
+                detachments += usize::from(detached(&own).contains(&b'~'));
+                orders.push((plain, detached(&own), made | 1 << at));
+            }
+        }
+    }
+    assert!(detachments > 100);
+    let made_by = |chosen: u32| {
+        let own = (0..).zip(feed).filter(|(at, _)| chosen >> at & 1 == 1).map(|(_, write)| write);
+        made_by(&Vec::from_iter([Write::Upsert(0, "{}")].into_iter().chain(own)))
+    };
+    for (own, copied) in (0..64).flat_map(|copied| (0..64).map(move |own| (own, copied))) {
+        let (stored, copy) = (detached(&made_by(own)), detached(&made_by(copied)));
+        let mut draft = Draft::of(&stored).unwrap();
+        draft.restore(&copy, false).unwrap();
+        let (restored, expected) = (with_detached(draft), made_by(own | copied));
+        for write in [Write::Change("[0,{}]")].into_iter().chain(feed) {
+            let [found, expected] = [&restored, &expected].map(|it| after(it, write).unwrap().0);
+            assert_eq!(json_of(&found), json_of(&expected), "{own:06b} and {copied:06b}");
+        }
+    }
+}
+
+#[test]
+fn a_member_that_is_set_without_a_version_outlasts_its_detached_removal() {
+    let removed = made_by(&[Write::Change(r#"[5,{"a.b.c":null}]"#)]);
+    let removed = with_detached(Draft::of(&removed).unwrap());
+    let set = payload::merge(&removed, [&br#"{"a":{"b":{"c":1}}}"#[..]]).unwrap();
+    let stored = payload::keep_beside(&removed, set).unwrap();
+    let (late, ..) = after(&stored, Write::Change(r#"[4,{"a.b.c":4,"n":4}]"#)).unwrap();
+    assert_eq!(json_of(&late), json!({"a": {"b": {"c": 1}}, "n": 4}));
 }
 
 #[test]

@@ -10,6 +10,8 @@ use crate::payload::{MAX_JSON_BYTES, MAX_JSON_DEPTH, MAX_STAMPS_BYTES};
 
 /// Once a point has the stamps of more removals than this, it forgets the oldest quarter of them.
 pub(super) const MAX_REMOVALS: usize = 4096;
+/// Hashed stamps that are longer than this have their deep removals [detached](super::detached).
+const DETACH_ABOVE_BYTES: usize = 128 << 10;
 /// In the spelt form, the removal of a member of this name stands for [`Node::made`]. Servers that know only format 9
 /// make the objects on a removal's way, so it means the same to them.
 const MADE: &str = "\u{10FFFF}{}";
@@ -22,7 +24,7 @@ pub enum Form {
     Spelt,
     /// Since format 10: `#NEWEST`, `@` and the vector's stamp, and the root. A node has `=` or, if that is final, `!` with
     /// its `written`, `+` with its `made`, and in brackets each member's hash, its node and a comma. Any of these may be
-    /// absent. A stamp is its distance from the newest, and all numbers are in base 36.
+    /// absent. A stamp is its distance from the newest, and all numbers are in base 36. Any detached removals follow a `~`.
     Hashed,
 }
 
@@ -42,6 +44,8 @@ impl Form {
 pub struct Stamps<'a> {
     pub(super) vector: Option<u64>,
     pub(super) root: Node<'a>,
+    /// Its members are the [detached](super::detached) removals.
+    pub(super) detached: Node<'a>,
     pub(super) form: Form,
 }
 
@@ -54,7 +58,11 @@ impl Stamps<'_> {
             let mut reader = Reader { rest: &text[1..], newest: 0 };
             reader.newest = reader.number().filter(|_| text.len() <= MAX_STAMPS_BYTES)?;
             stamps.vector = reader.stamp('@')?.and_then(|stamp| stamp.version);
-            stamps.root = reader.node(0).filter(|_| reader.rest.is_empty())?;
+            stamps.root = reader.node(0)?;
+            if reader.takes('~') {
+                stamps.detached.members = reader.node(MAX_JSON_DEPTH - 1)?.members;
+            }
+            reader.rest.is_empty().then_some(())?;
         } else if !text.is_empty() {
             stamps.read_spelt(text)?;
         }
@@ -62,17 +70,21 @@ impl Stamps<'_> {
     }
 
     pub fn newest(&self) -> Option<u64> {
-        self.root.newest().and_then(|stamp| stamp.version).max(self.vector)
+        let newest = self.root.newest().max(self.detached.newest());
+        newest.and_then(|stamp| stamp.version).max(self.vector)
     }
 
     /// The version that wrote the whole point, if nothing has changed it since.
     pub fn sole(&self) -> Option<u64> {
         let is_whole = |&version: &u64| self.root.written == Some(Stamp::of(version));
-        self.vector.filter(is_whole).filter(|_| self.root.members.is_empty())
+        let has_parts = !self.root.members.is_empty() || !self.detached.members.is_empty();
+        self.vector.filter(is_whole).filter(|_| !has_parts)
     }
 
     /// For a settled tree. `None` if they are too long to be spelt.
     pub(super) fn into_text(mut self, form: Form) -> Option<String> {
+        let whole = self.root.written.unwrap_or_default();
+        self.detached.members.retain(|_, removal| removal.written >= Some(whole));
         match (self.sole(), self.newest(), form) {
             (Some(version), ..) => Some(version.to_string()),
             (_, None, _) => Some(String::new()),
@@ -86,30 +98,42 @@ impl Stamps<'_> {
                 ))
             }
             (_, Some(newest), Form::Hashed) => {
-                while self.fold_oldest(|node| !node.is_present, MAX_REMOVALS) {}
-                loop {
-                    let mut writer = Writer { text: "#".into(), newest };
-                    writer.number(newest);
-                    writer.stamp('@', self.vector.map(Stamp::of));
-                    writer.node(&self.root);
-                    if writer.text.len() <= MAX_STAMPS_BYTES {
-                        return Some(writer.text);
-                    }
-                    self.fold_oldest(|_| true, 0);
-                }
+                while self.fold_oldest_removals() {}
+                Some(self.hashed(newest)).filter(|text| text.len() <= DETACH_ABOVE_BYTES).or_else(
+                    || {
+                        self.detach();
+                        while self.fold_oldest_removals() {}
+                        Some(self.hashed(newest))
+                    },
+                )
             }
         }
     }
 
-    /// Folds a quarter of the chosen leaves, if there are more than `most`. Returns whether there were.
-    fn fold_oldest(&mut self, is_chosen: fn(&Node) -> bool, most: usize) -> bool {
-        let mut stamps = Vec::new();
-        self.root.leaves(is_chosen, &mut stamps);
-        let count = stamps.len();
-        if count > most {
-            self.root.fold(is_chosen, *stamps.select_nth_unstable(count / 4).1);
+    fn hashed(&self, newest: u64) -> String {
+        let mut writer = Writer { text: "#".into(), newest };
+        writer.number(newest);
+        writer.stamp('@', self.vector.map(Stamp::of));
+        writer.node(&self.root);
+        if !self.detached.members.is_empty() {
+            writer.text.push('~');
+            writer.node(&self.detached);
         }
-        count > most
+        writer.text
+    }
+
+    /// Folds a quarter of the removals, if there are too many. Returns whether there were.
+    fn fold_oldest_removals(&mut self) -> bool {
+        let mut stamps = Vec::new();
+        [&self.root, &self.detached].iter().for_each(|node| node.removals(&mut stamps));
+        let count = stamps.len();
+        if count > MAX_REMOVALS {
+            let last = *stamps.select_nth_unstable(count / 4).1;
+            self.root.fold(last);
+            self.detached.fold(last);
+            self.root.written = self.root.written.max(self.detached.written.take());
+        }
+        count > MAX_REMOVALS
     }
 
     fn read_spelt(&mut self, text: &str) -> Option<()> {

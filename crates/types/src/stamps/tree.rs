@@ -65,7 +65,7 @@ pub(super) struct Node<'a> {
     pub is_present: bool,
 }
 
-fn hash(name: &str) -> u64 {
+pub(super) fn hash(name: &str) -> u64 {
     xxh3_64(name.as_bytes())
 }
 
@@ -246,11 +246,11 @@ impl<'a> Node<'a> {
         value
     }
 
-    /// The stamps of the paths that have none beneath them, and that `is_chosen`.
-    pub fn leaves(&self, is_chosen: fn(&Self) -> bool, found: &mut Vec<Stamp>) {
+    /// The stamps of the removals that have none beneath them.
+    pub fn removals(&self, found: &mut Vec<Stamp>) {
         for member in self.members.values() {
-            member.leaves(is_chosen, found);
-            if member.members.is_empty() && is_chosen(member) {
+            member.removals(found);
+            if member.members.is_empty() && !member.is_present {
                 found.extend(member.newest());
             }
         }
@@ -258,11 +258,11 @@ impl<'a> Node<'a> {
 
     /// Forgets those of such stamps that are no newer than `last`. Each one's object then counts as written by it, so
     /// what it would have kept out still stays out.
-    pub fn fold(&mut self, is_chosen: fn(&Self) -> bool, last: Stamp) {
+    pub fn fold(&mut self, last: Stamp) {
         self.members.retain(|_, member| {
-            member.fold(is_chosen, last);
+            member.fold(last);
             let goes =
-                member.members.is_empty() && is_chosen(member) && member.newest() <= Some(last);
+                member.members.is_empty() && !member.is_present && member.newest() <= Some(last);
             self.written = self.written.max(member.last_set().filter(|_| goes));
             !goes
         });

@@ -17,7 +17,7 @@ use trellis_types::vectors::section;
 use super::admission::admit_remains;
 use super::payloads::places;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
-use crate::declared_fields::{Places, Trial, json_of};
+use crate::declared_fields::{Places, json_of};
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{DirectoryEntry, Fills, GRAVE_TICK, Grave, PartitionCommand};
@@ -256,13 +256,6 @@ impl<'a> Facts<'a> {
         let has_other_vector = |record: &WholeRecord| {
             record.vector != upsert.vector || section(&record.payload) != section(&upsert.payload)
         };
-        let check = |result: &[u8]| match merges && stamps.is_empty() {
-            true => self.check_places(result, |stored| {
-                let mut trial = Draft::of(stored)?;
-                trial.merge(version, given).and_then(|()| trial.finish(Form::Hashed))
-            }),
-            false => Ok(()),
-        };
         let (age, form) = (draft.age(), self.form_for(&draft));
         match self.record {
             _ if draft.deleted_at().is_some() && form == Form::Spelt => Err(Refusal::Stale),
@@ -279,10 +272,9 @@ impl<'a> Facts<'a> {
             _ if draft.takes_vector && age == Age::Newer => {
                 let payload = with_vectors_of(&upsert.payload, draft.finish(form)?);
                 let payload = Bytes::from(payload.ok_or(Refusal::PayloadTooLarge)?);
-                check(&payload)?;
                 Ok(Verdict::Intend(Resolved::Upsert(Upsert { payload, ..upsert })))
             }
-            Some(record) => self.amendment(draft, record, check),
+            Some(record) => self.amendment(draft, record),
             None => Err(Refusal::Stale),
         }
     }
@@ -290,8 +282,10 @@ impl<'a> Facts<'a> {
     fn judge_delete(self, version: u64) -> Result<Verdict, Refusal> {
         let mut draft = self.draft()?;
         draft.delete(version);
-        match self.record.filter(|_| draft.deleted_at().is_none()) {
-            Some(record) => self.amendment(draft, record, |_| Ok(())),
+        // Before format 10 only a record can hold the members that have overtaken the delete, so the point stays for them.
+        let holds_remains = self.form_for(&draft) == Form::Spelt && draft.has_remains();
+        match self.record.filter(|_| draft.deleted_at().is_none() || holds_remains) {
+            Some(record) => self.amendment(draft, record),
             None => self.burial(draft),
         }
     }
@@ -302,45 +296,28 @@ impl<'a> Facts<'a> {
             1 => self.drafted(|draft| draft.change(changes))?,
             _ => self.draft().and_then(|mut draft| Ok(draft.change(changes).map(|()| draft)?))?,
         };
-        let write = |stored: &[u8]| changed(stored, changes);
-        self.places.check_alone(write)?;
+        self.places.check_alone(|stored| changed(stored, changes))?;
         let keeps_remains = self.form_for(&draft) == Form::Hashed;
         match self.record {
             _ if draft.deleted_at().is_some() && keeps_remains => self.burial(draft),
-            Some(record) => self.amendment(draft, record, |new| self.check_places(new, write)),
+            Some(record) => self.amendment(draft, record),
             None if self.grave.is_some() && draft.age() < Age::Newer => Err(Refusal::Stale),
             // It needs an upsert that has yet to come.
             None => Err(Refusal::NoSuchPoint),
         }
     }
 
-    /// Holds a write back if it gives part of a place whose other part has yet to come.
-    fn check_places(self, result: &[u8], write: impl Trial) -> Result<(), Refusal> {
-        let stored = self.record.map_or(&[][..], |record| &record.payload);
-        match (self.places.is_early(stored, result, write), self.form) {
-            (false, _) => Ok(()),
-            (true, Form::Hashed) => Err(Refusal::NoSuchPlace),
-            (true, Form::Spelt) => Err(Refusal::NoSuchPoint),
-        }
-    }
-
     /// For a draft of a point that exists.
-    fn amendment(
-        self,
-        draft: Draft,
-        record: &WholeRecord,
-        check: impl FnOnce(&[u8]) -> Result<(), Refusal>,
-    ) -> Result<Verdict, Refusal> {
+    fn amendment(self, draft: Draft, record: &WholeRecord) -> Result<Verdict, Refusal> {
         let (age, form) = (draft.age(), self.form_for(&draft));
         if age < Age::Newer {
             return repeat(age, &record.payload, || draft.finish(form));
         }
         let new = with_vectors_of(&record.payload, draft.finish(form)?);
-        let new = new.ok_or(Refusal::PayloadTooLarge)?;
-        check(&new).map(|()| Verdict::Amend(new))
+        new.map(Verdict::Amend).ok_or(Refusal::PayloadTooLarge)
     }
 
-    /// For a draft of a point that does not. Before format 10 a grave has no room for newer members, so they are lost.
+    /// For a draft of a point that does not.
     fn burial(self, draft: Draft) -> Result<Verdict, Refusal> {
         let version = draft.deleted_at().expect("it has been deleted");
         let (age, form) = (draft.age(), self.form_for(&draft));

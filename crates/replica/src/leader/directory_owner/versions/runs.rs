@@ -63,7 +63,7 @@ impl Facts<'_> {
         let age = |&(ticket, change): &Change<'d>| {
             let is_single = stamps::each_change(change).is_ok_and(|each| each.len() == 1);
             let is_plain =
-                is_single && self.places.are_left_whole(|stored| changed(stored, change));
+                is_single && self.places.check_alone(|stored| changed(stored, change)).is_ok();
             draft.begin_write();
             (is_plain && draft.change(change).is_ok() && !draft.has_tie())
                 .then(|| (ticket, draft.age()))

@@ -67,7 +67,7 @@ impl Id {
             let count = queue.len();
             queue.retain(|(version, event)| match self.write(*version, event) {
                 Ok(()) | Err(Refusal::Stale) => false,
-                Err(Refusal::NoSuchPoint | Refusal::NoSuchPlace) => true,
+                Err(Refusal::NoSuchPoint) => true,
                 Err(why) => panic!("{event:?} was refused for good: {why}"),
             });
             assert!(queue.len() < count, "the feed never ends: {queue:?}");
@@ -152,58 +152,61 @@ fn in_order(feed: &[(u64, Event)]) -> Option<(u8, Value)> {
     vector.map(|vector| (vector, payload))
 }
 
-/// Has `check` look at the outcomes of random feeds, each in several orders with repeats, beside their outcomes in order.
-fn try_feeds(
-    form: Form,
-    is_allowed: fn(&Event) -> bool,
-    check: impl Fn(Option<(u8, Value)>, Option<(u8, Value)>) -> bool,
-) {
+/// Checks that random feeds end as in order, each in several orders with repeats. A change follows only what it `may_follow`.
+fn try_feeds(form: Form, may_follow: fn(&[(u64, Event)]) -> bool) {
     let or_empty =
         |(vector, json): (u8, Value)| (vector, if json.is_null() { json!({}) } else { json });
     for seed in 0..2000 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let first = Event::Upsert(object(rng, 2));
-        let events = std::iter::repeat_with(|| event(rng)).filter(is_allowed).take(7);
-        let feed = Vec::from_iter((0..).zip([first].into_iter().chain(events)));
+        let mut feed = vec![(0, Event::Upsert(object(rng, 2)))];
+        while feed.len() < 8 {
+            let next =
+                Some(event(rng)).filter(|it| !matches!(it, Event::Change(_)) || may_follow(&feed));
+            feed.extend(next.map(|it| (feed.len() as u64, it)));
+        }
         for _ in 0..10 {
             let mut queue = feed.clone();
             queue.extend(feed.iter().filter(|_| rng.random_bool(0.3)).cloned());
             queue.shuffle(rng);
             let mut id = Id::new(form);
             id.follow(queue.clone());
-            let (found, expected) = (id.point().map(or_empty), in_order(&feed));
-            assert!(
-                check(found.clone(), expected.clone()),
-                "{queue:?}: {found:?}, not {expected:?}"
-            );
+            assert_eq!(id.point().map(or_empty), in_order(&feed), "{queue:?}");
         }
     }
 }
 
 #[test]
 fn any_order_of_a_feed_with_repeats_ends_as_in_order() {
-    try_feeds(Form::Hashed, |_| true, |found, expected| found == expected);
+    try_feeds(Form::Hashed, |_| true);
 }
 
 #[test]
-fn in_format_9_so_does_one_without_deletes_and_deletes_still_decide_what_exists() {
-    try_feeds(Form::Spelt, |it| !matches!(it, Event::Delete), |found, expected| found == expected);
-    let vector = |point: Option<(u8, Value)>| point.map(|(vector, _)| vector);
-    try_feeds(Form::Spelt, |it| !matches!(it, Event::Change(_)), |a, b| vector(a) == vector(b));
+fn in_format_9_so_does_any_that_changes_no_deleted_point() {
+    try_feeds(Form::Spelt, |feed| in_order(feed).is_some());
 }
 
 #[test]
 fn a_delete_that_a_change_has_overtaken_takes_the_point() {
-    for form in [Form::Spelt, Form::Hashed] {
-        let mut id = Id::new(form);
-        let (listed, repriced) = (Event::Upsert(json!({"t": 1})), Event::Change(json!({"p": 7})));
-        id.follow(vec![(1, listed), (7, repriced), (5, Event::Delete)]);
-        assert_eq!(id.point(), None);
-        assert_eq!(id.write(5, &Event::Delete), Ok(()));
-        assert_eq!(id.write(4, &Event::Delete), Err(Refusal::Stale));
-        assert_eq!(id.write(5, &Event::Upsert(json!({}))), Err(Refusal::Stale));
-        assert_eq!(id.write(5, &Event::Change(json!({"q": 5}))), Err(Refusal::Stale));
-    }
+    let mut id = Id::new(Form::Hashed);
+    let (listed, repriced) = (Event::Upsert(json!({"t": 1})), Event::Change(json!({"p": 7})));
+    id.follow(vec![(1, listed), (7, repriced), (5, Event::Delete)]);
+    assert_eq!(id.point(), None);
+    assert_eq!(id.write(5, &Event::Delete), Ok(()));
+    assert_eq!(id.write(4, &Event::Delete), Err(Refusal::Stale));
+    assert_eq!(id.write(5, &Event::Upsert(json!({}))), Err(Refusal::Stale));
+    assert_eq!(id.write(5, &Event::Change(json!({"q": 5}))), Err(Refusal::Stale));
+}
+
+#[test]
+fn in_format_9_a_delete_keeps_the_changes_that_overtook_it() {
+    let (mut id, listed) = (Id::new(Form::Spelt), Event::Upsert(json!({"t": 1})));
+    id.follow(vec![(1, listed), (7, Event::Change(json!({"p": 7}))), (5, Event::Delete)]);
+    assert_eq!(id.write(5, &Event::Delete), Ok(()));
+    assert_eq!(id.write(4, &Event::Delete), Err(Refusal::Stale));
+    assert_eq!(id.write(5, &Event::Upsert(json!({}))), Err(Refusal::Stale));
+    assert_eq!(id.write(5, &Event::Change(json!({"q": 5}))), Err(Refusal::Stale));
+    id.follow(vec![(6, Event::Merge(json!({"m": 6})))]);
+    assert_eq!(id.point(), Some((6, json!({"m": 6, "p": 7}))));
 }
 
 #[test]
@@ -216,9 +219,10 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
         id.point()
     };
     let relisted = (6, Event::Upsert(json!({"t": 6})));
+    assert_eq!(after(Form::Hashed, &[(5, Event::Delete)]), None);
+    assert_eq!(after(Form::Hashed, &[(5, Event::Delete), (3, Event::Upsert(json!({})))]), None);
     for form in [Form::Spelt, Form::Hashed] {
-        assert_eq!(after(form, &[(5, Event::Delete)]), None);
-        assert_eq!(after(form, &[(5, Event::Delete), (3, Event::Upsert(json!({})))]), None);
+        assert_eq!(after(form, &[(7, Event::Delete)]), None);
         assert_eq!(
             after(form, std::slice::from_ref(&relisted)),
             Some((6, json!({"p": 7, "t": 6})))
@@ -233,18 +237,17 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
 }
 
 #[test]
-fn half_of_a_place_waits_for_the_rest_and_no_coordinate_is_removed() {
+fn a_place_is_set_in_halves_in_any_order_and_no_coordinate_is_removed() {
     let places = Some([("place".to_owned(), FieldType::Geo)].into());
     let mut id = Id { places, ..Id::new(Form::Hashed) };
     id.follow(vec![(1, Event::Upsert(json!({})))]);
-    let moved = Event::Change(json!({"place.lat": 4}));
-    assert_eq!(id.write(4, &moved), Err(Refusal::NoSuchPlace));
-    assert_eq!(id.write(5, &Event::Merge(json!({"place": {"lon": 5}}))), Err(Refusal::NoSuchPlace));
-    id.follow(vec![(4, moved), (3, Event::Change(json!({"place": {"lat": 3, "lon": 3}})))]);
+    assert_eq!(id.write(4, &Event::Change(json!({"place.lat": 4}))), Ok(()));
+    assert_eq!(id.write(5, &Event::Merge(json!({"place": {"lon": 5}}))), Ok(()));
+    id.follow(vec![(3, Event::Change(json!({"place": {"lat": 3, "lon": 3}})))]);
     for bad in [json!({"place.lat": null}), json!({"place": {"lat": 1}})] {
         assert_eq!(id.write(6, &Event::Change(bad)), Err(Refusal::WrongFieldType));
     }
-    assert_eq!(id.point(), Some((1, json!({"place": {"lat": 4, "lon": 3}}))));
+    assert_eq!(id.point(), Some((5, json!({"place": {"lat": 4, "lon": 5}}))));
 }
 
 #[test]
@@ -268,13 +271,4 @@ fn known_issue_3401_a_change_that_fits_only_after_a_late_removal_is_not_refused_
     id.follow(vec![(1, Event::Upsert(json!({"old": half})))]);
     let early = id.write(3, &Event::Change(json!({"new": half})));
     assert!(early != Err(Refusal::PayloadTooLarge), "known issue 3401");
-}
-
-#[test]
-#[should_panic(expected = "known issue 3403")]
-fn known_issue_3403_in_format_9_a_delete_keeps_the_changes_that_overtook_it() {
-    let (mut id, listed) = (Id::new(Form::Spelt), Event::Upsert(json!({})));
-    let changed = Event::Change(json!({"p": 7}));
-    id.follow(vec![(1, listed.clone()), (7, changed), (5, Event::Delete), (6, listed)]);
-    assert!(id.point() == Some((6, json!({"p": 7}))), "known issue 3403");
 }

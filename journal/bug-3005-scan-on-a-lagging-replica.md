@@ -11,5 +11,3 @@
 **Test.** `test_a_server_that_wakes_counts_the_points_in_slots_that_were_used_again`.
 
 **Cost.** One more renewal of leases in each scan.
-
-**Left,** from reading only: a directory that had no majority for over 30 s may record a delete after its slot has been used again. A count that runs at that moment would leave the new point out.

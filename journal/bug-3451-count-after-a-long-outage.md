@@ -1,7 +1,18 @@
-# Bug 3451: a count can miss a point just after a long outage (suspected)
+# Bug 3451: a count missed points just after a long outage
 
-**Found** by reading the fix of [bug 3005](bug-3005-scan-on-a-lagging-replica.md). A directory that was excused for over 30 s may record a delete after its slot was reused, so a count at that moment misses a point.
+**Found** by reading the fix of [bug 3005](bug-3005-scan-on-a-lagging-replica.md), and then shown on five servers at the first try.
 
-**No fix has been tried.**
+**Symptom.** Two servers were paused beside deletes, for 45 s, and points were inserted meanwhile. As they woke, counts gave 7,533 and 7,538 of 7,542. With a pause of 8 s all were right.
+Facets, ordered scrolls and sparse searches use the same scan.
 
-It has not been reproduced, and has no test.
+**Cause.** A scan leaves out the old and new vertices of each write that finishes while it runs, and gets those ids instead. A write that had begun earlier may have removed its vertex long before. Once its
+directory has been excused, that slot is freed and used again, so the scan left out another point.
+
+**Fix.** As a scan begins, directories report the old vertices of their unfinished writes. Before selecting, each server looks at those that it has, and reports any that another id has by now. Those are not left out.
+A slot that is used again later belongs to a write that runs beside the scan, which the watch covers.
+
+The simpler fix is to wait for those writes before selecting. It would add a second wait for writes to every count and sparse search (bug 1104).
+
+**Cost.** No wait, and no round trip. A scan reads the id of each vertex that is about to be removed. A server of fcdde5a4 does not take part, so the bug remains while one runs.
+
+**Test.** `test_a_count_has_the_points_in_slots_whose_deletes_are_recorded_late`.

@@ -76,7 +76,9 @@ impl Replica {
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
         }
-        protocol.intents.keys().for_each(|&id| index.directory_writes.begin(id));
+        for (&id, intent) in &protocol.intents {
+            index.directory_writes.begin(id, intent.old.map(|old| old.address));
+        }
         protocol.unsynced.keys().for_each(|&id| index.directory_writes.set_unsynced(id, true));
         let events = Vec::new();
         let mut state = PartitionState {

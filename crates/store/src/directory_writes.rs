@@ -1,7 +1,7 @@
 //! Tells a scan of matches which ids a replica's directory wrote while the scan ran. Only those can have
 //! been in two partitions, or in none, as the partitions were looked at one after another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -32,8 +32,8 @@ pub struct DirectoryWrites(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The ids whose writes have begun and not finished.
-    unfinished: BTreeSet<PointKey>,
+    /// The ids whose writes have begun and not finished, each with the vertex that it had before.
+    unfinished: BTreeMap<PointKey, Option<Address>>,
     /// The ids whose writes the graphs of their other vectors may lack.
     unsynced: BTreeSet<PointKey>,
     watches: Vec<Weak<WriteWatch>>,
@@ -46,13 +46,14 @@ pub struct WriteWatch(Mutex<Watched>);
 
 #[derive(Default)]
 struct Watched {
+    inherited: Vec<(PointKey, Address)>,
     finished: Vec<FinishedWrite>,
     awaited: BTreeSet<PointKey>,
 }
 
 impl DirectoryWrites {
-    pub fn begin(&self, id: PointKey) {
-        self.0.lock().unfinished.insert(id);
+    pub fn begin(&self, id: PointKey, old: Option<Address>) {
+        self.0.lock().unfinished.insert(id, old);
     }
 
     pub fn finish(&self, write: FinishedWrite) {
@@ -79,7 +80,9 @@ impl DirectoryWrites {
     }
 
     pub fn watch(&self) -> Arc<WriteWatch> {
-        let (watch, watches) = (Arc::default(), &mut self.0.lock().watches);
+        let State { unfinished, watches, .. } = &mut *self.0.lock();
+        let inherited = unfinished.iter().filter_map(|(&id, &old)| Some((id, old?))).collect();
+        let watch = Arc::new(WriteWatch(Mutex::new(Watched { inherited, ..Watched::default() })));
         watches.retain(|earlier| earlier.strong_count() > 0);
         watches.push(Arc::downgrade(&watch));
         watch
@@ -88,8 +91,9 @@ impl DirectoryWrites {
     /// Makes `watch` [wait](WriteWatch::is_waiting) for the writes that are under way, and returns their ids.
     pub fn await_unfinished(&self, watch: &WriteWatch) -> BTreeSet<PointKey> {
         let state = self.0.lock();
-        watch.0.lock().awaited = state.unfinished.clone();
-        state.unfinished.clone()
+        let ids = BTreeSet::from_iter(state.unfinished.keys().copied());
+        watch.0.lock().awaited = ids.clone();
+        ids
     }
 }
 
@@ -101,6 +105,12 @@ impl WriteWatch {
         if write.old != write.new && watched.finished.len() <= MOST_WATCHED {
             watched.finished.push(write);
         }
+    }
+
+    /// The old vertices of the writes that were under way when it began. They may have been removed long before, and
+    /// their slots used again.
+    pub fn inherited(&self) -> Vec<(PointKey, Address)> {
+        self.0.lock().inherited.clone()
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -137,9 +147,9 @@ mod tests {
         let moves = [write(2, Some(2), None), write(2, None, Some(3)), write(5, Some(6), Some(7))];
         let others = [write(3, None, Some(4)), write(4, Some(5), Some(5))];
         others.iter().chain(&moves[..2]).for_each(|&write| writes.finish(write));
-        writes.begin(5.into());
+        writes.begin(5.into(), None);
         assert_eq!(writes.await_unfinished(&watch), [5.into()].into());
-        writes.begin(6.into());
+        writes.begin(6.into(), None);
         assert!(watch.is_waiting());
         writes.finish(moves[2]);
         assert_eq!((watch.is_waiting(), watch.moves()), (false, Some(moves.to_vec())));

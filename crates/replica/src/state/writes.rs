@@ -231,7 +231,7 @@ impl PartitionState {
     }
 
     fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {
-        self.index.directory_writes.begin(id);
+        self.index.directory_writes.begin(id, intent.old.map(|old| old.address));
         self.enqueue(intent.owner, message);
         self.events.extend(intent.tickets().map(|ticket| StateEvent::Intended { ticket, id }));
         let earlier = self.protocol.intents.insert(id, intent);

@@ -4,7 +4,7 @@
 //! at all. But its directory knows of it. So every server takes each of these steps before any takes the next:
 //!
 //! 1. *Begin* to watch the directories' writes.
-//! 2. *Select* the vertices that may match.
+//! 2. *Select* the vertices that may match. If a write had begun earlier, see whether its old slot has been used again.
 //! 3. Report the *moves*: the ids whose vertices have changed, and those vertices.
 //! 4. *Finish*: count the matches at other vertices. A listing reads every match's id.
 //!
@@ -21,7 +21,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
-use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Step};
+use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Select, Step};
 use trellis_api::proto::{Empty, ScanReply, ScanStep};
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_filter::Filter;
@@ -220,15 +220,17 @@ impl Service {
         mut parts: Vec<Part>,
         wanted: Sought,
     ) -> Result<Scanned, Failure> {
-        self.take_step(&mut parts, None, LEASE).await?;
-        self.take_step(&mut parts, Some(Step::Select(Empty {})), 2 * REQUEST_TIMEOUT).await?;
+        let begun = self.take_step(&mut parts, None, LEASE).await?;
+        let keys = begun.iter().flat_map(|reply| &reply.keys).copied().collect();
+        let select = Some(Step::Select(Select { keys, addresses: addresses_in(&begun) }));
+        let selected = self.take_step(&mut parts, select, 2 * REQUEST_TIMEOUT).await?;
         let moves = Some(Step::Moves(Empty {}));
         let moves = self.take_step(&mut parts, moves, 2 * REQUEST_TIMEOUT).await?;
         let (first, most) = match wanted {
             Sought::KeysFrom(first, count) => (first, count.min(MOST_KEYS) + 1),
             _ => (PointKey::FIRST, MOST_KEYS),
         };
-        let addresses = moves.iter().flat_map(|reply| &reply.addresses).copied().collect();
+        let addresses = without(addresses_in(&moves), addresses_in(&selected));
         let finish = Finish {
             addresses,
             first_key: pack_keys([first]),
@@ -371,9 +373,28 @@ impl Service {
     }
 }
 
+fn addresses_in(replies: &[ScanReply]) -> Vec<u64> {
+    replies.iter().flat_map(|reply| &reply.addresses).copied().collect()
+}
+
+/// Takes each `reused` address out once. If it is there twice, its new point has moved too.
+fn without(mut moved: Vec<u64>, reused: Vec<u64>) -> Vec<u64> {
+    let mut left = FxHashMap::<u64, usize>::default();
+    reused.into_iter().for_each(|address| *left.entry(address).or_default() += 1);
+    moved.retain(|address| {
+        left.get_mut(address).filter(|count| **count > 0).map(|count| *count -= 1).is_none()
+    });
+    moved
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reused_slot_is_left_out_only_if_its_new_point_has_moved_too() {
+        assert_eq!(without(vec![1, 2, 3, 2], vec![2, 3]), [1, 2]);
+    }
 
     #[test]
     fn a_listing_goes_on_from_the_first_key_that_any_server_had_no_room_for() {

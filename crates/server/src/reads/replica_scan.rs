@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use tokio::time::sleep;
-use trellis_api::proto::scan_step::{Begin, Finish, Step};
+use trellis_api::proto::scan_step::{Begin, Finish, Select, Step};
 use trellis_api::proto::{ScanReply, ScanStep};
 use trellis_api::{Error, Result};
 use trellis_filter::{FieldKeys, Filter};
 use trellis_node::Input;
 use trellis_search::KeyTag;
-use trellis_store::{SharedIndex, SlabKeys, SlabMatches, WriteWatch};
+use trellis_store::{Located, RecordHandle, SharedIndex, SlabKeys, SlabMatches, WriteWatch};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
@@ -59,10 +59,11 @@ pub fn serve(
         let Some(ScanStep { step }) = steps.next().await else { return Ok(None) };
         let reply = match (step, &mut scan) {
             (Some(Step::Begin(begin)), None) => {
-                scan = Some(ReplicaScan::begin(&handle, &call, begin).await?);
-                ScanReply::default()
+                scan.insert(ReplicaScan::begin(&handle, &call, begin).await?).inherited()
             }
-            (Some(Step::Select(_)), Some(scan)) => scan.select(&handle, &call).await?,
+            (Some(Step::Select(inherited)), Some(scan)) => {
+                scan.select(&handle, &call, inherited).await?
+            }
             (Some(Step::Moves(_)), Some(scan)) => scan.moves(&handle).await?,
             (Some(Step::Finish(finish)), Some(scan)) => scan.finish(&handle, &call, finish).await?,
             (Some(Step::Name(name)), Some(ReplicaScan { by_field: Some(scan), .. })) => {
@@ -132,8 +133,46 @@ impl ReplicaScan {
         futures::join!(catch_up(&self.replicas), renew).0.map_err(failure)
     }
 
-    async fn select(&mut self, handle: &Handle, call: &Call) -> Result<ScanReply> {
+    /// For a count: the ids and the old vertices of the writes that were under way as it began.
+    fn inherited(&self) -> ScanReply {
+        let watches = self.watches.iter().filter(|_| self.is_count);
+        let (ids, old): (Vec<_>, Vec<_>) = watches.flat_map(|watch| watch.inherited()).unzip();
+        let addresses = old.into_iter().map(pack_address).collect();
+        ScanReply { keys: pack_keys(ids), addresses, ..ScanReply::default() }
+    }
+
+    /// Those of such vertices whose slots other ids have by now.
+    async fn reused(&self, call: &Call, Select { keys, addresses }: Select) -> Result<Vec<u64>> {
+        let (mut reused, mut on_disk) = (Vec::new(), Vec::new());
+        for index in self.replicas.iter().map(|replica| replica.read()) {
+            for (id, &address) in unpack_keys(&keys).zip(&addresses) {
+                match index.locate(unpack_address(address)) {
+                    Some(Located::Memory(record)) if record.id != id => reused.push(address),
+                    Some(Located::Disk(record)) => on_disk.push(((id, address), record)),
+                    _ => {}
+                }
+            }
+        }
+        if on_disk.is_empty() {
+            return Ok(reused);
+        }
+        let read = move || {
+            let read = RecordHandle::read_all(on_disk, |&(id, address), record| {
+                reused.extend((record.id != id).then_some(address))
+            });
+            read.map(|()| reused)
+        };
+        call.offload(read).await?.map_err(failure)
+    }
+
+    async fn select(
+        &mut self,
+        handle: &Handle,
+        call: &Call,
+        inherited: Select,
+    ) -> Result<ScanReply> {
         self.catch_up(handle).await?;
+        let addresses = self.reused(call, inherited).await?;
         let field = self.by_field.as_ref().map(|scan| scan.field.clone());
         let slabs_of = |(at, replica): (usize, &Arc<SharedIndex>)| {
             let ids = Vec::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
@@ -178,7 +217,7 @@ impl ReplicaScan {
                 scan.slabs.extend(keyed);
             }
         }
-        Ok(ScanReply::default())
+        Ok(ScanReply { addresses, ..ScanReply::default() })
     }
 
     /// The ids that these directories have moved, and for a count all of their vertices.

@@ -20,16 +20,4 @@ Gets had to pass, because a sibling reads the head by a get.
 **Cost.** Gets wait only from format 10, since a sibling of format 9 reads by a plain get, and would wait for itself. A get of a busy id now waits for the siblings too, as do sparse searches and those that return vectors.
 While a sibling cannot take a write, gets of that id fail, and so do scrolls and writes by filter that scan its directory. That was already so for a write that the head could not finish.
 
-## What is left: searches of different graphs (902)
-
-Until a write is saved, a search by the first vector, or a count, can still show it before a search by another does. `test_no_search_goes_back_behind_a_search_by_another_vector` shows that, and is expected to fail.
-A search among listed ids counts as one of the graph that it is `using`. In a record of 131,756 values, through an upgrade from format 9 with faults, 444 broke the rule that takes all graphs as one register.
-Judged apart, the first graph and the gets broke no rule of safety. The second broke its register 6 times, and those that were looked at were from before the last server of format 9 had gone.
-
-These ways to end it were thought through, and none was built:
-
-| Way | Why not |
-|---|---|
-| A search waits for each hit whose write is unsynced | A write that waits for a dead replica's lease takes 1.1 s, so searches near it would break promise 7. A search can also show a delete by *lacking* a hit, and then has nothing to wait for. |
-| A sibling's search checks every hit with the head | Each search then needs the leaders of up to `k` directories, which breaks promise 9, and adds round trips. |
-| Two phases: every sibling first stores the new vector as provisional and marks the old, and a search that meets a mark peeks at the head | This keeps every promise. It needs marks on changes of payload and on deletes, a resolution across collections in the engine, and a second round of entries for each write. |
+Searches of different graphs, and those failures, were fixed by [doubted copies](bug-902-searches-of-different-graphs.md), which replaced the first and third of the points above.

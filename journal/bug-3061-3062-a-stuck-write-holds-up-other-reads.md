@@ -1,16 +1,17 @@
-# Bugs 3061 and 3062: a stuck write holds up reads of other ids
+# Bugs 3061 and 3062: a stuck write held up reads of other ids
 
-**Open. Found by** an independent test of points with several vectors. fcdde5a4 has neither: they came with [the one end of a write](bug-1006-1101-1102-3004-a-write-with-two-ends.md).
+**Found by** an independent test of points with several vectors. fcdde5a4 has neither: they came with [the one end of a write](bug-1006-1101-1102-3004-a-write-with-two-ends.md).
 
-**Symptoms.** A second graph's partition loses its majority just after the first graph has admitted a write. Until the majority is back, or the partition is given up:
-- 3061: filtered scrolls and writes by filter fail with a 504, even if neither the old point nor the new one matches. The advice, to raise the deadline or declare the fields, does not help.
-  The guarantees say that such a write delays only its own id.
-- 3062: a sparse search, or one by the first vector that returns vectors, fails with a 504 if that id is among its hits. Promise 9 asks for a partial reply with the other hits.
+**Symptoms.** A second graph's partition lost its majority just after the first graph had admitted a write. Until the majority was back:
+- 3061: filtered scrolls and writes by filter failed with a 504, even if neither the old point nor the new one matched.
+- 3062: a sparse search, or one by the first vector that returns vectors, failed with a 504 if that id was among its hits.
 
-No answer is wrong.
+**Cause.** These reads used gets, which wait for the siblings. They had to: the head no longer had the old point, so it could not tell whether a sibling might still return that as a match.
 
-**Causes.**
-- 3061: a scan for keys reports every unsynced id, whatever the filter (`moves` in `server/src/reads/replica_scan.rs`), and its caller waits for a get of each. The head no longer has the old payload to put the filter to.
-- 3062: such hits are read by a get, which now waits for the siblings, and a late read fails the whole search (`fetch_next` in `server/src/query/fetch.rs`).
+**Fix.** With [doubted copies](bug-902-searches-of-different-graphs.md) no sibling returns a point that the head has replaced, so whatever the head has may be acted on at once.
+Searches, counts, facets and writes by filter now peek. A scroll tests its points by a peek, and gets only those that it returns. Scans no longer report unsynced ids.
+Besides, an overwrite or a delete that meets such a fault is now refused, since the sibling cannot mark its copy. Only a fault between the marks and the sync strands one.
 
-**Tests.** Both of `test_stuck_writes.py`.
+**Cost.** A filtered scroll that lists every id, in a collection with several dense vectors, reads each match twice.
+
+**Tests.** Both of `test_stuck_writes.py`, which fail without the fix. They now strand an insert, since their overwrite is refused. `a_write_that_a_sibling_cannot_doubt_is_refused_and_holds_up_no_read`.

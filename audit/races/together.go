@@ -15,7 +15,7 @@ const overwritesPerRound, togetherReaders = 8, 2
 
 // raceTogether has one client overwrite a point with rising numbers, while others read it by gets and by each of its
 // vectors. No read may show less than an earlier get did, and neither may a get or a search after one by the same vector.
-// Searches by different vectors are not compared, since they may still differ until the write is saved.
+// Searches by different vectors are not compared, since before format 10 they may differ until the write is saved.
 func (t track) raceTogether(id int) (contested int) {
 	var isOver atomic.Bool
 	var judged atomic.Int64

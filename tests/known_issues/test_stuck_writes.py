@@ -4,7 +4,7 @@ import os
 import signal
 from typing import Any
 
-from lab import Lab, known_issue, matching, promised
+from lab import Lab, matching
 
 from harness import eventually
 
@@ -19,7 +19,7 @@ def whole(id: int) -> dict[str, Any]:
 
 
 def strand_a_write(lab: Lab) -> int:
-    """Leaves one upsert in the first graph alone, and returns a server that holds that graph."""
+    """Leaves one insert in the first graph alone, and returns a server that holds that graph."""
     lab.up(6, memory="256MiB")
     dense = {"photo": {"dim": 2}, "title": {"dim": 2}}
     settings = {"vectors": dense, "sparse_vectors": {"words": {}}, "fields": {"n": "integer"}}
@@ -37,6 +37,7 @@ def strand_a_write(lab: Lab) -> int:
         first, second = eventually(holders)
         via, victims = min(first), sorted(second - first)[:2]
         lab.save("upsert", [whole(STUCK)], via=via)
+        lab.save("delete", [STUCK], via=via)
         # A pause, unlike a death, is not noticed at once, so the next write is still admitted.
         for server in victims:
             lab.processes[server].send_signal(signal.SIGSTOP)
@@ -49,16 +50,27 @@ def strand_a_write(lab: Lab) -> int:
     raise AssertionError("each pause was noticed before the write")
 
 
-@known_issue(3061)
 def test_a_scroll_that_does_not_match_a_stuck_point_is_answered(lab: Lab) -> None:
     via = strand_a_write(lab)
-    status, reply = lab.post("scroll", {"filter": matching("n", value=OTHER), **BRIEF}, via=via)
-    promised(status == 200, reply)
+    others = {"must_not": matching("n", value=STUCK)["must"]}
+    for chosen, limit, count in [
+        (matching("n", value=OTHER), 10, 1),
+        (others, 1000, 19),
+        (others, 9, 9),
+    ]:
+        status, reply = lab.post("scroll", {"filter": chosen, "limit": limit, **BRIEF}, via=via)
+        assert status == 200 and len(reply["points"]) == count, reply
+    status, reply = lab.post(
+        "delete-by-filter", {"filter": matching("n", value=99), **BRIEF}, via=via
+    )
+    assert (status, reply) == (200, {"count": 0})
 
 
-@known_issue(3062)
 def test_a_sparse_search_that_meets_a_stuck_point_has_the_other_hits(lab: Lab) -> None:
     via = strand_a_write(lab)
     query = {"using": "words", "indices": [STUCK], "vector": [1], **BRIEF}
     status, reply = lab.post("search", query, via=via)
-    promised(status == 200 and OTHER in [hit["id"] for hit in reply["hits"]], reply)
+    assert status == 200 and {hit["id"] for hit in reply["hits"]} == {STUCK, OTHER}, reply
+    query = {"query": [STUCK, 0], "using": "photo", "with_vector": True, "limit": 3}
+    status, reply = lab.call("POST", "/collections/c/points/query?timeout=2", query, via=via)
+    assert status == 200 and len(reply["result"]["points"]) == 3, reply

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from lab import Lab, known_issue, matching, promised
+import pytest
+from lab import Lab, matching
 
 from harness import eventually, random_vectors
 
@@ -48,9 +49,30 @@ def test_no_search_goes_back_behind_a_get_or_a_search_by_the_same_vector(lab: La
     assert count_steps_back(lab, earlier) == 0
 
 
-@known_issue(902, needs_a_race=True)
 def test_no_search_goes_back_behind_a_search_by_another_vector(lab: Lab) -> None:
-    promised(count_steps_back(lab, [lambda: search(lab, "photo")]) == 0)
+    assert count_steps_back(lab, [lambda: search(lab, "photo")]) == 0
+
+
+@pytest.mark.parametrize("with_payload", [False, True])
+def test_a_search_has_the_next_nearest_in_place_of_points_that_another_has_shown_to_be_gone(
+    lab: Lab, with_payload: bool
+) -> None:
+    lab.up(3)
+    lab.ok("PUT", COLLECTION, TWO_VECTORS | {"fields": {"n": "integer"}})
+    lab.save("upsert", [whole(id) for id in range(100)])
+    query = {"using": "title", "vector": [0, 0], "k": 3, "with_payload": with_payload, **PATIENT}
+    with ThreadPoolExecutor(1) as pool:
+        for id in range(90):
+            far = [whole(id, 1000)]
+            write = ["delete", [id]] if id % 2 else ["upsert", far]
+            writing = pool.submit(lab.save, *write, via=1)
+            shown = {"must": [{"has_id": [id]}, *matching("n", value=0)["must"]]}
+            while search(lab, "photo", filter=shown):
+                pass
+            reply = lab.ask("search", **query)
+            assert [hit["id"] for hit in reply["hits"]] == [id + 1, id + 2, id + 3], reply
+            assert not reply["partial"]
+            writing.result()
 
 
 def test_a_delete_by_filter_waits_for_a_delete_that_only_the_first_graph_has(lab: Lab) -> None:

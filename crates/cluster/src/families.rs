@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, PointSchema, ServerId};
 
 use crate::command::Result;
@@ -30,6 +31,12 @@ impl Metadata {
         later.map_while(move |(&id, collection)| {
             collection.sibling_of().filter(|&(of, _)| of == head).map(|(_, vector)| (id, vector))
         })
+    }
+
+    /// Whether a collection has siblings, and they [doubt](trellis_types::vectors::is_doubted) their copies before each
+    /// write. A search may then show whatever the head has.
+    pub fn has_doubting_siblings(&self, head: CollectionId) -> bool {
+        self.format() >= FormatVersion::WHOLE_WRITES && self.siblings(head).next().is_some()
     }
 
     /// A head and its siblings.

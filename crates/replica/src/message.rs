@@ -189,6 +189,8 @@ pub(crate) enum Action {
         fill: u64,
         shares: usize,
     },
+    /// At a sibling: mark the id's copy as [doubted](trellis_types::vectors::is_doubted). Since format 10.
+    Doubt,
 }
 
 impl Action {

@@ -79,7 +79,6 @@ impl Replica {
         for (&id, intent) in &protocol.intents {
             index.directory_writes.begin(id, intent.old.map(|old| old.address));
         }
-        protocol.unsynced.keys().for_each(|&id| index.directory_writes.set_unsynced(id, true));
         let events = Vec::new();
         let mut state = PartitionState {
             partition,

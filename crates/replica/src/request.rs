@@ -135,6 +135,10 @@ pub enum Write {
     Sync {
         id: PointKey,
     },
+    /// Has a sibling [doubt](trellis_types::vectors::is_doubted) its copy of a point. The same holds. Since format 10.
+    Doubt {
+        id: PointKey,
+    },
 }
 
 impl Write {
@@ -148,6 +152,7 @@ impl Write {
             Self::Upsert { id, .. }
             | Self::Delete { id }
             | Self::Sync { id }
+            | Self::Doubt { id }
             | Self::SetPayload { id, .. }
             | Self::Edit { id, .. }
             | Self::Merge { id, .. }
@@ -362,6 +367,11 @@ pub enum Error {
 impl Error {
     pub fn not_a_member() -> Self {
         Self::Unavailable("this server is joining or leaving its cluster; try another".into())
+    }
+
+    pub fn unanswered(partition: PartitionId) -> Self {
+        let advice = "try again when its servers are back";
+        Self::Unavailable(format!("partition {partition} did not answer in time; {advice}"))
     }
 
     /// That this server lacks a collection does not prove that it does not exist, since the

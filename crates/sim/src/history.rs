@@ -326,6 +326,7 @@ impl<'a> RecordedWrite<'a> {
             Write::Edit { .. }
             | Write::Merge { .. }
             | Write::Sync { .. }
+            | Write::Doubt { .. }
             | Write::Guarded { .. }
             | Write::Versioned { .. } => {
                 unreachable!("no simulated client sends one")

@@ -34,8 +34,6 @@ pub struct DirectoryWrites(Mutex<State>);
 struct State {
     /// The ids whose writes have begun and not finished, each with the vertex that it had before.
     unfinished: BTreeMap<PointKey, Option<Address>>,
-    /// The ids whose writes the graphs of their other vectors may lack.
-    unsynced: BTreeSet<PointKey>,
     watches: Vec<Weak<WriteWatch>>,
     log: LogSpan,
 }
@@ -60,15 +58,6 @@ impl DirectoryWrites {
         let mut state = self.0.lock();
         state.unfinished.remove(&write.id);
         state.watches.retain(|watch| watch.upgrade().inspect(|watch| watch.note(write)).is_some());
-    }
-
-    pub fn set_unsynced(&self, id: PointKey, is_unsynced: bool) {
-        let unsynced = &mut self.0.lock().unsynced;
-        _ = if is_unsynced { unsynced.insert(id) } else { unsynced.remove(&id) };
-    }
-
-    pub fn unsynced(&self) -> BTreeSet<PointKey> {
-        self.0.lock().unsynced.clone()
     }
 
     pub fn set_log(&self, log: LogSpan) {

@@ -48,6 +48,22 @@ pub struct PayloadRef {
     pub revision: u64,
 }
 
+impl PayloadRef {
+    /// No revision reaches this bit.
+    const DOUBTED: u64 = 1 << 63;
+
+    /// If the payload [is doubted](vectors::is_doubted), it says just that, and cannot be read by.
+    #[inline]
+    pub fn new(address: Address, revision: u64, is_doubted: bool) -> Self {
+        Self { address, revision: if is_doubted { Self::DOUBTED } else { revision } }
+    }
+
+    #[inline]
+    pub fn is_doubted(self) -> bool {
+        self.revision == Self::DOUBTED
+    }
+}
+
 impl<'a> Payload<'a> {
     pub fn encode(self) -> Vec<u8> {
         if self == Self::default() {

@@ -6,12 +6,14 @@
 //!
 //! A section is two bytes with only the second highest bit set, its length in four, and its entries in the order of their
 //! names. Each has the length of its name in a byte, the name, its [`Kind`], the length of its data in four bytes, and that.
+//! In a sibling's copy that [is doubted](is_doubted), the third highest bit is set too.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Datatype, PointKey};
 
 const MARK: [u8; 2] = (1u16 << 14).to_le_bytes();
+const DOUBTED_MARK: [u8; 2] = (3u16 << 13).to_le_bytes();
 /// A stand-in has this many components that are not zero.
 pub const STAND_IN_AXES: usize = 4;
 /// The member that filters see in a point with a section. It lists the names of its vectors, and the empty name if it
@@ -56,7 +58,9 @@ pub struct Section<'a>(&'a [u8]);
 /// Parts a stored payload into its section, if it has one, and the rest. `None` if it is malformed.
 #[inline]
 pub fn split(stored: &[u8]) -> Option<(Option<Section<'_>>, &[u8])> {
-    let Some(rest) = stored.strip_prefix(&MARK) else { return Some((None, stored)) };
+    let Some((&(MARK | DOUBTED_MARK), rest)) = stored.split_first_chunk() else {
+        return Some((None, stored));
+    };
     take_sized(rest).map(|(section, rest)| (Some(Section(section)), rest))
 }
 
@@ -85,6 +89,17 @@ pub fn for_sibling<'a>(stored: &'a [u8], name: &str) -> Option<(&'a [u8], Vec<u8
     let section = section(stored)?;
     let names = section.entries().map(|entry| Entry { kind: Kind::Elsewhere, data: &[], ..entry });
     Some((section.get(name)?.data, with_entries(stored, names)))
+}
+
+/// Whether a sibling's copy of a point may be out of date, because its head was about to begin a write. Since format 10.
+#[inline]
+pub fn is_doubted(stored: &[u8]) -> bool {
+    stored.starts_with(&DOUBTED_MARK)
+}
+
+/// A sibling's stored payload with that mark, unless it has it already.
+pub fn doubted(stored: &[u8]) -> Option<Vec<u8>> {
+    stored.strip_prefix(&MARK).map(|rest| [&DOUBTED_MARK, rest].concat())
 }
 
 /// Whether a record has a stand-in for its vector. A sibling's never has.

@@ -265,9 +265,18 @@ impl Cluster {
     }
 
     pub fn ask(&mut self, address: &str, request: Request) -> Reply {
+        let id = self.tell(address, request);
+        self.reply_to(id)
+    }
+
+    pub fn tell(&mut self, address: &str, request: Request) -> RequestId {
         self.counter += 1;
         let id = RequestId(self.counter);
         self.give(address, Input::Request(id, request));
+        id
+    }
+
+    pub fn reply_to(&mut self, id: RequestId) -> Reply {
         self.until("it replies", |cluster| cluster.replies.contains_key(&id));
         self.replies.remove(&id).unwrap()
     }

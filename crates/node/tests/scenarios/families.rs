@@ -9,7 +9,9 @@ use trellis_cluster::Settings;
 use trellis_node::{
     Config, Growth, Operation, Refusal, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::payload::Payload;
+use trellis_replica::Wanted;
+use trellis_store::MemoryDisk;
+use trellis_types::payload::{MAX_REPLY_BYTES, Payload};
 use trellis_types::vectors::{self, Entry, Kind};
 use trellis_types::{CollectionId, NamedVectors, PartitionId, Phase, PointKey, Schema};
 
@@ -117,11 +119,79 @@ pub fn apart(growth: Option<Growth>) -> (Cluster, [(CollectionId, BTreeSet<&'sta
     (cluster, places)
 }
 
+type Killed = Vec<(&'static str, Arc<MemoryDisk>)>;
+
+/// Deletes points, and kills servers as soon as the head has removed one. That is too soon for its siblings to have done so.
+fn strand_deletes(
+    cluster: &mut Cluster,
+    head: CollectionId,
+    ids: Range<u64>,
+    victims: impl IntoIterator<Item = &'static str>,
+) -> (Vec<WriteOutcome>, Killed) {
+    let victims = Vec::from_iter(victims);
+    let via = SERVERS.into_iter().find(|at| !victims.contains(at)).unwrap();
+    let deletes = Operation::Write(ids.map(delete).collect());
+    let request = cluster.tell(via, Request::Operate(head, deletes, Duration::from_secs(8)));
+    let live = |cluster: &Cluster| {
+        let replicas =
+            cluster.hosts.values().flat_map(|host| host.view.collections[&head].local.values());
+        replicas.map(|replica| replica.read().graph.counts().live()).sum::<usize>()
+    };
+    let before = live(cluster);
+    cluster.until("the head has removed a point", |cluster| live(cluster) < before);
+    let killed = victims.into_iter().map(|at| (at, cluster.kill(at))).collect();
+    let Reply::Operated(WritePathReply::Written(all)) = cluster.reply_to(request) else { panic!() };
+    (all.iter().map(|one| one.outcome).collect(), killed)
+}
+
+#[test]
+fn a_sibling_doubts_its_copy_from_before_the_head_shows_a_write_until_it_has_that() {
+    let (mut cluster, [(head, _), (sibling, _)]) = apart(None);
+    let peek = |cluster: &mut Cluster, graph, id: u64| {
+        let wanted = Wanted::PointsWithin(vec![id.into()], Duration::from_secs(1));
+        match operate(
+            cluster,
+            graph,
+            Operation::Read { wanted, most_payload_bytes: MAX_REPLY_BYTES },
+        ) {
+            Some(WritePathReply::FoundSome(mut found, _)) => found.pop().map(|it| it.payload),
+            other => panic!("{other:?}"),
+        }
+    };
+    let change = Write::SetPayload { id: 1.into(), change: r#"{"n":1}"#.into() };
+    let mut doubts = 0;
+    for (id, write) in (0..).zip([delete(0), change, upsert(2, 0)]) {
+        let [old, copy] = [head, sibling].map(|graph| peek(&mut cluster, graph, id));
+        let write = Request::Operate(head, Operation::Write(vec![write]), Duration::from_secs(8));
+        let request = cluster.tell("a", write);
+        while peek(&mut cluster, head, id) == old {}
+        let now = peek(&mut cluster, sibling, id);
+        assert_ne!(now, copy, "{id}");
+        doubts += usize::from(now.is_some_and(|it| vectors::is_doubted(&it)));
+        cluster.reply_to(request);
+        assert!(!peek(&mut cluster, sibling, id).is_some_and(|it| vectors::is_doubted(&it)));
+    }
+    assert!(doubts > 0);
+}
+
+#[test]
+fn a_write_that_a_sibling_cannot_doubt_is_refused_and_holds_up_no_read() {
+    let (mut cluster, [(head, of_head), (_, of_sibling)]) = apart(None);
+    let victims = Vec::from_iter(of_sibling.difference(&of_head));
+    victims.into_iter().for_each(|at| drop(cluster.kill(at)));
+    let outcomes = write(&mut cluster, head, [delete(7)]);
+    assert!(
+        matches!(outcomes[..], [WriteOutcome::Refused(Refusal::NoMajority(_))]),
+        "{outcomes:?}"
+    );
+    assert_eq!(get(&mut cluster, head, 7..8), Some(vec![7]));
+}
+
 #[test]
 fn no_read_shows_a_write_that_a_sibling_lacks() {
     let (mut cluster, [(head, of_head), (sibling, of_sibling)]) = apart(None);
-    let down = Vec::from_iter(of_sibling.difference(&of_head).map(|&at| (at, cluster.kill(at))));
-    assert_eq!(write(&mut cluster, head, [delete(7)]), [WriteOutcome::Unknown]);
+    let (outcomes, down) = strand_deletes(&mut cluster, head, 7..8, &of_sibling - &of_head);
+    assert_eq!(outcomes, [WriteOutcome::Unknown]);
 
     assert_eq!(get(&mut cluster, head, 7..8), None);
     assert_eq!(get(&mut cluster, head, 8..9), Some(vec![8]));
@@ -137,9 +207,8 @@ fn no_read_shows_a_write_that_a_sibling_lacks() {
 fn a_hand_over_that_waits_for_stuck_writes_holds_no_other_id() {
     let growth = Growth { min_writes: 110, reassignments_per_s: 8000, magnification: 1000 };
     let (mut cluster, [(head, of_head), (_, of_sibling)]) = apart(Some(growth));
-    let victims = Vec::from_iter(of_sibling.difference(&of_head)).into_iter().rev().take(2);
-    victims.for_each(|at| drop(cluster.kill(at)));
-    assert_eq!(write(&mut cluster, head, (0..20).map(delete)), [WriteOutcome::Unknown; 20]);
+    let victims = (&of_sibling - &of_head).into_iter().rev().take(2);
+    assert_eq!(strand_deletes(&mut cluster, head, 0..20, victims).0, [WriteOutcome::Unknown; 20]);
     cluster.until("the hand-over is due", |cluster| {
         let metadata = cluster.metadata(cluster.hosts.keys().next().unwrap());
         metadata.collections[&head].layout.as_ref().unwrap().version.phase == Phase::Switched
@@ -181,9 +250,7 @@ fn a_write_whose_old_second_vector_is_out_of_reach_is_refused() {
 #[test]
 fn writes_behind_one_that_is_stuck_are_refused_at_once() {
     let (mut cluster, head, victims) = spread();
-    // The first deletes begin before anyone knows of the fault.
-    victims.iter().for_each(|at| drop(cluster.kill(at)));
-    write(&mut cluster, head, (0..600).map(delete));
+    assert!(strand_deletes(&mut cluster, head, 0..600, victims).0.contains(&WriteOutcome::Unknown));
     cluster.run_for(5);
     let began = cluster.now;
     let outcomes = write(&mut cluster, head, (0..600).map(delete));

@@ -62,9 +62,7 @@ impl RequestBatch {
         if let Some(unanswered) = &mut self.unanswered {
             return unanswered.push(partition);
         }
-        let advice = "try again when its servers are back";
-        let why = format!("partition {partition} did not answer in time; {advice}");
-        self.results = Results::Failed(Error::Unavailable(why));
+        self.results = Results::Failed(Error::unanswered(partition));
     }
 
     pub fn unsaved(&self) -> Vec<PointKey> {

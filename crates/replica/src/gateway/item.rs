@@ -58,6 +58,8 @@ pub(super) enum ItemTask {
     Delete,
     /// Has a sibling's id match its head's.
     Sync,
+    /// Has a sibling doubt its copy.
+    Doubt,
     /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
     /// The same for a search, which waits for no write.
@@ -136,7 +138,7 @@ impl PendingItem {
             | ItemTask::SetPayload(_)
             | ItemTask::Versioned(_)
             | ItemTask::Edit(..) => Flow::Writes,
-            ItemTask::Sync => Flow::Syncs,
+            ItemTask::Sync | ItemTask::Doubt => Flow::Syncs,
             ItemTask::Get | ItemTask::Peek | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
@@ -185,7 +187,7 @@ impl PendingItem {
             ItemTask::SetPayload(change) => record_bytes + change.len(),
             ItemTask::Edit(edit, only_if) => record_bytes + edit.bytes(only_if),
             ItemTask::Payload(_) => payload_bytes,
-            ItemTask::Delete | ItemTask::Sync | ItemTask::List { .. } => 0,
+            ItemTask::Delete | ItemTask::Sync | ItemTask::Doubt | ItemTask::List { .. } => 0,
         }
     }
 
@@ -212,6 +214,7 @@ impl PendingItem {
             ItemTask::Edit(edit, only_if) => Action::Edit(edit.clone(), only_if.clone()),
             ItemTask::Delete => Action::Delete,
             ItemTask::Sync => Action::Sync,
+            ItemTask::Doubt => Action::Doubt,
             ItemTask::Get
                 if self.request.key() == OWN_KEY && cx.format >= FormatVersion::WHOLE_WRITES =>
             {

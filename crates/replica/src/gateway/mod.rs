@@ -100,6 +100,7 @@ impl Gateway {
                 Write::Versioned { write, .. } => ItemTask::Versioned(write.clone()),
                 Write::Delete { .. } => ItemTask::Delete,
                 Write::Sync { .. } => ItemTask::Sync,
+                Write::Doubt { .. } => ItemTask::Doubt,
                 Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };
             if let Some(earlier) = tasks.insert(write.id(), task) {

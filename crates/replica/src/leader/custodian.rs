@@ -177,6 +177,7 @@ impl Custodian {
             | Action::Versioned(_)
             | Action::Delete
             | Action::Sync
+            | Action::Doubt
             | Action::Edit(..)
             | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),
             // Its rows will be refused.

@@ -12,6 +12,7 @@
 mod admission;
 mod conditions;
 mod damage;
+mod doubts;
 mod following;
 mod framing;
 mod patches;
@@ -32,6 +33,7 @@ use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use self::admission::{admit_remains, has_memory, has_room, siblings_have_room};
 use self::conditions::FilterTests;
+use self::doubts::Doubts;
 use self::framing::Framing;
 use self::patches::patched;
 use self::payloads::places;
@@ -195,6 +197,7 @@ pub(super) struct DirectoryOwner {
     head_reads: BTreeMap<RequestId, PointKey>,
     /// In a head: the unsynced ids that some sibling cannot take for now, and why.
     stuck: BTreeMap<PointKey, Refusal>,
+    doubts: Doubts,
 }
 
 impl DirectoryOwner {
@@ -322,6 +325,7 @@ impl DirectoryOwner {
                 turn.cx.read(partition, move || Product::ForLeader(epoch, found()));
             }
         }
+        self.doubts.poll(turn);
         self.confirm_leadership(turn.cx, groups, turn.state.partition);
     }
 
@@ -330,7 +334,8 @@ impl DirectoryOwner {
         let waiting =
             self.queues.values().flat_map(|queue| &queue.waiting).map(|w| w.request.ticket);
         let unconfirmed = self.unconfirmed.iter().map(|&(ticket, _)| ticket);
-        waiting.chain(unconfirmed).chain(self.confirming.iter().map(|&(_, ticket, _)| ticket))
+        let confirming = self.confirming.iter().map(|&(_, ticket, _)| ticket);
+        waiting.chain(unconfirmed).chain(confirming).chain(self.doubts.tickets())
     }
 
     /// Advances `id`'s queue as far as possible. Returns the directory's table if the id must be
@@ -505,6 +510,7 @@ impl DirectoryOwner {
             (Action::List { .. } | Action::BeginFill { .. } | Action::Peek, _) => {
                 unreachable!("these wait in no queue")
             }
+            (Action::Doubt, _) => return self.doubt(turn, (ticket, id), old),
             (Action::Sync, _) => unreachable!("the write that it needs has taken its place"),
             (Action::Delete, None) if self.unbury(turn, ticket, id) => return,
             (Action::Delete, None) => {
@@ -596,7 +602,7 @@ impl DirectoryOwner {
         queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         queue.coalesced_to = cell.filter(|_| !is_reassignment).map(|cell| state.owner(cell));
-        turn.proposals.push(PartitionCommand::Intend {
+        let intent = PartitionCommand::Intend {
             ticket,
             id,
             old,
@@ -605,7 +611,11 @@ impl DirectoryOwner {
             coalesced_in,
             grave,
             remains,
-        });
+        };
+        match old.is_some() && !is_reassignment {
+            true => self.propose_change(turn, id, intent),
+            false => turn.proposals.push(intent),
+        }
     }
 
     /// Returns the partitions that would have stored `id`'s coalesced upserts. An upsert whose

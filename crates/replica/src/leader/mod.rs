@@ -334,6 +334,7 @@ impl Leader {
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
             LeaderEvent::Replied(request, reply) => {
                 owner.handle_head_read(turn, request, &reply);
+                owner.handle_doubted(turn, request, &reply);
                 self.matcher.handle_reply(turn, request, &reply);
                 self.siblings.handle_reply(turn, owner, request, &reply);
             }

@@ -246,7 +246,6 @@ impl PartitionState {
             PartitionCommand::Synced(ids) => {
                 for id in ids {
                     self.protocol.unsynced.remove(&id);
-                    self.index.directory_writes.set_unsynced(id, false);
                     self.events.push(StateEvent::Synced { id });
                 }
             }

@@ -226,7 +226,6 @@ impl PartitionState {
             let intent = &self.protocol.intents[&id];
             let write = Unsynced { tickets: intent.tickets().collect(), owner: intent.owner };
             self.protocol.unsynced.insert(id, write);
-            self.index.directory_writes.set_unsynced(id, true);
         }
     }
 

@@ -134,8 +134,10 @@ impl Graphs<'_> {
                     let vector = vectors::section(&point.payload)?.get(name)?.floats()?;
                     Some((vector, vectors::for_sibling(&point.payload, name)?.1))
                 });
-                let expected = expected.as_ref().map(|(vector, payload)| (vector, &payload[..]));
-                expected != copies.get(id).map(|copy| (&copy.vector, &copy.payload[..]))
+                // This takes off the mark of a copy that is doubted.
+                let unmarked = |stored| vectors::with_section(stored, vectors::section(stored));
+                expected
+                    != copies.get(id).map(|copy| (copy.vector.clone(), unmarked(&copy.payload)))
             };
             differing.extend(ids.iter().filter(differs));
         }

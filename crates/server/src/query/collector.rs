@@ -9,6 +9,7 @@ use trellis_search::{Answer, EngineHit};
 use trellis_types::payload::MAX_REPLY_BYTES;
 use trellis_types::{IdType, PointKey};
 
+use super::doubts::is_doubted;
 use super::plan::{Plan, Round};
 use crate::handle::from_node;
 use crate::reads::{PAYLOAD_COPIES, unpack};
@@ -85,7 +86,9 @@ impl<'a> Collector<'a> {
     /// Whether an answer has all that the result needs, so that it can be [taken](Self::take).
     pub fn can_take_as_it_is(&self, answer: &Answer) -> bool {
         let mut wanted = answer.hits.iter().filter(|hit| self.wants(hit)).take(self.query.k);
+        let target = &self.plan.target;
         (self.query.may_be_partial || !answer.partial)
+            && (target.graph == target.id || !answer.hits.iter().any(is_doubted))
             && (self.needs_only_keys() || wanted.all(|hit| self.at_hand(hit, answer).is_some()))
     }
 

@@ -12,10 +12,11 @@ use trellis_api::{Error, Id, Result};
 use trellis_filter::Filter;
 use trellis_replica::{StoredVector, Wanted};
 use trellis_search::{Answer, EngineHit};
-use trellis_types::PointKey;
+use trellis_types::{CollectionId, PointKey};
 
 use super::memory::Reservation;
 use super::rounds::Finder;
+use crate::reads::by_filter::held_bytes;
 use crate::reads::paced_filter::PacedFilter;
 use crate::reads::paid_reads::{PaidReads, Read};
 use crate::reads::{BYTES_PER_ID, POINTS_PER_READ, bytes_to_read};
@@ -108,15 +109,35 @@ impl Finder<'_> {
         };
         let next = Vec::from_iter(candidates.iter().filter(lacks).take(POINTS_PER_READ));
         fetched.extend(next.iter().map(|hit| (hit.id, None)));
-        let wanted = match self.plan.reads_points(self.query) {
-            true => Wanted::Points(next.iter().map(|hit| hit.id).collect()),
-            false => {
-                Wanted::Payloads(next.iter().filter_map(|it| Some((it.id, it.payload?))).collect())
-            }
+        let found = if self.plan.reads_points(self.query) {
+            self.whole_points(next.iter().map(|hit| hit.id).collect(), memory).await?
+        } else {
+            let hits = next.iter().filter_map(|it| Some((it.id, it.payload?))).collect();
+            self.read(Wanted::Payloads(hits), 0, memory).await?.ok_or_else(late_read)?.points
         };
-        let found = self.read(wanted, 0, memory).await?.ok_or_else(late_read)?;
-        fetched.extend(found.points.into_iter().map(|point| (point.id, Some(point))));
+        fetched.extend(found.into_iter().map(|point| (point.id, Some(point))));
         Ok(())
+    }
+
+    /// Those of these points that exist. A get would wait for any siblings, so it is only for those that a peek lacks.
+    async fn whole_points(
+        &self,
+        mut ids: Vec<PointKey>,
+        memory: &mut Reservation<'_>,
+    ) -> Result<Vec<StoredVector>> {
+        let mut points = Vec::new();
+        if self.plan.target.has_doubting_siblings() {
+            let patience = self.ends_at.saturating_duration_since(Instant::now());
+            let peek = self.read(Wanted::PointsWithin(ids.clone(), patience), 0, memory).await?;
+            points = peek.ok_or_else(late_read)?.points;
+            ids.retain(|&id| points.iter().all(|point| point.id != id));
+        }
+        if !ids.is_empty() {
+            let held_bytes = points.iter().map(held_bytes).sum();
+            let read = self.read(Wanted::Points(ids), held_bytes, memory).await?;
+            points.extend(read.ok_or_else(late_read)?.points);
+        }
+        Ok(points)
     }
 
     /// The distance of the version of a candidate that was read. A payload is read by its revision, so
@@ -134,6 +155,16 @@ impl Finder<'_> {
             return Ok(terms.score_stored(&self.query.using, &point.payload).map(|score| -score));
         }
         self.plan.examine(&point.payload)?;
+        self.dense_distance(hit, point, vector)
+    }
+
+    /// The distance of a hit's point that has been read whole, unless that lacks the vector.
+    pub fn dense_distance(
+        &self,
+        hit: &EngineHit,
+        point: &StoredVector,
+        vector: &[f32],
+    ) -> Result<Option<f32>> {
         let Some(own) = self.plan.vector_of(self.query, point) else { return Ok(None) };
         let space = &self.plan.target.space;
         let now = space.distance(vector, &space.restore(&own).map_err(Error::internal)?);
@@ -168,8 +199,7 @@ impl Finder<'_> {
         let grouped = self.query.grouping.as_ref().map(|it| it.by.outside(&[]));
         let mut pace = PacedFilter::new(grouped.as_ref(), self.ends_at);
         for ids in self.plan.earlier_hits.chunks(POINTS_PER_READ) {
-            let read = self.read(Wanted::Points(ids.into()), 0, memory).await?;
-            for point in read.ok_or_else(late_read)?.points {
+            for point in self.whole_points(ids.into(), memory).await? {
                 pace.pay_for(&point.payload).await.ok_or_else(late_read)?;
                 self.collector.groups.iter_mut().for_each(|it| it.leave_out(&point.payload));
             }
@@ -185,13 +215,26 @@ impl Finder<'_> {
         held_bytes: usize,
         memory: &mut Reservation<'_>,
     ) -> Result<Option<Read>> {
-        let (target, pay_by) = (&self.plan.target, self.ends_at);
-        // Only the head has whole points. A read that waits for no write must not run ahead of the searched graph.
-        let (collection, bytes_per_point) = match wanted {
-            Wanted::Payloads(_) => (target.graph, BYTES_PER_ID),
-            Wanted::PointsWithin(..) => (target.graph, bytes_to_read(target.space.schema().dim)),
-            Wanted::Points(_) => (target.id, bytes_to_read(target.space.schema().dim)),
+        let target = &self.plan.target;
+        let collection = match wanted {
+            Wanted::Payloads(_) => target.graph,
+            Wanted::PointsWithin(..) => target.peeked(),
+            // Only the head has whole points.
+            Wanted::Points(_) => target.id,
         };
+        self.read_from(collection, wanted, held_bytes, memory).await
+    }
+
+    pub async fn read_from(
+        &self,
+        collection: CollectionId,
+        wanted: Wanted,
+        held_bytes: usize,
+        memory: &mut Reservation<'_>,
+    ) -> Result<Option<Read>> {
+        let (dim, pay_by) = (self.plan.target.space.schema().dim, self.ends_at);
+        let bytes_per_point =
+            if matches!(wanted, Wanted::Payloads(_)) { BYTES_PER_ID } else { bytes_to_read(dim) };
         let (service, call) = (&*self.searches.service, &self.searches.call);
         let reads = PaidReads { service, call, collection, bytes_per_point, pay_by };
         let mut attempt = reads.first_attempt(wanted);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_replica::Wanted;
 use trellis_search::{Answer, EngineHit, EngineRequest};
-use trellis_types::PointKey;
 use trellis_types::payload::{MAX_REPLY_BYTES, Payload};
+use trellis_types::{CollectionId, PartitionId, PointKey};
 use trellis_vector::narrowed;
 
 use super::memory::Reservation;
@@ -52,6 +52,29 @@ impl Nearest {
 }
 
 impl Finder<'_> {
+    pub fn is_out_of_reach(&self, collection: CollectionId, partition: PartitionId) -> bool {
+        let view = self.searches.service.handle.view();
+        let open = view.collections.get(&collection);
+        open.is_some_and(|open| open.layout.servers_of(partition).is_empty())
+    }
+
+    /// For so many peeks at a collection, one after another: returns what tells how long the next may take.
+    pub fn patience(
+        &self,
+        collection: CollectionId,
+        peeks: usize,
+    ) -> Result<impl Fn() -> Duration + use<>> {
+        let (began, metadata) = (Instant::now(), self.searches.service.handle.metadata()?);
+        let time = self.ends_at.saturating_duration_since(began).mul_f64(READING_SHARE);
+        let most =
+            match metadata.partitions_of(collection).any(|id| self.is_out_of_reach(collection, id))
+            {
+                true => OUTAGE_PATIENCE.min(time / peeks as u32),
+                false => time,
+            };
+        Ok(move || most.min(time.saturating_sub(began.elapsed())))
+    }
+
     /// Also returns whether hits were left out for the size of their payloads.
     pub async fn find_among(
         &self,
@@ -60,31 +83,21 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<(Answer, bool)> {
         let (handle, ends_at) = (&self.searches.service.handle, self.ends_at);
-        let (space, collection) = (&self.plan.target.space, self.plan.target.graph);
+        let (space, collection) = (&self.plan.target.space, self.plan.target.peeked());
         let metadata = handle.metadata()?;
         let lost = metadata.partitions_of(collection).filter(|&id| metadata.losses(id) > 0);
         let mut missing = BTreeSet::from_iter(lost);
-        let is_out_of_reach = |partition: &_| {
-            let view = handle.view();
-            let open = view.collections.get(&collection);
-            open.is_some_and(|open| open.layout.servers_of(*partition).is_empty())
-        };
         // Even with no ids a partition must be asked, since only that shows that the collection exists.
         let mut rest = if ids.is_empty() { &[PointKey::FIRST] } else { ids };
         // Few payloads are so large that twice as many do not fit in one read.
-        let (mut at_once, began) = (2 * POINTS_PER_READ, Instant::now());
-        let time = ends_at.saturating_duration_since(began).mul_f64(READING_SHARE);
-        let patience = match metadata.partitions_of(collection).any(|id| is_out_of_reach(&id)) {
-            true => OUTAGE_PATIENCE.min(time / rest.len().div_ceil(at_once) as u32),
-            false => time,
-        };
+        let mut at_once = 2 * POINTS_PER_READ;
+        let patience = self.patience(collection, rest.len().div_ceil(at_once))?;
         let (mut nearest, mut partial) = (Nearest::default(), !missing.is_empty());
         let mut held_bytes = 0;
         let mut filter = PacedFilter::new(request.filter.as_deref(), ends_at);
         while !rest.is_empty() {
             let (part, later) = rest.split_at(at_once.min(rest.len()));
-            let patience = patience.min(time.saturating_sub(began.elapsed()));
-            let wanted = Wanted::PointsWithin(part.into(), patience);
+            let wanted = Wanted::PointsWithin(part.into(), patience());
             let Read { points, unanswered } = match self.read(wanted, held_bytes, memory).await {
                 Err(error) if error.code == ErrorCode::TooLarge && at_once > POINTS_PER_READ => {
                     at_once = POINTS_PER_READ;
@@ -99,7 +112,8 @@ impl Finder<'_> {
             };
             rest = later;
             partial |= !unanswered.is_empty();
-            missing.extend(unanswered.into_iter().filter(is_out_of_reach));
+            missing
+                .extend(unanswered.into_iter().filter(|&it| self.is_out_of_reach(collection, it)));
             for point in points {
                 let Some(vector) = self.plan.vector_of(self.query, &point) else { continue };
                 let (id, payload) = (point.id, point.payload.clone());

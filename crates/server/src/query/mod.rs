@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | resolve | `target`, `plan` | finds the collection, and checks the [`Query`] against it |
 //! | reserve | `memory` | charges what the query is expected to take |
-//! | search | `rounds`, `listed_ids` | asks the engine for candidates |
+//! | search | `rounds`, `listed_ids`, `doubts` | asks the engine for candidates |
 //! | fetch | `fetch` | reads whatever the answer did not carry |
 //! | collect | `collector` | chooses the hits, and keeps their selected parts |
 //!
@@ -15,6 +15,7 @@
 mod bare;
 mod batch;
 mod collector;
+mod doubts;
 mod fetch;
 mod listed_ids;
 mod memory;

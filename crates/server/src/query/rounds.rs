@@ -6,11 +6,12 @@
 use std::borrow::Cow;
 use std::time::Instant;
 
-use trellis_api::{Error, ErrorCode, Result};
+use trellis_api::{Error, ErrorCode, Result, limits};
 use trellis_query::{Near, Query};
 use trellis_search::Answer;
 
 use super::collector::{Collector, sort_payloads};
+use super::doubts::is_doubted;
 use super::fetch::Offered;
 use super::memory::{Reservation, note_carried};
 use super::plan::{Plan, Round};
@@ -24,6 +25,9 @@ use crate::reads::by_terms::Terms;
 const TRIES_IF_CHANGED: usize = 16;
 /// and this often if it is partial and may not be.
 const TRIES_IF_PARTIAL: usize = 3;
+
+/// A round that doubted hits have left short asks for so many more for each.
+const SPARE_PER_DOUBT: usize = 4;
 
 /// Makes one search's rounds, until its collector has all the hits that there are.
 pub struct Finder<'a> {
@@ -41,6 +45,8 @@ pub struct Finder<'a> {
 struct Tries {
     changed: usize,
     partial: usize,
+    /// How many more candidates it asks for, since doubted ones have been dropped.
+    spare: usize,
 }
 
 impl Searches {
@@ -121,6 +127,7 @@ impl Finder<'_> {
     ) -> Result<Option<Answer>> {
         let Self { searches, query, plan, ends_at, .. } = *self;
         let (began, filter) = (Instant::now(), round.0.clone());
+        let (needed, round) = (round.1 + plan.excluded.len(), (round.0, round.1 + tries.spare));
         let request = plan.request(query, vector, round, searches.time_left(query));
         let asked = request.k;
         let (mut answer, is_cut) = match (walked, &plan.listed) {
@@ -131,6 +138,24 @@ impl Finder<'_> {
             (None, Some(ids)) => Box::pin(self.find_among(ids, &request, memory)).await?,
             (None, None) => (searches.walk(request, memory.charge).await.map_err(refusal)?, false),
         };
+        // If the answer was full, a point beyond its last hit may have been left out.
+        let last = answer.hits.last().filter(|_| answer.hits.len() == asked || is_cut);
+        let cut_at = last.map(|hit| hit.distance).filter(|&at| at <= query.max_distance);
+        let may_repeat = |tries: &Tries| {
+            tries.changed + 1 < TRIES_IF_CHANGED && Instant::now() + 2 * began.elapsed() < ends_at
+        };
+        let doubts = answer.hits.iter().filter(|hit| is_doubted(hit)).count();
+        if doubts > 0 {
+            let sought = (vector, filter.as_deref());
+            Box::pin(self.resolve_doubts(&mut answer, sought, cut_at, memory)).await?;
+            if cut_at.is_some() && answer.hits.len() < needed.min(asked) && !answer.partial {
+                if may_repeat(tries) && asked < limits::MAX_K {
+                    (tries.changed, tries.spare) = (tries.changed + 1, SPARE_PER_DOUBT * doubts);
+                    return Ok(None);
+                }
+                answer.partial = true;
+            }
+        }
         if answer.partial && !query.may_be_partial {
             tries.partial += 1;
             return if tries.partial < TRIES_IF_PARTIAL {
@@ -144,12 +169,7 @@ impl Finder<'_> {
         let carried_bytes: usize = answer.payloads.iter().map(|(.., stored)| stored.len()).sum();
         memory.hold(self.collector.memory_bytes(), PAYLOAD_COPIES * carried_bytes)?;
 
-        // If the answer was full, a point beyond its last hit may have been left out.
-        let last = answer.hits.last().filter(|_| answer.hits.len() == asked || is_cut);
-        let cut_at = last.map(|hit| hit.distance).filter(|&at| at <= query.max_distance);
-        let may_repeat = || {
-            tries.changed + 1 < TRIES_IF_CHANGED && Instant::now() + 2 * began.elapsed() < ends_at
-        };
+        let may_repeat = || may_repeat(tries);
         match self.offer_all(&answer, vector, filter.as_deref(), cut_at, may_repeat, memory).await?
         {
             Offered::All => *tries = Tries::default(),

@@ -56,6 +56,15 @@ impl Target {
         Some(&self.metadata.as_ref()?.collections.get(&self.id)?.point_schema)
     }
 
+    pub fn has_doubting_siblings(&self) -> bool {
+        self.metadata.as_ref().is_some_and(|metadata| metadata.has_doubting_siblings(self.id))
+    }
+
+    /// The collection in which a search reads points without waiting for writes. That must not run ahead of a later walk.
+    pub fn peeked(&self) -> CollectionId {
+        if self.has_doubting_siblings() { self.id } else { self.graph }
+    }
+
     /// Whether a further lookup could tell nothing new.
     pub fn is_settled(&self) -> bool {
         matches!(self.source, Source::Lookup)

@@ -14,15 +14,17 @@ use trellis_cluster::CollectionMetadata;
 use trellis_filter::{FieldKeys, Filter, term_of};
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{IdPage, StoredVector, Wanted};
+use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::by_terms;
 use super::match_scan::{MOST_KEYS, Scanned, Sought};
 use super::paced_filter::PacedFilter;
-use super::paid_reads::PaidReads;
+use super::paid_reads::{PaidReads, Read};
 use super::{LOST_A_PARTITION, POINTS_PER_READ, bytes_to_read, first_key};
 use crate::gateway::call::Call;
 use crate::gateway::connections::Charge;
+use crate::handle::from_node;
 use crate::query::late_lookup;
 use crate::service::Service;
 
@@ -45,6 +47,8 @@ pub struct Matches<'a> {
     dim: usize,
     pub filter: Option<Filter>,
     ends_at: Instant,
+    /// Whether points are tested by a peek, because a get of one would wait for the graphs of its other vectors.
+    peeks: bool,
     method: Method,
     /// The next keys that may match, and where those after them begin.
     queue: VecDeque<PointKey>,
@@ -102,6 +106,7 @@ impl<'a> Matches<'a> {
             dim,
             filter,
             ends_at,
+            peeks: metadata.has_doubting_siblings(collection),
             method,
             queue,
             rest,
@@ -176,7 +181,7 @@ impl<'a> Matches<'a> {
         let mut scanned = scanned.unwrap_or_default();
         self.method = Method::Listing;
         while self.cursor().is_some() && !scanned.facet.is_overfull() {
-            for StoredVector { id, payload, .. } in self.next_points(usize::MAX).await? {
+            for StoredVector { id, payload, .. } in self.next_matches(usize::MAX, false).await? {
                 let terms = || field.values(&payload).into_iter().map(|(key, _)| term_of(key));
                 match &wanted {
                     Sought::Frequencies => terms().for_each(|(index, _)| {
@@ -208,10 +213,21 @@ impl<'a> Matches<'a> {
 
     /// The next few matches. There may be none, even if [`Self::cursor`] shows that more are to come.
     pub async fn next_points(&mut self, most: usize) -> Result<Vec<StoredVector>> {
+        self.next_matches(most, true).await
+    }
+
+    /// Points that `are_shown` to a client are as a get has them.
+    async fn next_matches(&mut self, most: usize, are_shown: bool) -> Result<Vec<StoredVector>> {
         self.refill(most).await?;
         let count = if self.has_only_matches() { most } else { usize::MAX }.min(POINTS_PER_READ);
-        let mut found = self.read_matches(self.queue.iter().take(count).copied().collect()).await?;
+        let keys = self.queue.iter().take(count).copied().collect();
+        let peeks = self.peeks && !(are_shown && self.has_only_matches());
+        let mut found = self.read_and_test(keys, peeks).await?;
         let unwanted = found.drain(most.min(found.len())..).next();
+        if peeks && are_shown && !found.is_empty() {
+            let keys = found.drain(..).map(|point| point.id).collect();
+            found = self.read_matches(keys).await?;
+        }
         let done = unwanted.map_or(count, |next| self.queue.partition_point(|&key| key < next.id));
         let done = self.queue.drain(..done.min(self.queue.len())).len();
         if let Method::Trial { reads_left } = &mut self.method {
@@ -231,7 +247,7 @@ impl<'a> Matches<'a> {
         if self.has_only_matches() {
             return Ok(self.queue.drain(..self.queue.len().min(KEYS_AT_ONCE)).collect());
         }
-        let keys = self.next_points(usize::MAX).await?.iter().map(|point| point.id).collect();
+        let keys = self.next_matches(usize::MAX, false).await?.iter().map(|it| it.id).collect();
         self.hold(self.held_bytes).map(|()| keys)
     }
 
@@ -268,7 +284,7 @@ impl<'a> Matches<'a> {
             return Ok(None);
         };
         for part in scanned.moved.chunks(POINTS_PER_READ) {
-            let found = self.read_matches(part.to_vec()).await?;
+            let found = self.read_and_test(part.to_vec(), self.peeks).await?;
             scanned.keys.extend(found.iter().map(|point| point.id));
         }
         self.hold(self.held_bytes).map(|()| Some(scanned))
@@ -292,12 +308,27 @@ impl<'a> Matches<'a> {
     }
 
     pub(super) async fn read_matches(&mut self, keys: Vec<PointKey>) -> Result<Vec<StoredVector>> {
+        self.read_and_test(keys, false).await
+    }
+
+    async fn read_and_test(
+        &mut self,
+        keys: Vec<PointKey>,
+        peeks: bool,
+    ) -> Result<Vec<StoredVector>> {
         let Self { service, call, collection, ends_at, .. } = *self;
         let bytes_per_point = bytes_to_read(self.dim);
         let reads = PaidReads { service, call, collection, bytes_per_point, pay_by: ends_at };
         self.charge.resize(self.held_bytes)?;
-        let read = reads.read(Wanted::Points(keys), &mut self.charge);
-        let found = timeout_at(ends_at.into(), read).await.map_err(|_| late())??.points;
+        let wanted = match peeks {
+            true => Wanted::PointsWithin(keys, REQUEST_TIMEOUT),
+            false => Wanted::Points(keys),
+        };
+        let read = timeout_at(ends_at.into(), reads.read(wanted, &mut self.charge));
+        let Read { points: found, unanswered } = read.await.map_err(|_| late())??;
+        if let Some(&partition) = unanswered.first() {
+            return Err(from_node(trellis_node::Error::unanswered(partition)));
+        }
         let (mut filter, mut kept) =
             (PacedFilter::new(self.filter.as_ref(), self.ends_at), Vec::new());
         for point in found {

@@ -1,7 +1,7 @@
 //! Getting points by their ids, and listing the ids.
 
 mod by_field;
-mod by_filter;
+pub mod by_filter;
 pub mod by_terms;
 pub mod exports;
 mod field_scan;

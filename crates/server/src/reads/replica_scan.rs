@@ -228,8 +228,7 @@ impl ReplicaScan {
         for (replica, watch) in self.replicas.iter().zip(&self.watches) {
             let unfinished = replica.directory_writes.await_unfinished(watch);
             if !self.is_count {
-                // These may no longer match here, and still match in the graph of another vector.
-                ids.extend(unfinished.into_iter().chain(replica.directory_writes.unsynced()));
+                ids.extend(unfinished);
             }
             let index = replica.read();
             if index.generation > self.generation {

@@ -271,6 +271,7 @@ impl World {
             }
             Write::Delete { id }
             | Write::Sync { id }
+            | Write::Doubt { id }
             | Write::SetPayload { id, .. }
             | Write::Edit { id, .. }
             | Write::Versioned { id, .. } => of_id(*id).collect(),

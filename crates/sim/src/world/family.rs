@@ -1,5 +1,5 @@
 //! Writers of points that have any of three named vectors. Once a write is saved, or a get has shown it, every
-//! sibling must show it.
+//! sibling must show it. Once a peek has, as a search would, every sibling must show it or doubt what it has.
 //!
 //! An id is never written again after a write whose outcome is unknown, so only the cluster can mend what that left.
 
@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_node::{Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply};
-use trellis_replica::StoredVector;
-use trellis_types::payload::Payload;
+use trellis_replica::{StoredVector, Wanted};
+use trellis_types::payload::{MAX_REPLY_BYTES, Payload};
 use trellis_types::vectors::{self, Entry, Kind};
 use trellis_types::{CollectionId, Datatype, NamedVectors, PointKey, Schema};
 
@@ -31,7 +31,7 @@ type Share = Option<(Vec<f32>, String)>;
 /// One for each of [`NAMES`].
 type Point = [Share; 3];
 
-/// A get that races with a write. If the head shows the write, a get of a sibling follows.
+/// A read that races with a write. If the head shows the write, such a read of a sibling follows.
 struct Race {
     request: RequestId,
     sent_at: Time,
@@ -39,6 +39,12 @@ struct Race {
     /// The head's share before the write, and the whole point after it.
     before: Share,
     after: Point,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Read {
+    Get,
+    Peek,
 }
 
 #[derive(Default)]
@@ -49,8 +55,8 @@ pub struct Family {
     idle: Vec<PointKey>,
     /// With no member, it is a write. With one, it is a get of what was just saved.
     sent: Vec<(RequestId, Time, PointKey, Option<usize>)>,
-    /// An id's race is called off by its next write.
-    races: BTreeMap<PointKey, Race>,
+    /// An id's race is called off by its next write. It has one of gets, and one of peeks.
+    races: BTreeMap<(PointKey, Read), Race>,
     breach: Option<Breach>,
     pub is_writing: bool,
     pub checked: u64,
@@ -106,38 +112,62 @@ impl World {
             let write = self.next_write(id);
             self.send_to_family(id, None, Operation::Write(vec![write]));
             let [before, after] = &self.family.possible[&id][..] else { unreachable!() };
-            self.race(id, 0, before[0].clone(), after.clone());
+            let (before, after) = (before[0].clone(), after.clone());
+            for read in [Read::Get, Read::Peek] {
+                self.race((id, read), 0, before.clone(), after.clone());
+            }
         }
         if self.family.is_writing || !self.family.sent.is_empty() {
             self.event_queue.add(self.rng.up_to(2 * GAP), WorldEvent::Family);
         }
     }
 
-    fn race(&mut self, id: PointKey, member: usize, before: Share, after: Point) {
-        let request = self.tell_member(member, Operation::Get(vec![id]));
-        self.family.races.insert(id, Race { request, sent_at: self.now(), member, before, after });
+    fn race(
+        &mut self,
+        key @ (id, read): (PointKey, Read),
+        member: usize,
+        before: Share,
+        after: Point,
+    ) {
+        let wanted = match read {
+            Read::Get => Wanted::Points(vec![id]),
+            Read::Peek => Wanted::PointsWithin(vec![id], DEADLINES[1]),
+        };
+        let request = self
+            .tell_member(member, Operation::Read { wanted, most_payload_bytes: MAX_REPLY_BYTES });
+        self.family.races.insert(key, Race { request, sent_at: self.now(), member, before, after });
     }
 
     fn follow_races(&mut self) {
-        for (id, race) in std::mem::take(&mut self.family.races) {
-            let shown = match self.take_reply(race.request) {
-                Some(Reply::Operated(WritePathReply::Found(found))) => found.first().map(share_of),
+        for (key @ (id, read), race) in std::mem::take(&mut self.family.races) {
+            let found = match self.take_reply(race.request) {
+                Some(Reply::Operated(WritePathReply::Found(found))) => found,
+                Some(Reply::Operated(WritePathReply::FoundSome(found, lost)))
+                    if lost.is_empty() =>
+                {
+                    found
+                }
                 None if self.now() < race.sent_at + 2 * DEADLINES[1] => {
-                    self.family.races.insert(id, race);
+                    self.family.races.insert(key, race);
                     continue;
                 }
                 _ => continue,
             };
-            let Race { member, before, after, .. } = race;
+            let (Race { member, before, after, .. }, shown) = (race, found.first().map(share_of));
             let is_writing = self.family.sent.iter().any(|sent| (sent.2, sent.3) == (id, None));
-            if member > 0 {
+            if member > 0 && read == Read::Get {
                 self.family.raced += 1;
                 self.compare_share(id, member, &shown, &after[member]);
+            } else if member > 0 {
+                // A search proves nothing by lacking a point.
+                if found.iter().any(|copy| !vectors::is_doubted(&copy.payload)) {
+                    self.compare_share(id, member, &shown, &after[member]);
+                }
             } else if shown != before {
                 let member = self.rng.between(1..=2);
-                self.race(id, member, before, after);
+                self.race(key, member, before, after);
             } else if is_writing {
-                self.race(id, 0, before, after);
+                self.race(key, 0, before, after);
             }
         }
     }

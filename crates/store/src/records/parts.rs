@@ -48,7 +48,7 @@ impl RecordHandle {
             return Some((self.block, start + gathered.len()..start + record_bytes));
         };
         let record = Some(self.segment.parse(record)).filter(|record| self.wish.covers(record))?;
-        let PayloadAt::Disk { offset, len } = record.payload else { return None };
+        let PayloadAt::Disk { offset, len, .. } = record.payload else { return None };
         let at = self.segment.payloads_start() + offset + payload.len() as u64;
         let (left, block_bytes) = (len as usize - payload.len(), self.blob().payload_bytes());
         let (block, start) = (at / block_bytes as u64, (at % block_bytes as u64) as usize);

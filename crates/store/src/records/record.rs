@@ -12,12 +12,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_types::payload::PayloadRef;
-use trellis_types::{Address, CellId, PointKey};
+use trellis_types::{Address, CellId, PointKey, vectors};
 
 pub(super) const PLAIN_HEADER_BYTES: usize = 16;
 pub(super) const EXTENSION_BYTES: usize = 32;
-/// A payload's length takes this many low bits of a word, and its offset the rest.
+/// A payload's length takes this many low bits of a word, and its offset all others but the highest.
 const LENGTH_BITS: u32 = 20;
+/// That one tells a search that the payload [is doubted](vectors::is_doubted), so that it need not be read. Since format 10.
+const DOUBTED: u64 = 1 << 63;
 const _: () = assert!(trellis_types::payload::MAX_STORED_BYTES < 1 << LENGTH_BITS);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,7 @@ pub(super) enum PayloadAt<'a> {
     Disk {
         offset: u64,
         len: u32,
+        is_doubted: bool,
     },
 }
 
@@ -54,8 +57,14 @@ impl<'a> PayloadAt<'a> {
         match self {
             Self::Memory(bytes) => Ok(bytes),
             Self::Tail(bytes) => Ok(bytes),
-            Self::Disk { offset, len } => Err((offset, len)),
+            Self::Disk { offset, len, .. } => Err((offset, len)),
         }
+    }
+
+    #[inline]
+    fn is_doubted(self) -> bool {
+        matches!(self, Self::Disk { is_doubted: true, .. })
+            || self.bytes().is_ok_and(vectors::is_doubted)
     }
 }
 
@@ -118,7 +127,8 @@ impl<'a> Record<'a> {
             return Self::new(word(0).into(), version, vector, &[]);
         }
         let id = PointKey::from_bits(u128::from(word(2)) << 64 | u128::from(word(0)));
-        let (offset, len) = (word(4) >> LENGTH_BITS, word(4) as u32 & ((1 << LENGTH_BITS) - 1));
+        let (place, is_doubted) = (word(4) & !DOUBTED, word(4) & DOUBTED != 0);
+        let (offset, len) = (place >> LENGTH_BITS, place as u32 & ((1 << LENGTH_BITS) - 1));
         let address = Address { cell: CellId((word(5) >> 32) as u32), slot: word(5) as u32 };
         Self {
             id,
@@ -126,7 +136,7 @@ impl<'a> Record<'a> {
             revision: word(3),
             vector,
             address,
-            payload: PayloadAt::Disk { offset, len },
+            payload: PayloadAt::Disk { offset, len, is_doubted },
         }
     }
 
@@ -149,7 +159,8 @@ impl<'a> Record<'a> {
     }
 
     pub(super) fn extension(&self, payload_offset: u64) -> [[u8; 8]; EXTENSION_BYTES / 8] {
-        let payload = payload_offset << LENGTH_BITS | self.payload_len() as u64;
+        let doubted = if self.payload.is_doubted() { DOUBTED } else { 0 };
+        let payload = doubted | payload_offset << LENGTH_BITS | self.payload_len() as u64;
         let address = u64::from(self.address.cell.0) << 32 | u64::from(self.address.slot);
         [(self.id.bits() >> 64) as u64, self.revision, payload, address].map(u64::to_le_bytes)
     }
@@ -161,7 +172,7 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn payload_ref(&self) -> Option<PayloadRef> {
         (self.payload_len() > 0)
-            .then_some(PayloadRef { address: self.address, revision: self.revision })
+            .then(|| PayloadRef::new(self.address, self.revision, self.payload.is_doubted()))
     }
 
     #[inline]

@@ -283,7 +283,11 @@ impl SegmentWriter {
         vector: &[u8],
         payload_len: usize,
     ) -> Result<u32> {
-        let payload = PayloadAt::Disk { offset: self.payloads_len, len: payload_len as u32 };
+        let payload = PayloadAt::Disk {
+            offset: self.payloads_len,
+            len: payload_len as u32,
+            is_doubted: false,
+        };
         self.push_record(&Record { address, payload, ..Record::new(id, 0, vector, &[]) })
     }
 

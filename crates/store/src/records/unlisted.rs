@@ -169,7 +169,7 @@ fn outline(
         let is_plausible = (record.version..MAX_REVISION).contains(&record.revision)
             && is_finite(record.vector, schema.datatype);
         is_plausible.then_some(())?;
-        if let PayloadAt::Disk { offset, len } = record.payload {
+        if let PayloadAt::Disk { offset, len, .. } = record.payload {
             payloads_end.map_or(offset >= so_far, |end| offset == end).then_some(())?;
             payloads_end = Some(offset + u64::from(len));
             payloads.extend((len > 0).then_some(offset..offset + u64::from(len)));

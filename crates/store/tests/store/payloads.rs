@@ -10,6 +10,7 @@ use trellis_store::{
     PAGE_BYTES, Pages, PayloadWish, Reader, SharedIndex, VectorIndex, WholeRecord,
 };
 use trellis_types::payload::MAX_STORED_BYTES;
+use trellis_types::vectors;
 use trellis_types::{Address, CellId, Datatype, Metric, Moment, PartitionId, PointKey, Schema};
 
 const SCHEMA: Schema = Schema { dim: 8, metric: Metric::L2, datatype: Datatype::F32 };
@@ -194,6 +195,32 @@ fn a_bad_block_of_payloads_loses_only_its_records_and_a_copy_of_those_mends_it()
     drop(index);
     let (manifest, loaded) = replica.finish(replica.capture(true));
     assert!(manifest.blobs().all(|kept| kept != blob) && holds(&loaded, &replica.model));
+}
+
+#[test]
+fn a_record_tells_that_it_is_doubted_without_its_payload_wherever_it_is_kept() {
+    let mut replica = Replica::new();
+    replica.insert(6, false, 10);
+    let marked = vectors::doubted(&vectors::with_entries(&[], [])).unwrap();
+    for (&address, record) in replica.model.iter_mut().step_by(2) {
+        (record.revision, record.payload) = (record.revision + 10, marked.clone().into());
+        replica.shared.write().replace_record(address, record.as_record());
+    }
+    let check = |index: &VectorIndex| {
+        assert!(holds(index, &replica.model));
+        for (&address, record) in &replica.model {
+            let found = match index.locate(address).unwrap() {
+                Located::Memory(record) => record.payload_ref(),
+                Located::Disk(handle) => handle.read_into(&mut Vec::new()).unwrap().payload_ref(),
+            };
+            assert_eq!(found.unwrap().is_doubted(), record.payload == marked);
+        }
+    };
+    check(&replica.shared.read());
+    // The second checkpoint copies the records from the first's segment.
+    for afresh in [false, true] {
+        check(&replica.finish(replica.capture(afresh)).1);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
 use trellis_types::stamps::{self, Form};
-use trellis_types::{PointKey, payload};
+use trellis_types::{PointKey, payload, vectors};
 
 use super::admission::{doubts_siblings, siblings_have_room};
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
@@ -31,7 +31,9 @@ impl DirectoryOwner {
         old: DirectoryEntry,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let change = match &queue.waiting[0].request.action {
+        let is_doubt = matches!(queue.waiting[0].request.action, Action::Doubt);
+        let change: &[u8] = match &queue.waiting[0].request.action {
+            Action::Doubt => &[],
             Action::Guarded(Upsert { payload, .. }, guard) if guard.needs_record() => payload,
             Action::SetPayload(change)
             | Action::Merge(Upsert { payload: change, .. })
@@ -42,15 +44,15 @@ impl DirectoryOwner {
             _ => return false,
         };
         let needed = [turn.state.owner(old.address.cell), turn.state.partition];
-        if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
+        if needed.iter().any(|&partition| has_room(turn, partition, is_doubt).is_err()) {
             return false;
         }
         let record = queue.record.as_ref().filter(|record| record.revision == old.version);
         let bytes = record.map(|record| record.vector.len() + record.payload.len() + change.len());
         let is_congested = |&partition: &_| turn.cx.topology.is_congested(partition, turn.cx.now);
-        // An unmatched sibling is not searched, so its linking waits for these very writes.
-        queue.is_throttled =
-            record.is_none() && !turn.state.is_unmatched() && needed.iter().any(is_congested);
+        // An unmatched sibling is not searched, so its linking waits for these very writes. A doubt may be for a delete.
+        let may_throttle = record.is_none() && !turn.state.is_unmatched() && !is_doubt;
+        queue.is_throttled = may_throttle && needed.iter().any(is_congested);
         let is_first_to_wait = !queue.is_throttled && !self.rewrites.has_waiting();
         if !queue.is_throttled && self.rewrites.admit(id, bytes) {
             return false;
@@ -87,10 +89,10 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let action = &queue.waiting[0].request.action;
-        let is_delete = action.is_delete();
+        let is_delete = action.is_delete() || matches!(action, Action::Doubt);
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
-            Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
+            Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) | Action::Doubt => true,
             Action::Versioned(ref write) => {
                 !matches!(write, Versioned::Deleted(_) | Versioned::Buried(..))
             }
@@ -216,7 +218,10 @@ impl DirectoryOwner {
         let record = queue.take_record(old);
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();
-        let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
+        // A delete needs its siblings' doubts, even if their disks are full.
+        let is_doubt = vectors::is_doubted(&payload);
+        let mut obstacles =
+            needed.filter_map(|partition| has_room(turn, partition, is_doubt).err());
         let of_siblings = || siblings_have_room(turn, id, [&record.payload, &payload]).err();
         // What stands for a lost record has no vector to keep.
         let lost = record.vector.is_empty().then_some(Refusal::Unreadable(owner));
@@ -231,7 +236,7 @@ impl DirectoryOwner {
         queue.step = QueueStep::Proposed;
         self.waiting_requests -= merged.len();
         let record = WholeRecord { payload: payload.into(), ..record };
-        turn.proposals.push(PartitionCommand::Amend { ticket, merged, old, record });
+        self.propose_change(turn, id, PartitionCommand::Amend { ticket, merged, old, record });
     }
 }
 

@@ -116,6 +116,8 @@ impl StoredEdges<'_> {
     pub fn prefetch(&self) {
         prefetch_beyond(self.list, 0);
         prefetch_beyond(self.list, self.list.len() - 1);
+        // The most used entries come first, and the others are likely to share their page.
+        prefetch_beyond(self.dictionary, 0);
     }
 
     #[inline]

@@ -1,8 +1,9 @@
 //! Finds the rows of a batch of vertices, as bare addresses. With slices and their bounds checks, that took
 //! twice as many instructions.
 //!
-//! The rows are prefetched in a loop of their own. A prefetch that misses the TLB holds up all that follows it,
-//! so only those that are a few instructions apart overlap.
+//! The rows are fetched in loops of their own. A prefetch that misses the TLB holds up all that follows it, so only
+//! those that are a few instructions apart overlap. But a processor may drop those that it has no room for, and the
+//! kernel would then miss their rows one by one. So a *stage* of rows is first prefetched, and later loaded.
 
 #![allow(unsafe_code)]
 
@@ -16,12 +17,12 @@ use zerocopy::FromZeros;
 
 use super::met::{BATCH, Graphs, MetSlab, MetSlabs};
 use crate::cells::cards::Card;
-use crate::slab::{Row, VertexKey};
+use crate::slab::{LINE_BYTES, Row, VertexKey};
 
-/// About so many bytes of rows are prefetched ahead of the kernel, within these limits on their number. The kernel
-/// prefetches the rest as it goes, so that its arithmetic overlaps their wait.
-const AHEAD_BYTES: usize = 4096;
-const AHEAD_ROWS: (usize, usize) = (16, 64);
+/// A stage has about as many rows as a core can wait for at once.
+const STAGE: usize = 32;
+/// A stage has only the first line of each row. The rest are prefetched about so many bytes ahead of the kernel.
+const AHEAD_BYTES: usize = 1280;
 const ROOM: usize = BATCH + Estimates::GROUP;
 
 /// Buffers for dividing one batch.
@@ -70,11 +71,10 @@ impl RowQueue {
         for (&key, number) in zip(&self.keys[known..here], &mut self.slabs[known..]) {
             *number = met.number(graphs, key);
         }
-        let ahead = rows_ahead(row_bytes);
-        prefetch_rows(&self.rows[..known.min(ahead)], row_bytes);
+        prefetch_heads(&self.rows[..known.min(STAGE)]);
         met.read_cards(first_new);
         let len = self.find_rows(met, known..here, cardless);
-        prefetch_rows(&self.rows[known.min(ahead)..len.min(ahead)], row_bytes);
+        prefetch_heads(&self.rows[known.min(STAGE)..len.min(STAGE)]);
         met.score_anchors(first_new, query);
         let (row, slab) = (self.rows[0], self.slabs[0]);
         self.rows[len..][..Estimates::GROUP].fill(row);
@@ -164,16 +164,8 @@ fn row_out_of_order<'a>(
 }
 
 #[inline(always)]
-fn rows_ahead(row_bytes: usize) -> usize {
-    (AHEAD_BYTES / row_bytes).clamp(AHEAD_ROWS.0, AHEAD_ROWS.1)
-}
-
-#[inline(always)]
-fn prefetch_rows(rows: &[usize], row_bytes: usize) {
-    match row_bytes {
-        32 | 64 => rows.iter().for_each(|&row| prefetch_line(with_exposed_provenance(row))),
-        _ => rows.iter().for_each(|&row| prefetch_addresses(row..row + row_bytes)),
-    }
+fn prefetch_heads(rows: &[usize]) {
+    rows.iter().for_each(|&row| prefetch_line(with_exposed_provenance(row)));
 }
 
 impl<'q, 'a> Queued<'q, 'a> {
@@ -200,6 +192,20 @@ impl<'q, 'a> Queued<'q, 'a> {
         Row(unsafe { from_raw_parts(row, self.row_bytes) })
     }
 
+    /// Waits for the stage that begins at `first`, and prefetches the next.
+    #[inline(always)]
+    fn begin_stage(self, first: usize) {
+        let (own, next) = (self.len.min(first + STAGE), self.len.min(first + 2 * STAGE));
+        let padded = &self.queue.rows[first..own + Estimates::GROUP - 1];
+        for group in padded.as_chunks::<{ Estimates::GROUP }>().0 {
+            for &row in group {
+                // SAFETY: `fill` has found or padded each.
+                unsafe { with_exposed_provenance::<u8>(row).read_volatile() };
+            }
+        }
+        prefetch_heads(&self.queue.rows[own..next]);
+    }
+
     /// Gives each row of the group that begins at `first`, and its anchor.
     #[inline(always)]
     pub fn group(
@@ -208,14 +214,18 @@ impl<'q, 'a> Queued<'q, 'a> {
         row_bytes: usize,
     ) -> impl Fn(usize) -> (&'q [u8], &'q [u8], &'q ScoredAnchor) {
         assert!(first < self.len && row_bytes == self.row_bytes);
-        let later = first + rows_ahead(row_bytes);
-        if later < self.len {
-            prefetch_rows(&self.queue.rows[later..][..Estimates::GROUP], row_bytes);
+        if first.is_multiple_of(STAGE) {
+            self.begin_stage(first);
         }
+        let ahead = AHEAD_BYTES.div_ceil(row_bytes);
+        let later = &self.queue.rows[self.len.min(first + ahead)..][..Estimates::GROUP];
         let rows = &self.queue.rows[first..][..Estimates::GROUP];
         let numbers = &self.queue.slabs[first..][..Estimates::GROUP];
         // SAFETY: `fill` has found or padded each, and a card is as long as two rows.
         move |nth: usize| unsafe {
+            if !LINE_BYTES.is_multiple_of(row_bytes) {
+                prefetch_addresses(later[nth] + LINE_BYTES..later[nth] + row_bytes);
+            }
             let slab = self.slabs.get_unchecked(usize::from(numbers[nth]));
             let row = from_raw_parts(with_exposed_provenance(rows[nth]), row_bytes);
             (row, from_raw_parts(slab.card.start(), 2 * row_bytes), &slab.anchor)

@@ -104,7 +104,7 @@ impl<'a> MetSlabs<'a> {
         |key| places[first_place(key)]
     }
 
-    /// The number of the slab of a vertex whose cell is here. A new one has no card until [`Self::read_cards`].
+    /// The number of the slab of a vertex whose cell is here. A new one has no card until [`Self::find_cards`].
     #[inline(always)]
     pub fn number(&mut self, graphs: Graphs<'a>, key: VertexKey) -> u16 {
         let (mut place, first) = (first_place(key), key.ordinal() - key.index() as u64);
@@ -121,16 +121,21 @@ impl<'a> MetSlabs<'a> {
         number
     }
 
-    /// Reads the cards of the slabs from number `first` on.
+    /// Finds and prefetches the cards of the slabs from number `first` on.
     #[inline(always)]
-    pub fn read_cards(&mut self, first: usize) {
-        let (row_bytes, new) = (self.row_bytes(), &mut self.slabs[first..]);
-        for slab in &mut *new {
+    pub fn find_cards(&mut self, first: usize) {
+        let row_bytes = self.row_bytes();
+        for slab in &mut self.slabs[first..] {
             let id = VertexKey::of_ordinal(slab.first).slab();
             slab.card = slab.partition.map_or(Card::BLANK, |cards| cards.of(id));
             slab.card.prefetch(row_bytes);
         }
-        new.iter_mut().for_each(|slab| (slab.rows, slab.slots) = slab.card.rows());
+    }
+
+    /// Reads those cards.
+    #[inline(always)]
+    pub fn read_cards(&mut self, first: usize) {
+        self.slabs[first..].iter_mut().for_each(|slab| (slab.rows, slab.slots) = slab.card.rows());
     }
 
     /// Scores the anchors of the slabs from number `first` on.

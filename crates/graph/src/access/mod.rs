@@ -143,6 +143,7 @@ impl<'a> Accessor<'a> {
                 met.number(self.graphs, VertexKey::new(SlabId { cell, number: 0 }, 0));
             }
         }
+        met.find_cards(first);
         met.read_cards(first);
         met.by_number()[first..].iter().filter_map(|slab| slab.card.slab()).for_each(prefetch);
         met.score_anchors(first, &self.scratch.query);

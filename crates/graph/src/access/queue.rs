@@ -71,6 +71,7 @@ impl RowQueue {
         for (&key, number) in zip(&self.keys[known..here], &mut self.slabs[known..]) {
             *number = met.number(graphs, key);
         }
+        met.find_cards(first_new);
         prefetch_heads(&self.rows[..known.min(STAGE)]);
         met.read_cards(first_new);
         let len = self.find_rows(met, known..here, cardless);

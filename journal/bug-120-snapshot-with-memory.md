@@ -10,7 +10,7 @@ and C was started. A saved upsert was missing, a search returned a deleted id, a
 A revert is safe if it is treated as a restart. So the work is to notice it, and to keep what the server says until then from counting (`consensus/src/continuity`).
 
 1. **Time gives it away.** If the machine's clock went back, every peer's clock seems to jump ahead. If it did not, its own does. A jump of 1.5 s counts.
-2. **One peer whose clock has not jumped is proof enough** that the server did not go back, if a round trip to it began after the doubt arose. So a peer's reboot costs one round trip.
+2. **One peer whose clock has not jumped is proof enough** that the server did not go back, if a round trip to it began after the doubt arose. So a peer's reboot costs one round trip. [3601](bug-3601-3602-two-machines-go-back.md) has since made that two peers.
    A server with no such peer *wakes*: it takes a new boot id, steps down, drops its leases, and waits for its witnesses as after a restart.
 3. **Every packet carries a pass:** the last reading of the addressee's clock that the sender trusts. A packet whose pass is over about a second old is held until the same boot shows a newer one. A reverted server never does.
    Writes and proposals carry one too, since the snapshot may hold some that were sent afterwards.
@@ -42,5 +42,14 @@ The reverted server had used a proposal's ticket again, and was given the rememb
 ## What is left
 
 These are in [guarantees.md](../docs/guarantees.md#what-no-server-can-tell-apart): a snapshot that is restored within 3 s, a second machine whose clock stood still or went back over the same time, and a snapshot of a group's only voter.
+In each, all that heard the lost run are silent, or else an echo would give the revert away. The servers that are left have the same memory, clocks and messages as in a harmless run, which must serve.
+
+| Harmless | Harmful |
+|---|---|
+| C is cut off, and B dies. C's link to A heals, and is a little quicker than it was. | A and B saved a write first, and A went back by as much as the link has gained. |
+| B is dead. A and C are paused together with their clocks, and resume. | Only C was paused. A and B saved a write, B died, and A went back to the start of the pause. |
+| A lone server goes on, and nobody has joined it. | Others joined and saved writes. It went back, and they are silent. |
+
+A lower threshold than 1.5 s would only move the first row. With C cut off beforehand, a write takes milliseconds, so some revert always hides within the delays and drift that the guarantees allow, and every slow link would then wake servers.
 
 **Tests.** `consensus/src/tests/memory_snapshots.rs`, and a third of the simulator's seeds.

@@ -6,14 +6,15 @@
 //!
 //! Until it notices, nothing that it says may count. So every packet carries a [`Pass`], which is the latest
 //! reading of the addressee's clock that the sender trusts. A server trusts no reading after a jump, and none of
-//! a clock that is new to it, until a round trip to a peer whose clock has not jumped shows that the change was
-//! the other server's. If it has no such peer, it wakes. The addressee holds a packet with a stale pass back
+//! a clock that is new to it, until round trips to peers whose clocks have not jumped show that the change was
+//! the other server's. One such peer may have gone back with it, so it asks two. It makes do with one only if no other is up,
+//! and no clock has surely jumped. If it has too few, it wakes. The addressee holds a packet with a stale pass back
 //! until it is shown a fresh one, which a server that has gone back never does.
 //!
 //! A boot that trusts no clock yet has nothing to notice a jump by, so any number of runs can go on from a snapshot
 //! of it. They are told apart by what they first hear. Passes name the **run**, so nothing that was prepared earlier counts.
 //!
-//! journal/bug-120-snapshot-with-memory.md has the argument.
+//! journal/bug-120-snapshot-with-memory.md has the argument, and journal/bug-3601-3602-two-machines-go-back.md that for two machines.
 
 mod held;
 mod peer_clock;
@@ -55,11 +56,28 @@ struct Link {
     doubted: Option<(Moment, PeerClock)>,
     /// The latest reading in the peer's passes, and the boot that showed it.
     shown: Option<(Moment, BootId)>,
+    /// When the latest heartbeat was sent that the peer has echoed with its trusted clock.
+    echoed: Option<Moment>,
+    /// Whether the peer was up at the last tick, or has echoed a heartbeat since.
+    is_up: bool,
+}
+
+impl Link {
+    /// Whether the peer can show that this server has not gone back.
+    fn is_sound(&self) -> bool {
+        self.trusted.is_some() && self.doubted.is_none()
+    }
+
+    fn has_surely_jumped(&self) -> bool {
+        self.trusted.zip(self.doubted).is_some_and(|(old, (_, new))| old.is_outrun_by(new))
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Continuity {
     links: BTreeMap<ServerId, Link>,
+    /// The clocks that this server trusted when it woke because it had gone back, or one of them had surely jumped.
+    former: BTreeMap<ServerId, PeerClock>,
     /// When this boot has sent heartbeats.
     sent: VecDeque<Moment>,
     last_event: Moment,
@@ -69,6 +87,8 @@ pub(crate) struct Continuity {
     first_heard: u64,
     /// The peers that are to be sent a heartbeat, and to answer it at once.
     pub asked: BTreeSet<ServerId>,
+    /// A peer has heard a heartbeat that this run did not send.
+    has_gone_back: bool,
     pub must_wake: bool,
 }
 
@@ -76,8 +96,19 @@ impl Continuity {
     /// Begins again under a new boot id, which is drawn from the seed that this returns.
     pub fn restart(&mut self, last: BootId) -> u64 {
         let seed = xxh3_64_with_seed(&self.last_event.as_nanos().to_le_bytes(), self.entropy);
-        *self = Self { last_event: self.last_event, entropy: seed, ..Self::default() };
+        let mut former = std::mem::take(&mut self.former);
+        if self.has_gone_back || self.has_any_surely_jumped() {
+            former.extend(self.links.iter().filter_map(|(&id, link)| Some((id, link.trusted?))));
+        }
+        *self = Self { former, last_event: self.last_event, entropy: seed, ..Self::default() };
         seed ^ last.0
+    }
+
+    /// Whether a peer's clock has lost the time that this server's had when it woke, and the peer has not woken too.
+    /// Its memory may then be as old as this server's.
+    pub fn may_have_gone_back(&self, from: ServerId, beat: &ServerHeartbeat) -> bool {
+        let present = PeerClock::of(beat, None, self.last_event);
+        self.former.get(&from).zip(present).is_some_and(|(old, new)| old.keeps_step_with(new))
     }
 
     /// Call this before any event is acted on. A server that has never heard a peer has nobody to ask.
@@ -110,7 +141,9 @@ impl Continuity {
     fn recognise(&mut self, heard: Option<Stamp>, me: BootId) -> Option<Moment> {
         let at = heard.filter(|stamp| stamp.boot_id == me)?.at;
         let is_own = self.sent.binary_search(&at).is_ok();
-        self.must_wake |= !is_own && Some(&at) > self.sent.front();
+        if !is_own && Some(&at) > self.sent.front() {
+            (self.has_gone_back, self.must_wake) = (true, true);
+        }
         is_own.then_some(at)
     }
 
@@ -122,9 +155,12 @@ impl Continuity {
         me: BootId,
         now: Moment,
     ) -> Vec<ServerId> {
-        let Some(clock) = PeerClock::of(beat, now) else { return Vec::new() };
+        if beat.clock.is_none() {
+            return Vec::new();
+        }
         self.entropy = xxh3_64_with_seed(&beat.sent.at.as_nanos().to_le_bytes(), self.entropy);
         let echoed = self.recognise(beat.echo.map(|echo| echo.sent), me);
+        let clock = PeerClock::of(beat, echoed, now).expect("it names its clock");
         let link = self.links.entry(from).or_default();
         if link.doubted.as_mut().is_some_and(|(_, doubted)| doubted.follow(clock)) {
             return Vec::new();
@@ -132,18 +168,33 @@ impl Continuity {
         if link.trusted.as_mut().is_some_and(|trusted| trusted.follow(clock)) {
             // Any doubt came of a late heartbeat from before the peer's machine started.
             link.doubted = None;
-            return echoed.map(|sent| self.trust_doubted_by(sent)).unwrap_or_default();
+            link.is_up |= echoed.is_some();
+            link.echoed = link.echoed.max(echoed);
+            return self.end_doubts();
         }
         if echoed.is_none() {
             return Vec::new();
         }
-        link.doubted = Some((now, clock));
+        (link.doubted, link.is_up) = (Some((now, clock)), true);
         // Nothing has been heard in this boot that could have become stale.
         if !self.trusts_any() {
             return self.trust_doubted_by(now);
         }
-        self.asked.extend(Vec::from_iter(self.sound_links().take(3)));
+        let asked = Vec::from_iter(self.sound_links().map(|(server, _)| server).take(3));
+        self.asked.extend(asked);
         Vec::new()
+    }
+
+    /// Trusts the clocks that were in doubt before the round trips of enough sound peers began.
+    fn end_doubts(&mut self) -> Vec<ServerId> {
+        if self.links.values().all(|link| link.doubted.is_none()) {
+            return Vec::new();
+        }
+        let mut echoed = Vec::from_iter(self.sound_links().map(|(_, link)| link.echoed));
+        echoed.sort_unstable();
+        let needed = echoed.len().clamp(self.least_sound_peers(), 2);
+        let proven = echoed.into_iter().nth_back(needed - 1).flatten();
+        proven.map(|moment| self.trust_doubted_by(moment)).unwrap_or_default()
     }
 
     fn trust_doubted_by(&mut self, moment: Moment) -> Vec<ServerId> {
@@ -154,16 +205,26 @@ impl Continuity {
         self.links.iter_mut().filter_map(trust).collect()
     }
 
-    fn sound_links(&self) -> impl Iterator<Item = ServerId> {
-        let sound =
-            self.links.iter().filter(|(_, it)| it.trusted.is_some() && it.doubted.is_none());
-        sound.map(|(&server, _)| server)
+    /// Those whose peers are up.
+    fn sound_links(&self) -> impl Iterator<Item = (ServerId, &Link)> {
+        self.links.iter().filter(|(_, it)| it.is_up && it.is_sound()).map(|(&id, it)| (id, it))
     }
 
-    /// Decides to wake if a running peer's clock is in doubt, and no other peer is left to end the doubt.
+    fn has_any_surely_jumped(&self) -> bool {
+        self.links.values().any(Link::has_surely_jumped)
+    }
+
+    fn least_sound_peers(&self) -> usize {
+        if self.has_any_surely_jumped() { 2 } else { 1 }
+    }
+
+    /// Decides to wake if a clock is in doubt, and too few peers are left to end the doubt. A peer that is down counts
+    /// only if its clock has surely jumped.
     pub fn tick(&mut self, is_up: impl Fn(ServerId) -> bool) {
-        let is_in_doubt = self.links.iter().any(|(&id, link)| link.doubted.is_some() && is_up(id));
-        self.must_wake |= is_in_doubt && !self.sound_links().any(is_up);
+        self.links.iter_mut().for_each(|(&id, link)| link.is_up = is_up(id));
+        let is_in_doubt = self.has_any_surely_jumped()
+            || self.links.values().any(|link| link.doubted.is_some() && link.is_up);
+        self.must_wake |= is_in_doubt && self.sound_links().count() < self.least_sound_peers();
     }
 
     pub fn pass_for(&self, to: ServerId, me: BootId) -> Pass {

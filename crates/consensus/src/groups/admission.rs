@@ -133,8 +133,9 @@ impl Groups {
             && (may_vouch || own.lacks.is_some())
         {
             // Format 8 cannot say that, so there it is enough that the witness takes part.
-            let is_firsthand = heartbeat.as_ref().is_some_and(|beat| beat.is_firsthand)
-                || pass.is_none() && claim.synced > claim.started_at;
+            let is_firsthand = heartbeat.as_ref().is_some_and(|beat| {
+                beat.is_firsthand && !self.continuity.may_have_gone_back(from, beat)
+            }) || pass.is_none() && claim.synced > claim.started_at;
             let word = Word { claim: *claim, is_old: verdict.lacks.is_some(), is_firsthand };
             self.handle_verdict(from, word, own);
         }

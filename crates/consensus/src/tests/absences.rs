@@ -149,9 +149,11 @@ fn two_machines_that_go_back_after_a_zone_was_absent_never_lose_a_write() {
     }
 }
 
-/// Each takes the other's clock for proof that it has not gone back itself.
+/// Neither may take the other's clock for proof that it has not gone back itself.
 #[test]
-#[should_panic(expected = "would answer")]
-fn known_issue_3601_two_machines_that_go_back_with_their_clocks_lose_no_write() {
-    roll_two_back_after_an_absence(22, [Some(Revert::WithClock); 2]);
+fn two_machines_that_go_back_with_their_clocks_lose_no_write() {
+    for seed in seeds().chain([22]) {
+        println!("seed {seed}");
+        roll_two_back_after_an_absence(seed, [Some(Revert::WithClock); 2]);
+    }
 }

@@ -150,6 +150,78 @@ fn it_does_not_vouch_for_an_old_disk_as_one_that_takes_part() {
     cluster.assert_waits(0, &[1]);
 }
 
+/// Servers 0 and 3 share no group. Both go back with their clocks, to before a write of which only they and server 1 heard.
+/// Server 1 is then dead, and server 2 has yet to start.
+fn after_two_go_back(size: usize) -> Cluster {
+    let [mut cluster, first, second] = [(); 3].map(|()| at_rest(size, None, 1));
+    cluster.kill(2);
+    cluster.cut_off(&[0, 1, 3]);
+    cluster.write();
+    cluster.run_for(SPAN);
+    cluster.kill(1);
+    cluster.cuts.clear();
+    cluster.revert(0, first, Revert::WithClock);
+    cluster.revert(3, second, Revert::WithClock);
+    cluster
+}
+
+#[test]
+fn one_clock_that_has_jumped_outweighs_a_peer_that_went_back_too() {
+    for (size, hears_the_rest) in [(4, true), (5, true), (4, false), (5, false)] {
+        let mut cluster = after_two_go_back(size);
+        if !hears_the_rest {
+            // Server 3 then never learns that it has gone back.
+            cluster.cuts.extend([2, 4].into_iter().flat_map(|other| [(3, other), (other, 3)]));
+        }
+        cluster.start(2);
+        assert_eq!(cluster.try_write(GROUP, ms(8000)), None, "{size}, {hears_the_rest}");
+        assert_eq!(cluster.groups(0).awaited_witnesses(), [ServerId(1)]);
+        cluster.cuts.clear();
+        cluster.start(1);
+        wait_until_rebuilt(&mut cluster);
+    }
+}
+
+#[test]
+fn a_new_clock_is_not_trusted_on_the_word_of_one_peer_while_another_is_up() {
+    let mut cluster = after_two_go_back(5);
+    cluster.servers[4].link_delay = ms(300);
+    cluster.reboot(2);
+    assert_eq!(cluster.try_write(GROUP, ms(8000)), None);
+    cluster.start(1);
+    wait_until_rebuilt(&mut cluster);
+}
+
+/// No other clock has kept running. To the three this is two deaths and a reboot, after which they must serve.
+#[test]
+#[should_panic(expected = "would answer at")]
+fn known_issue_3601_two_machines_that_go_back_are_found_out_though_all_others_have_rebooted() {
+    let mut cluster = after_two_go_back(4);
+    cluster.reboot(2);
+    assert_eq!(cluster.try_write(GROUP, ms(8000)), None);
+}
+
+#[test]
+fn two_that_keep_running_serve_with_one_that_reboots_after_two_deaths() {
+    let mut cluster = at_rest(4, None, 1);
+    [1, 2].into_iter().for_each(|server| cluster.kill(server));
+    cluster.reboot(2);
+    cluster.assert_all_serve("two deaths and a reboot");
+}
+
+#[test]
+fn two_servers_that_were_only_paused_with_their_clocks_serve_again() {
+    for size in [3, 4, 5, 9] {
+        let [mut cluster, first, second] = [(); 3].map(|()| at_rest(size, None, 1));
+        [0, size - 1].into_iter().for_each(|server| cluster.freeze(server, 2 * SPAN));
+        cluster.run_for(SPAN);
+        cluster.revert(0, first, Revert::WithClock);
+        cluster.revert(size - 1, second, Revert::WithClock);
+        cluster.assert_all_serve(&format!("{size} servers"));
+        assert_eq!(cluster.counts.snapshots, 0);
+    }
+}
+
 #[test]
 fn a_server_that_was_only_paused_keeps_its_replicas() {
     let mut cluster = at_rest(3, None, 1);

@@ -364,20 +364,32 @@ fn only_an_operator_retires_a_committee_that_has_lost_its_quorum_to_removals() {
     assert_eq!(Vec::from_iter(cluster.groups(1).notaries()), ids(&[0, 2]));
 }
 
-/// Server 1 has only two notaries left, and either is a quorum.
-#[test]
-#[should_panic(expected = "would answer")]
-fn known_issue_3602_two_old_disks_lose_no_write_in_a_cluster_that_has_given_servers_up() {
+/// Server 1 has only two notaries left, and either is a quorum. Whether or not server 0 returns and saves a write with it,
+/// servers 1 and 3 start from the same disks, and server 2 has heard nothing.
+fn restart_two_of_three_that_are_left(is_written: bool) -> Cluster {
     let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
     cluster.isolate(0);
     cluster.run_for(ms(14_000));
     let snapshots = [1, 3].map(|server| (server, cluster.servers[server].disk.clone()));
     cluster.cuts.clear();
     cluster.isolate(2);
-    cluster.write();
+    if is_written {
+        cluster.write();
+    }
     [0, 1, 3].into_iter().for_each(|server| cluster.kill(server));
     cluster.run_for(ms(100));
     cluster.cuts.clear();
     snapshots.into_iter().for_each(|(server, disk)| cluster.restart_with(server, disk));
-    assert_eq!(cluster.try_write(GROUP, ms(8000)), None);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "would answer")]
+fn known_issue_3602_two_old_disks_lose_no_write_in_a_cluster_that_has_given_servers_up() {
+    assert_eq!(restart_two_of_three_that_are_left(true).try_write(GROUP, ms(8000)), None);
+}
+
+#[test]
+fn the_same_disks_serve_if_the_server_that_was_given_up_saved_nothing() {
+    restart_two_of_three_that_are_left(false).assert_all_serve("two restarts");
 }

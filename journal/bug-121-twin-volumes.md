@@ -25,7 +25,11 @@ Carrying both in the boot's id would have left it 24 random bits, and a new fiel
 emptying the data directory, and a clone of the unused image lacks it. A volume that is already in use gets the empty name, so its identity stays. The device's place on its bus was rejected, since a twin is
 attached where the original was, and a boot may move it.
 
-**What is left.** Two identities agree by chance once in 65,536 times. Nameless clones are alike if the server may not change their root, if that is `/`, or if both were first used by an older build.
-Each of those loses a write only if the restored server has lost its marker too.
+**A root that the server may not change,** as when it runs as its own user, at first left the volume without a name. The name now goes on the highest directory between the root and the data that takes it.
+If that is the data directory, and somebody deletes it and does not just empty it, the volume gets a new name. Its server is then a stand-in, so after a power cut a small cluster waits for it where it used to serve. A clone looks just the same.
+
+**What is left.** Two identities agree by chance once in 65,536 times. Nameless clones are alike if their file system has no extended attributes, if it is mounted on `/`, or if both were cloned after their first use or first used by an older build.
+Each of those loses a write only if the restored server has lost its marker too. A server on such a clone reads the same bytes, attributes and device as one whose own volume has been emptied, and the guarantees serve that after a power cut.
+On `/` a name could go only on a directory that is deleted with the data, or on the system's own, so it would turn that promised case into a wait on most virtual machines. These are [104](bug-104-unmounted-volume.md)'s two runs again.
 
 **Tests.** `test_a_twin_volume_vouches_for_no_old_disk` on real volumes, and `a_volume_that_an_older_build_has_named_is_not_new_after_the_upgrade`.

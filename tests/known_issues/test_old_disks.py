@@ -259,7 +259,7 @@ def test_an_old_directory_under_a_mount_point_vouches_for_no_old_disk(lab):
         (False, True, True),
         (True, True, True),
         (True, False, True),
-        pytest.param(True, False, False, marks=known_issue(121)),
+        (True, False, False),
     ],
 )
 def test_a_twin_volume_vouches_for_no_old_disk(lab, is_clone, has_name, can_be_named):

@@ -22,7 +22,7 @@ const HAVE_LASTING_IDS: [u32; 3] = [0xef53, 0x9123_683e, 0x2fc1_2fc1];
 const DEVICE_NAMES: [&str; 6] =
     ["wwid", "device/wwid", "serial", "dm/uuid", "md/uuid", "loop/backing_file"];
 
-/// The extended attribute of a volume's root that stands in for the name of a device that has none.
+/// The extended attribute of a volume's root, or of a directory beneath it, that stands in for the name of a device that has none.
 const GIVEN_NAME: &str = "user.trellis.volume";
 
 /// What tells one volume from another. It stays when the data directory is emptied, or the volume is rolled
@@ -50,7 +50,8 @@ impl VolumeIdentity {
         let (block, root) = (block_device(path.metadata()?.dev()), mount_point(&path)?);
         let mut device = device_name(&block);
         if device.is_empty() && Path::new(&block).exists() && root.parent().is_some() {
-            device = given_name(root, disk, seed);
+            let way = path.ancestors().take_while(|above| above.starts_with(root));
+            device = given_name(&Vec::from_iter(way), disk, seed);
         }
         Ok(Self::noted(root_identity(&path)?, uuid, &device, disk))
     }
@@ -85,18 +86,24 @@ fn device_name(block: &str) -> Vec<u8> {
     names.next().unwrap_or_default()
 }
 
-/// Names a volume at its first use, outside the data directory, so that the name outlasts emptying that and a clone of the
-/// unused image has another. A volume that is already in use gets the empty name, by which its peers know it. So does one
-/// whose root this user may not change.
-fn given_name(root: &Path, disk: &Arc<dyn Disk>, seed: u64) -> Vec<u8> {
+/// Names a volume at its first use, so that a clone of the unused image has another name. `way` leads up from the data directory
+/// to the root. The name goes on the highest of those that this user may change, so that it outlasts emptying the directory.
+/// A volume that is already in use gets the empty name, by which its peers know it.
+fn given_name(way: &[&Path], disk: &Arc<dyn Disk>, seed: u64) -> Vec<u8> {
+    let name_on = |directory: &&Path| {
+        let mut name = [0; 8];
+        getxattr(*directory, GIVEN_NAME, &mut name).ok().map(|length| name[..length].to_vec())
+    };
     let is_in_use = !matches!(read_small_file(disk, NOTE), Ok(None));
     let new = if is_in_use { &[][..] } else { &seed.to_le_bytes() };
-    if setxattr(root, GIVEN_NAME, new, XattrFlags::CREATE).is_ok() {
-        _ = fs::File::open(root).and_then(|root| root.sync_all());
-    }
-    let mut name = [0; 8];
-    let length = getxattr(root, GIVEN_NAME, &mut name).unwrap_or(0);
-    name[..length].to_vec()
+    let give = |directory: &&Path| {
+        if setxattr(*directory, GIVEN_NAME, new, XattrFlags::CREATE).is_ok() {
+            _ = fs::File::open(directory).and_then(|directory| directory.sync_all());
+        }
+        name_on(directory)
+    };
+    let downwards = || way.iter().rev();
+    downwards().find_map(name_on).or_else(|| downwards().find_map(give)).unwrap_or_default()
 }
 
 /// A hash of the kernel's boot id, and of the numbers that it gave the block device on attaching it and the
@@ -162,9 +169,9 @@ mod tests {
         let empty = || Arc::new(MemoryDisk::new()) as Arc<dyn Disk>;
         let (used, [new, old]) = (empty(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
         VolumeIdentity::noted(7, 1, b"", &used).save_note(&used);
-        let name = given_name(new.path(), &empty(), 1);
-        assert_eq!(given_name(new.path(), &empty(), 2), name);
-        assert_eq!([used, empty()].map(|disk| given_name(old.path(), &disk, 3)), [b""; 2]);
+        let name = given_name(&[new.path()], &empty(), 1);
+        assert_eq!(given_name(&[new.path()], &empty(), 2), name);
+        assert_eq!([used, empty()].map(|disk| given_name(&[old.path()], &disk, 3)), [b""; 2]);
     }
 
     #[test]

@@ -56,4 +56,8 @@ That no rule can tell the two runs apart shows only that one of them must wait, 
 Those are from `majorities.rs`, in virtual time, for 4 to 9, 12 to 19, and 40 servers. A write that a replica misses now waits for four syncs of six, where it was three of five. That was not timed.
 For each new wait, `dilemmas.rs` stages the run in which going on would lose a write.
 
+**What is left now** takes three or more old volumes, none with a marker. In one run the power fails, and Q never returns. In the other all start again from that moment, and save a write. Then all but Q go back to it, and Q stays down.
+The servers that run have the same disks in both, and from six servers on the first must serve. More spares would only raise the number of volumes, since all that run may be old. Only waiting for every server helps, which is `require_witness`.
+`test_old_disks_without_markers_do_not_vouch_for_each_other` is the second run.
+
 **Option that lost:** no committees, and half of all servers for every such write. It is simpler, but among forty servers each would wait for twenty syncs.

@@ -15,4 +15,13 @@ alone on them, and FUSE shows no such option.
 
 **What is left,** where no lock is passed on. A holder that is frozen for over 4 s while a second server starts may write for 0.2 s after it wakes. An older build changes no text. Real NFS has not been tried.
 
+**Why it stays.** In one run the holder's host has lost power. In the other it is frozen. The second server sees the same files, which stand still for as long as it watches, and gets its lock in both, as it would from a mount that passes locks on.
+After the power cut it must start by itself. Nor can it fence the holder: such a file system takes a write to an open file from any host, whatever has been renamed since.
+
+| Option | Why not |
+|---|---|
+| The holder reads the text before each write | It can be frozen between the two. It also adds a round trip to every sync of the log. |
+| The text names the holder's process, and the second server looks for it | That works only on one host, where the test runs and the bug does not arise. |
+| The second server never takes over | Every crash on a network file system would need an operator, also where locks work. |
+
 **Tests.** `either_lock_alone_keeps_a_server_out_and_a_server_holds_both`, and on two FUSE mounts `test_a_second_server_stays_out_of_a_directory_whose_mounts_pass_on_no_locks`.

@@ -34,4 +34,8 @@ backlog the socket must be empty for 250 ms in all. That makes the price of a pa
 ## What is left
 Delays that the server cannot see, as [guarantees.md](../docs/guarantees.md#limits) says. [Versions on writes](versions.md) end those.
 
+No server can do without them. In one run a client sends an upsert, gives up, and deletes the id, and a proxy passes the upsert on afterwards. In the other it deletes the id, and then sends the upsert through a prompt proxy.
+The server reads the same bytes at the same moments, on a connection that the proxy has just opened. The second upsert must be saved. A plain HTTP request has no time or token of its sender's, and to demand one would refuse
+every client that works today. The first run still keeps promise 3, since its upsert ended unknown.
+
 **Tests.** `test_no_kind_of_write_is_made_after_it_has_waited_for_a_paused_server`, and `a_write_that_has_waited_*` for gRPC and TLS, and `test_a_write_behind_*`.

@@ -23,6 +23,8 @@ use crate::slab::{Slab, SlabId, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
+/// Rows are prefetched about so far ahead of a kernel. A core has room for two dozen lines, and may drop any more.
+const AHEAD_BYTES: usize = 1280;
 
 /// What [`Accessor::score`] found, in no particular order.
 #[derive(Clone, Debug, Default)]

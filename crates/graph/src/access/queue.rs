@@ -15,14 +15,14 @@ use std::slice::from_raw_parts;
 use trellis_vector::{Estimates, RoundedQuery, ScoredAnchor, prefetch_addresses, prefetch_line};
 use zerocopy::FromZeros;
 
+use super::AHEAD_BYTES;
 use super::met::{BATCH, Graphs, MetSlab, MetSlabs};
 use crate::cells::cards::Card;
 use crate::slab::{LINE_BYTES, Row, VertexKey};
 
-/// A stage has about as many rows as a core can wait for at once.
+/// A stage has about as many rows as a core can wait for at once. It has only the first line of each, and the
+/// kernel prefetches the rest as it goes.
 const STAGE: usize = 32;
-/// A stage has only the first line of each row. The rest are prefetched about so many bytes ahead of the kernel.
-const AHEAD_BYTES: usize = 1280;
 const ROOM: usize = BATCH + Estimates::GROUP;
 
 /// Buffers for dividing one batch.

@@ -3,7 +3,7 @@
 
 use trellis_vector::{Cut, Estimates, prefetch_all, set_bits};
 
-use super::{Accessor, Buffers, Hit};
+use super::{AHEAD_BYTES, Accessor, Buffers, Hit};
 use crate::slab::{Row, Slab, SlabId};
 
 const RUN: usize = Estimates::RUN;
@@ -67,20 +67,19 @@ impl<'a> Accessor<'a> {
         let (Buffers { scorers, indexes, .. }, estimates) =
             (&mut self.buffers, &mut *self.scratch.estimates);
         scorers.finish(self.scoring, self.point);
-        let mut ahead = indexes.chunks(RUN).map(|run| {
-            let mut rows = [&[][..]; RUN];
-            for (row, &index) in rows.iter_mut().zip(run) {
-                *row = slab.row(index.into()).0;
-                prefetch_all(*row);
-            }
-            rows
-        });
-        let mut next = ahead.next();
-        for run in indexes.chunks(RUN) {
-            let rows = &std::mem::replace(&mut next, ahead.next()).expect("one for each run");
+        let row = |index: u16| slab.row(index.into());
+        let ahead = AHEAD_BYTES.div_ceil(Row::bytes(slab.dim()));
+        indexes.iter().take(ahead).for_each(|&index| prefetch_all(row(index).0));
+        for (start, run) in (0..).step_by(RUN).zip(indexes.chunks(RUN)) {
             let rows = |first: usize, _| {
-                let (rows, numbers) = (Estimates::padded(&rows[..run.len()], first), &numbers);
-                move |nth: usize| (numbers[usize::from(Row(rows[nth]).anchor_number())], rows[nth])
+                let (group, numbers) = (Estimates::padded(run, first), &numbers);
+                let later = indexes.get(start + first + ahead..).unwrap_or_default();
+                #[inline(always)]
+                move |nth: usize| {
+                    later.get(nth).inspect(|&&index| prefetch_all(row(index).0));
+                    let row = row(group[nth]);
+                    (numbers[usize::from(row.anchor_number())], row.0)
+                }
             };
             scorers.set.estimate(run.len(), rows, cut, estimates);
             append_live(slab, estimates, |at| run[at].into(), hits);

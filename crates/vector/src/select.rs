@@ -65,7 +65,10 @@ impl Lowest {
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
         // A cut for a few costs less than listing the positions once more.
         let is_few = 2 * count <= FEW_GROUPS;
-        let cut = if is_few { cut_for_few(scores, count).next_up().min(limit) } else { limit };
+        let Some(cut) = (if is_few { cut_for_few(scores, count, limit) } else { Some(limit) })
+        else {
+            return &[];
+        };
         let mut listed = positions_below(scores, cut, &mut self.positions);
         if !is_few && listed > MOST_COUNTED.max(2 * count) {
             let cut = likely_cut(scores, count).next_up().min(limit);
@@ -180,19 +183,20 @@ where
 }
 
 widest! {
-    /// A score that at least `count` of `scores` are at or below, and not many more. It is infinite if
-    /// there are few scores.
-    fn cut_for_few(scores: &[f32], count: usize) -> f32 {
-        let (runs, mut least) = (scores.as_chunks::<FEW_GROUPS>().0, [f32::INFINITY; FEW_GROUPS]);
-        if runs.is_empty() {
-            return f32::INFINITY;
-        }
+    /// A cut of at most `limit` that leaves the `count` lowest of the scores under that, and not many more. It is
+    /// `None` if it finds that no score is under the limit.
+    fn cut_for_few(scores: &[f32], count: usize, limit: f32) -> Option<f32> {
+        let ((runs, rest), mut least) = (scores.as_chunks::<FEW_GROUPS>(), [f32::INFINITY; FEW_GROUPS]);
         for run in runs {
             for lane in 0..FEW_GROUPS {
                 least[lane] = if run[lane] < least[lane] { run[lane] } else { least[lane] };
             }
         }
         let (least, mut keys) = (black_box(least), [0; FEW_GROUPS]);
+        let open = least.iter().map(|&score| u32::from(score < limit)).sum::<u32>() as usize;
+        if open <= count {
+            return (open > 0 || !rest.is_empty()).then_some(limit);
+        }
         for lane in 0..FEW_GROUPS {
             keys[lane] = ((Ranked::new(least[lane], 0).0 >> 32) as u32 ^ SIGN) as i32;
         }
@@ -200,7 +204,7 @@ widest! {
         for lane in 0..FEW_GROUPS {
             cut = cut.max(if below[lane] < count.max(1) as i32 { keys[lane] } else { i32::MIN });
         }
-        Ranked(u64::from(cut as u32 ^ SIGN) << 32).score()
+        Some(Ranked(u64::from(cut as u32 ^ SIGN) << 32).score().next_up().min(limit))
     }
 }
 
@@ -299,6 +303,19 @@ mod tests {
             let mut found = lowest(&old, count);
             prop_assert!(Lowest::default().merge(&mut found, new.iter().copied(), (count, 10.0)));
             prop_assert_eq!(found, lowest(&[old, new].concat(), count));
+        }
+
+        #[test]
+        fn a_limit_leaves_the_lowest_of_those_under_it(
+            scores in vec(prop_oneof![9 => 0.0..1e3f32, 1 => Just(5.0), 1 => Just(f32::INFINITY)], 0..300),
+            count in 0..20usize,
+            limit in prop_oneof![0.0..200f32, Just(0.0), Just(5.0)],
+        ) {
+            let mut expected = Vec::from_iter(scores.iter().zip(0..).map(|(&score, at)| Ranked::new(score, at)));
+            expected.retain(|ranked| ranked.score() < limit);
+            expected.sort();
+            expected.truncate(count);
+            prop_assert_eq!(Lowest::default().below(&scores, count, limit).to_vec(), expected);
         }
 
         #[test]

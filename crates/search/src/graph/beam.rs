@@ -124,11 +124,10 @@ impl Beam {
     pub fn open(&mut self, keys: &[VertexKey], scores: &[f32]) {
         let known = self.admitted.len();
         self.admitted.extend_from_slice(keys);
-        self.frontier.truncate(known);
-        self.frontier.extend_from_slice(scores);
         // Whole registers are searched faster than a few scores at the end.
         let padded = self.admitted.len().next_multiple_of(FRONTIER_GRAIN);
         self.frontier.resize(padded, f32::INFINITY);
+        self.frontier[known..][..keys.len()].copy_from_slice(scores);
     }
 
     /// Has vertices ranked by the next [`Self::merge`].

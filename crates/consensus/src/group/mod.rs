@@ -492,7 +492,9 @@ impl Group {
             self.heartbeat_soon();
         }
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
-            self.send_raft(message, effects);
+            if let Some(message) = self.unless_put_off(message) {
+                self.send_raft(message, effects);
+            }
         }
         self.announce_saved_checkpoints(effects);
     }

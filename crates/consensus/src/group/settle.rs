@@ -12,6 +12,8 @@
 
 use std::collections::VecDeque;
 
+use raft::eraftpb::{Message, MessageType};
+
 use super::Group;
 use super::leader::Leadership;
 use crate::effects::Effects;
@@ -35,6 +37,8 @@ pub(super) struct OwedReplies {
     /// A leader that is waiting for a report, and the index that it wants applied.
     report: Option<(MemberId, u64)>,
     reported: u64,
+    /// A read replica's ack, which is to leave with its report.
+    ack: Option<Message>,
 }
 
 /// The state of `Settled` messages, which tell the other replicas at once that entries have
@@ -58,7 +62,11 @@ impl Group {
     pub(super) fn settle(&mut self, effects: &mut Effects) {
         let committed = self.node.raft.raft_log.committed;
         let Some(Leadership { settlement, commitment, .. }) = &mut self.leadership else { return };
-        let (index, for_searches, by_any_majority) = {
+        let (index, for_searches, by_any_majority) = if settlement.settled >= self.leases.applied()
+        {
+            // No voter vouches for more than that.
+            (0, 0, 0)
+        } else {
             let vouched = self.leases.vouched(&self.membership);
             let by_all = self.membership.voters().map(&vouched).min().unwrap_or(0);
             let for_good = |id| vouched(id).min(commitment.secured_by(id));
@@ -146,7 +154,31 @@ impl Group {
         self.owed.report = Some((leader, commit.index.max(owed)));
     }
 
+    /// Returns a message unless it is an ack that can wait. No commit waits for a read replica, so one that is up
+    /// to date answers an entry once, when it has applied it. It never puts off two acks in a row.
+    pub(super) fn unless_put_off(&mut self, message: Message) -> Option<Message> {
+        let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
+        if !is_ack || self.owed.ack.take().is_some() || !self.may_put_off(&message) {
+            return Some(message);
+        }
+        self.owed.ack = Some(message);
+        None
+    }
+
+    /// A leader that wants a report of an entry which this replica lacks may be waiting for the ack to send it.
+    fn may_put_off(&self, ack: &Message) -> bool {
+        self.membership.is_read_replica(self.me)
+            && self.node.raft.raft_log.committed < ack.index
+            && self.owed.report.is_none_or(|(_, index)| index <= self.owed.reported)
+            && !self.timers.heartbeat_due
+    }
+
     pub(super) fn report_if_owed(&mut self, effects: &mut Effects) {
+        if self.owed.ack.as_ref().is_some_and(|ack| !self.may_put_off(ack))
+            && let Some(ack) = self.owed.ack.take()
+        {
+            self.send_raft(ack, effects);
+        }
         let Some((leader, index)) = self.owed.report else { return };
         if self.owed.reported < index.min(self.applied()) {
             self.owed.reported = self.applied();

@@ -3,9 +3,9 @@
 use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ms};
-use crate::NotTaken;
 use crate::membership::{Membership, MembershipChange};
 use crate::witness::Incarnation;
+use crate::{NotTaken, Urgency};
 
 /// Whether exactly `servers` hold replicas, and all of them answer.
 fn runs_on(cluster: &Cluster, servers: &[usize]) -> bool {
@@ -145,6 +145,33 @@ fn read_replicas_answer_without_a_vote_and_leave_without_stalling_writes() {
     let replicas = cluster.status(0).unwrap().replicas;
     assert_eq!(replicas.iter().filter(|replica| replica.voter).count(), 3);
     assert!(move_to(&mut cluster, &[0, 1, 2]) < 100);
+}
+
+#[test]
+fn a_read_replica_answers_a_prompt_write_once_and_a_voter_twice() {
+    let packets = |writes: bool| {
+        let mut cluster = with_read_replicas();
+        let before = cluster.counts.packets;
+        for _ in 0..500 {
+            let index = writes.then(|| cluster.propose(0, GROUP, Urgency::Prompt).unwrap());
+            cluster.run_for(ms(13));
+            assert!(index <= Some(cluster.settled(GROUP)));
+        }
+        cluster.counts.packets - before
+    };
+    assert_eq!((packets(true) - packets(false) + 250) / 500, 2 * 4 + 2 * 3);
+}
+
+#[test]
+fn a_new_leader_waits_for_no_heartbeat_to_hear_from_read_replicas() {
+    let mut cluster = with_read_replicas();
+    for successor in [1, 2, 0].repeat(5) {
+        let leader = cluster.leaders(GROUP)[0];
+        cluster.act(leader, |it| it.groups.transfer_leadership(GROUP, ServerId(successor as u32)));
+        cluster.wait_until("it leads", |cluster| cluster.leaders(GROUP) == [successor]);
+        assert!(cluster.write() < ms(20));
+        cluster.run_for(ms(337));
+    }
 }
 
 #[test]

@@ -16,6 +16,8 @@ const SLOW_ELECTION_FACTOR: u32 = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     pub partitions: BTreeMap<PartitionId, KnownPlacement>,
+    /// Those that are serving.
+    pub read_replicas: BTreeMap<PartitionId, Vec<ServerId>>,
     /// Each collection's generation in the metadata, whose layout this server may still be loading.
     pub generations: BTreeMap<CollectionId, u32>,
     /// The metadata has been revived and has a leader, and no peer is known to have a newer copy. So a
@@ -162,11 +164,13 @@ impl TopologyCache {
         placement.into_iter().flat_map(|p| &p.replicas).copied().filter(|&s| self.is_up(s))
     }
 
-    /// The replicas that should take part in linking: the live ones that are not starved, if there are any.
+    /// The replicas that should take part in linking: the live ones that are not starved, or else the live voters.
     pub fn linkers(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> {
         let is_fed = |server: &ServerId| !self.topology.starved.contains(server);
         let is_any_fed = self.live_replicas(partition).any(|server| is_fed(&server));
-        self.live_replicas(partition).filter(move |server| !is_any_fed || is_fed(server))
+        let read_replicas = self.topology.read_replicas.get(&partition).into_iter().flatten();
+        let voters = self.live_replicas(partition).filter(move |it| !is_any_fed || is_fed(it));
+        voters.chain(read_replicas.copied().filter(is_fed))
     }
 
     /// The server most likely to lead `partition`, or else one that can say who does.
@@ -344,6 +348,22 @@ impl TopologyCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn read_replicas_link_too_unless_they_are_starved() {
+        let (partition, servers) = (PartitionId(1), [0, 1, 2].map(ServerId));
+        let placement = KnownPlacement { replicas: servers[..1].into(), leader: None };
+        let topology = Topology {
+            partitions: [(partition, placement)].into(),
+            read_replicas: [(partition, servers[1..].into())].into(),
+            up: servers.into(),
+            starved: [servers[2]].into(),
+            ..Topology::default()
+        };
+        let mut topology_cache = TopologyCache::default();
+        topology_cache.set_topology(topology, Moment::ZERO);
+        assert_eq!(Vec::from_iter(topology_cache.linkers(partition)), servers[..2]);
+    }
 
     #[test]
     fn one_full_disk_refuses_writes_only_if_its_server_is_known_to_lead() {

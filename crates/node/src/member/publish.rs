@@ -116,6 +116,10 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
             && cx.has_leader(METADATA_GROUP)
             && gossip.is_current(cx),
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
+        read_replicas: (cx.metadata.partitions.keys())
+            .map(|&id| (id, Vec::from_iter(serving_read_replicas(cx, id))))
+            .filter(|(_, servers)| !servers.is_empty())
+            .collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
         starved: up().filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.is_starved)).collect(),
@@ -199,6 +203,10 @@ fn set_lists(view: &mut CollectionView, cx: &MemberContext, open: &Open, summari
     }
 }
 
+fn serving_read_replicas(cx: &MemberContext, of: PartitionId) -> impl Iterator<Item = ServerId> {
+    cx.metadata.read_replicas(of).iter().copied().filter(move |&server| cx.serves(server, of))
+}
+
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a
 /// last resort. So is a cold one, unless that would leave all to a single replica. A lost partition
 /// has none.
@@ -209,8 +217,7 @@ fn searchers_of(cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
     let is_fit = |&server: &ServerId| {
         cx.liveness.condition(server).is_some_and(|c| !c.leaving && !c.damaged.contains(&partition))
     };
-    let read_replicas = cx.metadata.read_replicas(partition).iter().copied();
-    let read_replicas = read_replicas.filter(|&server| cx.serves(server, partition));
+    let read_replicas = serving_read_replicas(cx, partition);
     let (mut fit, unfit): (Vec<_>, _) =
         cx.servers_serving(partition).chain(read_replicas).partition(is_fit);
     let is_warm = |&server: &ServerId| {

@@ -30,10 +30,10 @@ const MOST_SETBACKS: u32 = 6;
 const TRIAL_WINDOWS: u32 = 4;
 /// The beat doubles at each of these mean loads of the cluster's servers.
 const LOADS_TO_DOUBLE: [f32; 2] = [0.15, 0.3];
-/// It does not double if a server would then see more writes than this in one beat, for each of its first few
-/// search threads. Searches would feel them as a burst, and all the more if they share a core with it.
-const MOST_WRITES_PER_THREAD: f32 = 25.0;
-const MOST_THREADS: usize = 4;
+/// It does not double if a server would then see more writes than this in one beat. Searches would feel them as a
+/// burst, and all the more if they have one thread, which probably shares its core.
+const MOST_WRITES: f32 = 100.0;
+const MOST_WRITES_BESIDE_ONE_THREAD: f32 = 75.0;
 /// A beat that has doubled stays so until it misses either bound by this factor. So servers that go by about the
 /// same figures keep the same beat.
 const LEEWAY: f32 = 1.4;
@@ -47,7 +47,7 @@ pub struct Pacer {
 
 /// The beat to keep after one of `last`, at this rate of writes and mean load, with so many search threads.
 pub fn period_after(last: Duration, rate: f32, cluster_load: f32, threads: usize) -> Duration {
-    let most_writes = MOST_WRITES_PER_THREAD * threads.min(MOST_THREADS) as f32;
+    let most_writes = if threads > 1 { MOST_WRITES } else { MOST_WRITES_BESIDE_ONE_THREAD };
     LOADS_TO_DOUBLE.into_iter().fold(Beat::SHORTEST, |period, least_load| {
         let leeway = if last >= 2 * period { LEEWAY } else { 1.0 };
         let doubles = cluster_load * leeway >= least_load
@@ -109,7 +109,9 @@ mod tests {
                 as u32
         };
         assert_eq!([0.1, 0.2, 0.9].map(|load| beats(1, 1000.0, load)), [1, 2, 4]);
-        assert_eq!(period_after(Duration::ZERO, 900.0, 0.9, 1), 2 * Beat::SHORTEST);
+        let with_one_thread =
+            [1400.0, 1600.0].map(|rate| period_after(Duration::ZERO, rate, 0.9, 1));
+        assert_eq!(with_one_thread, [4 * Beat::SHORTEST, 2 * Beat::SHORTEST]);
         assert_eq!([2500.0, 9000.0].map(|rate| beats(1, rate, 0.9)), [2, 1]);
         assert_eq!(
             [beats(4, 2500.0, 0.25), beats(4, 3000.0, 0.9), beats(4, 100.0, 0.1)],

@@ -4,6 +4,9 @@
 //! If all of a cluster's leaders propose at the same moment, their entries pass through each step
 //! together, and share its packets, syncs and turns. What one beat's entries call for is ready for
 //! the next, so an insert takes two beats. See journal/beat.md.
+//!
+//! In a long beat, all else that servers send each other for most writes leaves in one turn, the *exchange*.
+//! See journal/one-exchange.md.
 
 use std::time::Duration;
 
@@ -28,6 +31,23 @@ impl Beat {
         Self { period: self.period.min(Self::SHORTEST) / 8, ..self }
     }
 
+    /// Whether it has turns to spare, so that most of what a write sends can wait for its exchange.
+    pub fn is_long(self) -> bool {
+        self.period >= 2 * Self::SHORTEST
+    }
+
+    /// The turn before each beat in which servers send what its entries should hold. Most then have a packet
+    /// for most others, so whatever else can wait leaves with that.
+    pub fn exchanges(self) -> Self {
+        self.shifted(self.exchange_turn())
+    }
+
+    /// It leaves a directory the time to look up the ids that it is sent. A step that misses its beat gets an
+    /// entry of its own, so a long beat leaves more.
+    fn exchange_turn(self) -> i32 {
+        -((self.period.as_nanos() / self.turns().period.as_nanos() / 4) as i32).max(4)
+    }
+
     /// The first beat that is later than `now`.
     pub fn after(self, now: Moment) -> Moment {
         let past = (u128::from(now.as_nanos()) + self.offset.as_nanos()) % self.period.as_nanos();
@@ -41,14 +61,12 @@ impl Beat {
     }
 }
 
-/// The turn at which a beat's entries have committed, and so most servers have a packet for most others.
+/// The turn at which a beat's entries have committed.
 const COMMITTED: i32 = 4;
 /// The turn from which they have been acked, and there is little other work.
 const ACKED: i32 = 6;
 /// A long beat has the time to wait until this turn for those that are slow to settle.
 const ALL_SETTLED: i32 = 8;
-/// The turn from which to send what the next beat's entries should hold.
-const AHEAD: i32 = -4;
 
 /// Lets a server's leaders propose in one poll of each beat.
 #[derive(Default)]
@@ -63,27 +81,48 @@ impl EntryPace {
         self.beat.map_or(now, |beat| beat.shifted(turn).after(now))
     }
 
+    fn exchange(&self) -> i32 {
+        self.beat.map_or(0, Beat::exchange_turn)
+    }
+
     fn if_in_this_beat(&self, turn: i32, now: Moment) -> Option<Moment> {
         Some(self.next(turn, now)).filter(|&moment| moment < self.next(0, now))
     }
 
-    /// How long a command may have to wait for its entry.
-    pub fn period(&self) -> Duration {
+    fn period(&self) -> Duration {
         self.beat.map_or(Duration::ZERO, |beat| beat.period)
     }
 
     fn is_long(&self) -> bool {
-        self.period() >= 2 * Beat::SHORTEST
+        self.beat.is_some_and(Beat::is_long)
     }
 
     /// When to send a message that no client waits for.
     pub fn time_for_messages(&self, now: Moment) -> Moment {
-        let after_entries = if self.is_long() { ALL_SETTLED } else { COMMITTED };
-        self.next(after_entries, now).min(self.next(AHEAD, now))
+        let exchange = self.next(self.exchange(), now);
+        let is_under_way = self.next(self.exchange() + 1, now) < exchange;
+        if is_under_way { now } else { exchange }
     }
 
-    /// When to send what follows from an entry. In a long beat, all that do so leave together.
-    pub fn time_for_steps(&self, now: Moment) -> Moment {
+    /// When to send a step that no entry can hold before the next beat anyway, or the ack that ends its write.
+    pub fn time_for_plain_steps(&self, now: Moment) -> Moment {
+        if self.is_long() { self.time_for_writes(now) } else { now }
+    }
+
+    /// When to answer a write that an ack has shown to be saved. After an exchange, that is with the next entries.
+    pub fn time_for_answers(&self, now: Moment) -> Moment {
+        let is_after_exchange =
+            self.is_long() && self.if_in_this_beat(self.exchange(), now).is_none();
+        if is_after_exchange { self.next(0, now) } else { now }
+    }
+
+    /// How long a step and its ack may wait in all: for the exchange, and for the entry between them.
+    pub fn round_trip(&self) -> Duration {
+        self.period() * if self.is_long() { 2 } else { 1 }
+    }
+
+    /// When to send a step of a write that keeps the short beat. In a long beat, all such leave together.
+    pub fn time_for_hurried_steps(&self, now: Moment) -> Moment {
         self.if_in_this_beat(ALL_SETTLED, now).filter(|_| self.is_long()).unwrap_or(now)
     }
 
@@ -93,14 +132,22 @@ impl EntryPace {
         Some(Beat { period: Beat::SHORTEST, ..beat }.after(now))
     }
 
-    /// When to make the linking visits that wait now.
-    pub fn time_for_visits(&self, now: Moment) -> Moment {
-        self.next(if self.is_long() { ALL_SETTLED + 2 } else { ACKED }, now)
+    /// When to do work that no client waits for, such as linking. The middle of a long beat is its quietest part.
+    pub fn time_for_background(&self, now: Moment) -> Moment {
+        match self.beat.filter(|beat| beat.is_long()) {
+            Some(beat) => Beat { offset: beat.offset + beat.period / 2, ..beat }.after(now),
+            None => self.next(ACKED, now),
+        }
+    }
+
+    /// The last such moment that is at most `span` from now, which must be a beat or more.
+    pub fn time_for_background_within(&self, span: Duration, now: Moment) -> Moment {
+        self.time_for_background(now + span.saturating_sub(self.period()))
     }
 
     /// When a gateway should send new writes. Before that they would only wait elsewhere.
     pub fn time_for_writes(&self, now: Moment) -> Moment {
-        self.if_in_this_beat(AHEAD, now).unwrap_or(now)
+        self.if_in_this_beat(self.exchange(), now).unwrap_or(now)
     }
 
     /// Whether the last beat's entries cannot have committed yet. What arrives then was meant for that beat.
@@ -173,17 +220,23 @@ mod tests {
     }
 
     #[test]
-    fn a_long_beat_sends_in_two_turns_what_a_short_one_sends_at_once_or_in_one() {
+    fn a_long_beat_sends_in_its_exchange_what_a_short_one_sends_at_once() {
         let turn = |number: u32| Moment::ZERO + Beat::SHORTEST / 8 * number;
         let sent = |beats: u32, time_for: fn(&EntryPace, Moment) -> Moment| {
             let beat = Some(Beat { period: Beat::SHORTEST * beats, offset: Duration::ZERO });
             let pace = EntryPace { beat, ..EntryPace::default() };
-            [3, 5, 9, 29].map(|now| time_for(&pace, turn(now)))
+            [3, 5, 9, 24, 29].map(|now| time_for(&pace, turn(now)))
         };
-        assert_eq!(sent(1, EntryPace::time_for_steps), [3, 5, 9, 29].map(turn));
-        assert_eq!(sent(4, EntryPace::time_for_steps), [8, 8, 9, 29].map(turn));
-        assert_eq!(sent(1, EntryPace::time_for_messages), [4, 12, 12, 36].map(turn));
-        assert_eq!(sent(4, EntryPace::time_for_messages), [8, 8, 28, 40].map(turn));
-        assert_eq!(sent(4, EntryPace::time_for_writes), [28, 28, 28, 29].map(turn));
+        let at_once = [3, 5, 9, 24, 29].map(turn);
+        assert_eq!(sent(1, EntryPace::time_for_plain_steps), at_once);
+        assert_eq!(sent(1, EntryPace::time_for_hurried_steps), at_once);
+        assert_eq!(sent(1, EntryPace::time_for_answers), at_once);
+        assert_eq!(sent(1, EntryPace::time_for_messages), [4, 12, 12, 28, 36].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_plain_steps), [24, 24, 24, 24, 29].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_hurried_steps), [8, 8, 9, 24, 29].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_answers), [3, 5, 9, 32, 32].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_messages), [24, 24, 24, 24, 56].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_writes), [24, 24, 24, 24, 29].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_background), [16, 16, 16, 48, 48].map(turn));
     }
 }

@@ -196,9 +196,14 @@ impl WriteContext {
         self.send_by(to, message, self.entry_pace.time_for_messages(self.now));
     }
 
-    /// As [`Self::send`], for a batch or an ack of an outbox, which in a long beat may wait a few turns.
-    pub fn send_step(&mut self, to: ServerId, message: ReplicaMessage) {
-        self.send_by(to, message, self.entry_pace.time_for_steps(self.now));
+    /// As [`Self::send`], for a batch or an ack of an outbox. In a long beat it waits for the exchange, or only
+    /// a few turns if it `keeps_short_beat`.
+    pub fn send_step(&mut self, to: ServerId, message: ReplicaMessage, keeps_short_beat: bool) {
+        let by = match keeps_short_beat {
+            true => self.entry_pace.time_for_hurried_steps(self.now),
+            false => self.entry_pace.time_for_plain_steps(self.now),
+        };
+        self.send_by(to, message, by);
     }
 
     fn send_by(&mut self, to: ServerId, message: ReplicaMessage, by: Moment) {
@@ -212,6 +217,13 @@ impl WriteContext {
 
     pub fn respond(&mut self, ticket: ItemTicket, response: ItemResponse) {
         self.send(ticket.gateway, ReplicaMessage::Response { number: ticket.number, response });
+    }
+
+    /// Responds that a write is saved in `owner`. That may leave as late as the entry that records it.
+    pub fn respond_to_acked(&mut self, ticket: ItemTicket, owner: PartitionId) {
+        let (number, response) = (ticket.number, ItemResponse::Saved(owner));
+        let by = self.entry_pace.time_for_answers(self.now);
+        self.send_by(ticket.gateway, ReplicaMessage::Response { number, response }, by);
     }
 
     /// Schedules a turn at `moment`, if that is in the future.
@@ -241,7 +253,7 @@ impl WriteContext {
     /// them, and their outbox messages share packets.
     pub fn is_new_round(&mut self, seen: &mut Moment) -> bool {
         if self.now >= self.next_round {
-            self.next_round = self.now + ROUND;
+            self.next_round = self.entry_pace.time_for_background_within(ROUND, self.now);
         }
         self.wake_at(self.next_round);
         std::mem::replace(seen, self.next_round) != self.next_round

@@ -120,7 +120,8 @@ impl Linker {
                 continue;
             }
             let is_full = self.waiting.len() >= VISITS_PER_JOB;
-            if self.jobs >= MAX_JOBS || !is_full && !cx.due(cx.entry_pace.time_for_visits(arrived))
+            if self.jobs >= MAX_JOBS
+                || !is_full && !cx.due(cx.entry_pace.time_for_background(arrived))
             {
                 return;
             }

@@ -187,7 +187,7 @@ impl LongVectorTracker {
         if !is_in_pass && self.surveyed_at_changes == changes || !cx.due(self.next_survey) {
             return;
         }
-        self.next_survey = cx.now + SURVEY_INTERVAL;
+        self.next_survey = cx.entry_pace.time_for_background_within(SURVEY_INTERVAL, cx.now);
         if !is_in_pass {
             self.surveyed_at_changes = changes;
         }

@@ -95,6 +95,8 @@ pub(super) struct OutboxSender {
     round: Moment,
     /// For each source, the number after the last message that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
+    /// The same for the messages of writes that have further steps, until those have been acked.
+    hurried: BTreeMap<PartitionId, u64>,
     early: Vec<Early>,
     owed: VecDeque<Owed>,
     /// Deletes that are saved, and whose clients are told once the ack has been recorded.
@@ -147,8 +149,11 @@ impl OutboxSender {
         while let Some(batch) = next {
             let batch = batch.skip_to(*accepted);
             *accepted += batch.messages.len() as u64;
-            if batch.messages.iter().any(|it| it.id().is_some() && !it.begins_write()) {
+            if batch.messages.iter().any(OutboxMessage::continues_write) {
                 turn.proposals.keep_short_beat(turn.cx);
+            }
+            if batch.messages.iter().any(OutboxMessage::is_one_of_several_steps) {
+                self.hurried.insert(from, *accepted);
             }
             turn.proposals.push_delivery(turn.cx, turn.state, from, batch);
             let is_due = |early: &Early| early.from == from && early.batch.first <= *accepted;
@@ -215,9 +220,7 @@ impl OutboxSender {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;
             } else if intent.is_last_step(message) {
-                intent
-                    .tickets()
-                    .for_each(|ticket| cx.respond(ticket, ItemResponse::Saved(intent.owner)));
+                intent.tickets().for_each(|ticket| cx.respond_to_acked(ticket, intent.owner));
             }
             if !intent.is_last_step(message) || directory_owner.is_awaited(id) {
                 turn.proposals.keep_short_beat(cx);
@@ -240,11 +243,13 @@ impl OutboxSender {
         while let Some(Owed { index, to, next, there_by }) =
             self.owed.pop_front_if(|o| o.index <= settled)
         {
+            let hurried = self.hurried.remove(&to);
+            self.hurried.extend(hurried.filter(|&end| end > next).map(|end| (to, end)));
             if let Some(server) = cx.topology.leader(to) {
                 let follows = state.protocol.epochs.point_at(index).filter(|_| to != from);
                 let ack = state.protocol.mailboxes.inboxes[&to].ack(next);
                 let ack = OutboxAck { follows, there_by, ..ack };
-                cx.send_step(server, ReplicaMessage::Ack { from, to, ack });
+                cx.send_step(server, ReplicaMessage::Ack { from, to, ack }, hurried.is_some());
             }
         }
     }
@@ -323,8 +328,7 @@ impl SendState {
         let has_moved = self.server.replace(server) != Some(server);
         let is_urgent = outbox.has_urgent_from(self.acked);
         let patience = if is_urgent { RESEND_URGENT_AFTER } else { RESEND_AFTER };
-        // The destination waits for a beat before it proposes them.
-        let patience = patience + cx.entry_pace.period();
+        let patience = patience + cx.entry_pace.round_trip();
         if has_moved {
             self.flow.handle_moved(self.sent > self.acked);
             self.sent = self.acked;
@@ -351,7 +355,8 @@ impl SendState {
             let (first, recorded, follows) = (self.sent, outbox.first(), self.follows);
             let batch = OutboxBatch { first, messages, recorded, follows };
             self.sent += batch.messages.len() as u64;
-            cx.send_step(server, ReplicaMessage::Batch { from, to, batch });
+            let keeps_short_beat = batch.messages.iter().any(OutboxMessage::continues_write);
+            cx.send_step(server, ReplicaMessage::Batch { from, to, batch }, keeps_short_beat);
         }
     }
 }

@@ -115,6 +115,15 @@ impl OutboxMessage {
         matches!(self, Self::Put(_) | Self::Remove { .. } | Self::Amend { .. })
     }
 
+    pub fn continues_write(&self) -> bool {
+        self.id().is_some() && !self.begins_write()
+    }
+
+    /// Whether the message is part of an overwrite or a reassignment.
+    pub fn is_one_of_several_steps(&self) -> bool {
+        self.continues_write() || matches!(self, Self::Put(Put { replaces: Some(_), .. }))
+    }
+
     /// Whether a client may be waiting for the message.
     pub fn is_urgent(&self) -> bool {
         self.id().is_some() || matches!(self, Self::TakeOver { .. })

@@ -61,6 +61,8 @@ pub struct Cluster {
     pub search_cost: Option<Duration>,
     /// See [`Done::walks`].
     pub walks: Vec<usize>,
+    /// When each of the write path's packets was sent.
+    pub sent_at: Vec<Moment>,
     searcher_busy_until: Moment,
     /// The API key that requests are made with.
     pub key: KeyTag,
@@ -138,6 +140,7 @@ impl Cluster {
             searcher_busy_until: Moment::ZERO,
             key: KeyTag::default(),
             replies: BTreeMap::new(),
+            sent_at: Vec::new(),
             arrivals: BTreeMap::new(),
             counter: 0,
         };
@@ -345,6 +348,7 @@ impl Cluster {
             Item::Send(_, _) if self.rng.random_bool(self.loss) => {}
             Item::Send(to, traffic) => {
                 let is_write = matches!(traffic, Traffic::Writes(_));
+                self.sent_at.extend(is_write.then_some(self.now));
                 let usual = if is_write { self.write_delay } else { STEP };
                 let has_back_edges = || match &traffic {
                     Traffic::Writes(sent) => format!("{sent:?}").contains("BackEdge {"),

@@ -1,5 +1,6 @@
 //! What a write waits for, and how writes share log entries.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_replica::{Beat, Write, WriteOutcome, WritePathReply};
@@ -60,6 +61,27 @@ fn a_beat_four_times_as_long_takes_under_a_third_of_the_entries() {
     let beat = |beats| Some(Beat { period: Beat::SHORTEST * beats, offset: Duration::ZERO });
     let [short, long] = [beat(1), beat(4)].map(entries_of_stream);
     assert!(3 * long < short, "{long} and {short}");
+}
+
+#[test]
+fn under_a_long_beat_inserts_send_nothing_between_their_entries_and_the_exchange() {
+    let mut cluster = Cluster::new(7);
+    let beat = Beat { period: 4 * Beat::SHORTEST, offset: Duration::ZERO };
+    cluster.servers.values_mut().for_each(|server| server.partitions.set_beat(Some(beat)));
+    let mut requests = Vec::new();
+    for id in 0..600 {
+        // The first entry after a lull does not wait for a beat.
+        if id == 200 {
+            cluster.sent_at.clear();
+        }
+        let (writes, via) = (upserts(&mut cluster, [id]), cluster.any_server());
+        requests.push(cluster.begin_write(via, writes));
+        cluster.run_for(Duration::from_millis(1));
+    }
+    let ms_into_beat =
+        BTreeSet::from_iter(cluster.sent_at.iter().map(|at| at.as_nanos() / 1_000_000 % 50));
+    assert_eq!(ms_into_beat.range(1..).next(), Some(&38), "{ms_into_beat:?}");
+    assert!(requests[..400].iter().all(|&request| cluster.is_answered(request)));
 }
 
 #[test]

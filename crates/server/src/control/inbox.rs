@@ -9,7 +9,7 @@ use std::sync::Arc;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use trellis_node::{Input, Operation, Reply, Request};
+use trellis_node::{Done, Input, Operation, Reply, Request};
 use trellis_types::Moment;
 
 use crate::gateway::Call;
@@ -21,11 +21,32 @@ pub const WAKE_TOKEN: Token = Token(0);
 
 pub enum InboxEvent {
     Input(Input),
+    /// A job has made linking visits.
+    Visited(Done),
     Request(Request, Caller),
     /// A new connection from a peer. Its permit is released once the control thread has taken the
     /// socket, to which the limit on peer connections then applies.
     Accepted(Socket, ConnectionPermit),
     Dialed(Token, io::Result<Socket>),
+}
+
+/// How soon an event needs a turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// Under a long beat, all that follows from it waits for the [exchange](trellis_node::Beat::exchanges).
+    ForExchange,
+    Now,
+}
+
+impl InboxEvent {
+    fn need(&self) -> Need {
+        match self {
+            Self::Request(Request::Operate(_, Operation::Write(_), _), _) | Self::Visited(_) => {
+                Need::ForExchange
+            }
+            _ => Need::Now,
+        }
+    }
 }
 
 /// Where a request's reply goes.
@@ -55,7 +76,9 @@ pub struct ControlInbox(Arc<(Mutex<InboxQueue>, Waker)>);
 #[derive(Default)]
 struct InboxQueue {
     events: Vec<InboxEvent>,
-    asleep: bool,
+    greatest_need: Option<Need>,
+    /// While the control thread is asleep, the least need for which it wants to be woken.
+    wakes_for: Option<Need>,
 }
 
 impl ControlInbox {
@@ -68,8 +91,10 @@ impl ControlInbox {
     pub fn push(&self, event: InboxEvent) {
         let (queue, waker) = &*self.0;
         let mut queue = queue.lock();
+        let need = event.need();
         queue.events.push(event);
-        if std::mem::take(&mut queue.asleep) {
+        queue.greatest_need = queue.greatest_need.max(Some(need));
+        if queue.wakes_for.take_if(|least| need >= *least).is_some() {
             drop(queue);
             waker.wake().expect("an eventfd can always be written");
         }
@@ -80,21 +105,21 @@ impl ControlInbox {
         self.push(InboxEvent::Input(input));
     }
 
-    /// Returns whether the queue is empty, so that the control thread may sleep. If so, the next
-    /// push wakes the thread.
-    pub fn doze(&self) -> bool {
+    /// Returns whether no event has this need or a greater one, so that the control thread may sleep. If so,
+    /// the next that does wakes the thread.
+    pub fn doze(&self, least: Need) -> bool {
         let mut queue = self.0.0.lock();
-        queue.asleep = queue.events.is_empty();
-        queue.asleep
+        queue.wakes_for = (queue.greatest_need < Some(least)).then_some(least);
+        queue.wakes_for.is_some()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.0.lock().events.is_empty()
+    pub fn has(&self, least: Need) -> bool {
+        self.0.0.lock().greatest_need >= Some(least)
     }
 
     pub fn take(&self) -> Vec<InboxEvent> {
         let mut queue = self.0.0.lock();
-        queue.asleep = false;
+        (queue.greatest_need, queue.wakes_for) = (None, None);
         std::mem::take(&mut queue.events)
     }
 }

@@ -9,7 +9,7 @@ use std::thread;
 use parking_lot::{Condvar, Mutex};
 use trellis_node::{Done, Input, Job, Lane};
 
-use super::inbox::ControlInbox;
+use super::inbox::{ControlInbox, InboxEvent};
 use crate::host::priority::Priority;
 
 /// A job queue for each lane. The queues need no bound, because the node limits how many jobs it
@@ -64,8 +64,11 @@ impl Jobs {
                         trellis_store::RealDisk::write_in_background();
                     }
                     loop {
-                        let job = queue.take();
-                        inbox.input(Input::Done(run(job, search_threads)));
+                        let done = run(queue.take(), search_threads);
+                        match lane {
+                            Lane::Link => inbox.push(InboxEvent::Visited(done)),
+                            _ => inbox.input(Input::Done(done)),
+                        }
                     }
                 })?;
             }

@@ -19,12 +19,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use mio::{Events, Poll};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use trellis_node::{Beat, Error, Input, MAX_PROMPT_SERVERS, Node, Output, Reply, RequestId};
 use trellis_search::WorkCounts;
 use trellis_types::Moment;
 use trellis_types::timing::{TICK, ticks};
 
-use self::inbox::{Caller, InboxEvent};
+use self::inbox::{Caller, InboxEvent, Need};
 use self::jobs::Jobs;
 use self::pacer::Pacer;
 use self::tick_slots::TickSlots;
@@ -167,8 +168,9 @@ impl Control {
         if let Some((slots, (_, me))) = self.tick_slots.zip(self.handle.identity()) {
             self.node.handle(Input::AlignTicks(slots.ticks_of(me)), turn);
         } else if is_paced {
-            // Heartbeats then share a beat's packets and turns.
-            self.node.handle(Input::AlignTicks(beat(TICK)), turn);
+            // Heartbeats then share an exchange's packets and turns.
+            let ticks = Beat { period: TICK, ..beat(period).exchanges() };
+            self.node.handle(Input::AlignTicks(ticks), turn);
         }
     }
 
@@ -180,16 +182,8 @@ impl Control {
 
     /// Sleeps until the next turn.
     fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
-        // On the beat nobody has to wake this thread, which would cost the waker more than its message.
-        while let Some(turns) = self.beat.map(Beat::turns) {
-            // After a turn that has overrun, the next begins at once.
-            std::thread::sleep(turns.after(self.woken_at) - now());
-            self.woken_at = now();
-            self.poll_sockets(ready, Duration::ZERO)?;
-            let is_due = self.node.next_timeout() <= now();
-            if is_due || !ready.is_empty() || !self.handle.inbox.is_empty() {
-                return Ok(());
-            }
+        if let Some(beat) = self.beat {
+            return self.wait_on_beat(beat, ready);
         }
         let start = now();
         self.paced_until = self.paced_until.max(start) + TURN_SPACING;
@@ -197,10 +191,47 @@ impl Control {
         if !pause.is_zero() {
             std::thread::sleep(pause);
         }
-        let is_idle = self.handle.inbox.doze();
+        let is_idle = self.handle.inbox.doze(Need::ForExchange);
         let timeout =
             if is_idle { self.node.next_timeout() - (start + pause) } else { Duration::ZERO };
         self.poll_sockets(ready, timeout)
+    }
+
+    /// Sleeps until one of the beat's turns has work. While they follow each other nobody has to wake this
+    /// thread, which would cost the waker more than its message. Once one has had none, it sleeps until woken.
+    fn wait_on_beat(&mut self, beat: Beat, ready: &mut Events) -> io::Result<()> {
+        let (turns, timeout) = (beat.turns(), self.node.next_timeout());
+        loop {
+            let exchange = beat.exchanges().after(self.woken_at);
+            // After a turn that has overrun, the next begins at once.
+            std::thread::sleep(turns.after(self.woken_at) - now());
+            self.woken_at = now();
+            self.poll_sockets(ready, Duration::ZERO)?;
+            let is_early = beat.is_long() && self.woken_at < exchange;
+            let least = if is_early { Need::Now } else { Need::ForExchange };
+            if timeout <= now() || !ready.is_empty() || self.handle.inbox.has(least) {
+                return Ok(());
+            }
+            let until = timeout.min(beat.exchanges().after(self.woken_at));
+            if until > turns.after(self.woken_at)
+                && self.handle.inbox.doze(least)
+                && self.is_woken_before(until)?
+            {
+                // The rest of what peers send in this turn is still on its way.
+                self.woken_at = now();
+            }
+        }
+    }
+
+    /// Sleeps until a socket or the inbox has news, and leaves that for the next poll.
+    fn is_woken_before(&self, until: Moment) -> io::Result<bool> {
+        let timeout = Timespec::try_from(until - now()).map_err(io::Error::other)?;
+        let sockets = PollFd::new(self.poll.registry(), PollFlags::IN);
+        match rustix::event::poll(&mut [sockets], Some(&timeout)) {
+            Ok(ready) => Ok(ready > 0),
+            Err(rustix::io::Errno::INTR) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// How long to wait for the rest of a slot's heartbeats. This server's own tick does not wait.
@@ -225,6 +256,7 @@ impl Control {
     fn handle_event(&mut self, event: InboxEvent, turn: Moment) {
         match event {
             InboxEvent::Input(input) => self.node.handle(input, turn),
+            InboxEvent::Visited(done) => self.node.handle(Input::Done(done), turn),
             InboxEvent::Request(request, caller) if caller.is_too_late_for(&request, turn) => {
                 let reason = "this server has been paused, or the write has waited behind other requests \
                               for over a second, so it may no longer be wanted; send it again";

@@ -63,6 +63,12 @@ impl Proposals {
         self.due.get_or_insert(now + LINGER);
     }
 
+    /// Adds a sweep, which begins its entry so that replicas can prepare it.
+    pub fn push_sweep(&mut self, slabs: u32, now: Moment) {
+        self.push_lazily(PartitionCommand::Sweep { slabs }, now);
+        self.commands.rotate_right(1);
+    }
+
     pub fn push_back_edge(&mut self, back_edge: BackEdge, now: Moment) {
         if self.back_edges.len() < MAX_BACK_EDGES {
             self.back_edges.push(back_edge);
@@ -164,6 +170,10 @@ impl Proposals {
         let begins_epoch = !self.has_begun_epoch;
         if begins_epoch {
             PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);
+        }
+        if let Some((sweep @ PartitionCommand::Sweep { .. }, _)) = self.commands.front() {
+            sweep.encode(&mut entry);
+            count = 1;
         }
         let mut back_edges = 0;
         for some in

@@ -274,7 +274,7 @@ impl ReclaimScheduler {
         if turn.cx.may_do(booking, chore, SWEEP_COST_PER_SLOT * (slabs * slab_slots) as u32) {
             self.sweep_credit = (self.sweep_credit - slabs as f64).max(0.0);
             self.mop_up_credit = 0.0;
-            turn.propose_lazily(PartitionCommand::Sweep { slabs: slabs as u32 });
+            turn.proposals.push_sweep(slabs as u32, turn.cx.now);
         }
     }
 }

@@ -53,7 +53,7 @@ pub(crate) use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
 pub(crate) use self::reanchoring::Reanchoring;
 pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
-use self::reclaim::Reclaim;
+use self::reclaim::{Reclaim, SweptSlab};
 use self::revival::Revivals;
 pub(crate) use self::revival::{Position, Seal};
 pub(crate) use self::writes::{Intent, Unsynced};
@@ -174,14 +174,16 @@ impl PartitionState {
     /// Applies a log entry. Changes nothing unless the whole entry can be decoded.
     pub fn apply(&mut self, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         assert!(index > self.applied, "entries are applied once, in order");
-        let prepared = self.prepared.take().and_then(|prepared| prepared.commands_of(entry));
-        let commands = prepared.map_or_else(|| PartitionCommand::decode_entry(entry), Ok)?;
+        let (commands, mut swept) = match self.prepared.take().filter(|it| it.is_of(entry)) {
+            Some(prepared) => (prepared.commands, prepared.swept),
+            None => (PartitionCommand::decode_entry(entry)?, None),
+        };
         self.applied = index;
         self.protocol.totals.entries += 1;
         self.protocol.totals.entry_bytes += entry.len() as u64;
         for command in commands {
             self.index.begin_activity(command.name());
-            self.apply_command(command);
+            self.apply_command(command, swept.take());
         }
         self.protocol.epochs.extend_to(index);
         self.index.set_applied(self.log_position().index);
@@ -209,7 +211,7 @@ impl PartitionState {
             && !protocol.reclaim.has_arrears()
     }
 
-    fn apply_command(&mut self, command: PartitionCommand) {
+    fn apply_command(&mut self, command: PartitionCommand, swept: Option<SweptSlab>) {
         match command {
             PartitionCommand::Intend {
                 ticket,
@@ -281,7 +283,7 @@ impl PartitionState {
             PartitionCommand::FreeSlots(most) => self.free(most, Graph::erase),
             PartitionCommand::Pack(slab) => self.pack(slab),
             PartitionCommand::Excuse(partition) => self.excuse(partition),
-            PartitionCommand::Sweep { slabs } => self.sweep(slabs),
+            PartitionCommand::Sweep { slabs } => self.sweep(slabs, swept),
             PartitionCommand::Adopt(plan) => plan.into_iter().for_each(|one| self.adopt(one)),
             PartitionCommand::Compare { with, revivals } => {
                 self.events.push(StateEvent::Compared { with, revivals })

@@ -1,18 +1,25 @@
 //! Gets an entry ready to be applied, while walks still run.
 //!
 //! Applying is mostly cache misses, and every search of the server waits for it. So all of a turn's
-//! entries are decoded, and what they will change is fetched, before the first closes the gate.
+//! entries are decoded, and what they will change is fetched, before the first closes the gate. A sweep's
+//! search for edges is made then too, since opening the gate for it would stop the walks a second time.
 
 use bytes::Bytes;
 
+use super::reclaim::SweptSlab;
 use super::{OutboxMessage, PartitionCommand, PartitionState};
 
-/// An entry and its commands.
-pub(crate) struct Prepared(Bytes, Vec<PartitionCommand>);
+/// It holds only until the next entry is applied, whichever that is.
+pub(crate) struct Prepared {
+    entry: Bytes,
+    pub(super) commands: Vec<PartitionCommand>,
+    /// The first slab of the first command, if that is a sweep.
+    pub(super) swept: Option<SweptSlab>,
+}
 
 impl Prepared {
-    pub(super) fn commands_of(self, entry: &[u8]) -> Option<Vec<PartitionCommand>> {
-        std::ptr::eq(&*self.0, entry).then_some(self.1)
+    pub(super) fn is_of(&self, entry: &[u8]) -> bool {
+        std::ptr::eq(&*self.entry, entry)
     }
 }
 
@@ -23,6 +30,8 @@ impl PartitionState {
             return;
         }
         let Ok(commands) = PartitionCommand::decode_entry(entry) else { return };
+        let is_sweep = matches!(commands.first(), Some(PartitionCommand::Sweep { .. }));
+        let swept = is_sweep.then(|| self.next_to_sweep()).flatten();
         let (graph, mut changed, mut seen) = (&self.index.read().graph, Vec::new(), Vec::new());
         for command in &commands {
             match command {
@@ -50,6 +59,6 @@ impl PartitionState {
             }
         }
         graph.prefetch_to_change(&changed, &seen);
-        self.prepared = Some(Prepared(entry.clone(), commands));
+        self.prepared = Some(Prepared { entry: entry.clone(), commands, swept });
     }
 }

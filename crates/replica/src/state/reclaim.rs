@@ -25,6 +25,7 @@ use trellis_store::{RevokedEdges, SlotSet};
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
 
+pub(super) use self::sweep::SweptSlab;
 use self::sweep::{Sweep, SweepCursor};
 use super::{OutboxMessage, PartitionState};
 

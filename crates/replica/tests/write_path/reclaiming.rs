@@ -1,16 +1,17 @@
 //! What rounds of reclaiming send, and how they are paced.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use trellis_replica::Write;
+use trellis_replica::{Beat, Write};
 use trellis_store::SharedIndex;
 use trellis_types::PartitionId;
 
 use crate::cluster::Cluster;
 use crate::hot_ids::vector_in;
 use crate::lost_partitions::assert_no_edge_dangles;
-use crate::{assert_sound, deletes, insert, save};
+use crate::{assert_sound, deletes, insert, save, upserts};
 
 fn tombstones(cluster: &Cluster) -> usize {
     let replicas = cluster.placement.keys().flat_map(|&id| cluster.searchable(id).next());
@@ -60,6 +61,26 @@ fn slabs_get_new_anchors_one_at_a_time_unless_a_check_waits() {
     assert_eq!(most_changed(&cluster, &before), 1);
     assert_sound(&mut cluster, 320);
     assert!(most_changed(&cluster, &before) > 1);
+}
+
+#[test]
+fn a_sweep_beside_other_writes_seldom_opens_the_gate_if_its_entry_was_prepared() {
+    let mut cluster = Cluster::new(3);
+    insert(&mut cluster, 0..2000);
+    let beat = Beat { period: 4 * Beat::SHORTEST, offset: Duration::ZERO };
+    cluster.servers.values_mut().for_each(|server| server.partitions.set_beat(Some(beat)));
+    save(&mut cluster, deletes(0..90));
+    for id in 2000..2400 {
+        let (writes, via) = (upserts(&mut cluster, [id]), cluster.any_server());
+        cluster.begin_write(via, writes);
+        cluster.run_for(Duration::from_millis(10));
+    }
+    for server in cluster.servers.values() {
+        let [sweeps, openings] = [&server.gate.sweeps, &server.gate.openings].map(|it| it.load(Relaxed));
+        // The end of a lap opens it anyway.
+        assert!(sweeps > 5 && (2 * openings < sweeps) == server.prepares(), "{openings} in {sweeps}");
+    }
+    assert_sound(&mut cluster, 2310);
 }
 
 #[test]

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use trellis_consensus::{self as consensus, Config, Groups, Packet, Recovery, Snapshot};
 use trellis_replica::{
     KnownPlacement, Output, Partitions, ReplicaPacket, Stored, Topology, WriteLayout,
 };
-use trellis_store::{Blobs, Manifest, MemoryDisk};
+use trellis_store::{Blobs, Gate, Manifest, MemoryDisk};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 pub enum Traffic {
@@ -22,7 +24,35 @@ pub enum Item {
     Other(Output),
 }
 
+/// Counts how often it is opened in the middle of a sweep.
+#[derive(Debug, Default)]
+pub struct WatchedGate {
+    is_in_sweep: AtomicBool,
+    pub sweeps: AtomicUsize,
+    pub openings: AtomicUsize,
+}
+
+impl Gate for WatchedGate {
+    fn close(&self) {}
+
+    fn open(&self) {}
+
+    fn walk(&self, walk: &mut dyn FnMut()) {
+        walk()
+    }
+
+    fn ease(&self) {
+        self.openings.fetch_add(self.is_in_sweep.load(Relaxed).into(), Relaxed);
+    }
+
+    fn begin_activity(&self, activity: &'static str) {
+        self.is_in_sweep.store(activity == "sweep", Relaxed);
+        self.sweeps.fetch_add((activity == "sweep").into(), Relaxed);
+    }
+}
+
 pub struct Server {
+    pub gate: Arc<WatchedGate>,
     pub id: ServerId,
     pub groups: Groups,
     pub partitions: Partitions,
@@ -48,12 +78,25 @@ impl Server {
             recovery.replay(record).unwrap();
         }
         let groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
-        let mut partitions = Partitions::new(id, seed, Arc::new(trellis_store::NoGate));
+        let gate = Arc::<WatchedGate>::default();
+        let mut partitions = Partitions::new(id, seed, gate.clone());
         partitions.add_collection(layout.clone());
-        let mut server =
-            Self { id, groups, partitions, disk, log, applied: Vec::new(), layout: layout.clone() };
+        let mut server = Self {
+            gate,
+            id,
+            groups,
+            partitions,
+            disk,
+            log,
+            applied: Vec::new(),
+            layout: layout.clone(),
+        };
         server.load_checkpoints();
         server
+    }
+
+    pub fn prepares(&self) -> bool {
+        self.id.0.is_multiple_of(2)
     }
 
     pub fn load_checkpoints(&mut self) {
@@ -171,6 +214,10 @@ impl Server {
                 }
                 Group(group, Apply { index, data }) => {
                     self.applied.push((group, data.to_vec()));
+                    // A replica that is catching up does not, and must end in the same state.
+                    if self.prepares() {
+                        self.partitions.prepare(group, &data);
+                    }
                     self.partitions.apply(group, index, &data, now).unwrap();
                 }
                 Group(group, Leading { .. }) => self.partitions.handle_leading(group, 0, now),

@@ -45,6 +45,9 @@ pub(super) struct SweepCursor {
     slab: u32,
 }
 
+/// The slab at the cursor, and its edges to condemned slots.
+pub(in crate::state) struct SweptSlab(SlabId, Vec<EdgeRef>);
+
 impl PartitionState {
     /// Tells `owner` which of its `cells` this partition may have condemned edges into. No more can
     /// come about, now that its epoch is known.
@@ -92,13 +95,17 @@ impl PartitionState {
         self.protocol.reclaim.sweeps.insert(owner, Sweep { slots, until, by_slab: Arc::default() });
     }
 
-    pub(in crate::state) fn sweep(&mut self, slabs: u32) {
+    /// `first` may be what [`Self::next_to_sweep`] gave in the present state.
+    pub(in crate::state) fn sweep(&mut self, slabs: u32, mut first: Option<SweptSlab>) {
         for _ in 0..slabs {
             if !self.protocol.reclaim.is_sweeping() {
                 return;
             }
-            self.index.open_gate();
-            self.sweep_next_slab();
+            let slab = first.take().or_else(|| {
+                self.index.open_gate();
+                self.next_to_sweep()
+            });
+            self.pass(slab);
             let Reclaim { sweeps, epochs, cursor, .. } = &mut self.protocol.reclaim;
             for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {
                 let swept = OutboxMessage::Swept { epoch: epochs[&owner] };
@@ -107,16 +114,20 @@ impl PartitionState {
         }
     }
 
-    fn sweep_next_slab(&mut self) {
-        let SweepCursor { lap, cell, slab: number } = self.protocol.reclaim.cursor;
+    /// It is `None` at the end of a lap.
+    pub(in crate::state) fn next_to_sweep(&self) -> Option<SweptSlab> {
+        let SweepCursor { cell, slab: number, .. } = self.protocol.reclaim.cursor;
         let index = self.index.read();
-        let Some(slab) = index.graph.first_slab_from(SlabId { cell, number }) else {
+        let slab = index.graph.first_slab_from(SlabId { cell, number })?;
+        Some(SweptSlab(slab.id(), slab.edges_to(|target| self.condemned_on(target))))
+    }
+
+    fn pass(&mut self, slab: Option<SweptSlab>) {
+        let lap = self.protocol.reclaim.cursor.lap;
+        let Some(SweptSlab(SlabId { cell, number }, edge_refs)) = slab else {
             self.protocol.reclaim.cursor = SweepCursor { lap: lap + 1, ..SweepCursor::default() };
             return;
         };
-        let edge_refs = slab.edges_to(|target| self.condemned_on(target));
-        let SlabId { cell, number } = slab.id();
-        drop(index);
         self.protocol.reclaim.cursor = SweepCursor { lap, cell, slab: number + 1 };
         self.remove_edges(&edge_refs);
     }

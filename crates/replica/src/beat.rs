@@ -109,11 +109,10 @@ impl EntryPace {
         if self.is_long() { self.time_for_writes(now) } else { now }
     }
 
-    /// When to answer a write that an ack has shown to be saved. After an exchange, that is with the next entries.
+    /// When to answer a write that such an ack has shown to be saved: in the exchange, or else with the next
+    /// entries. An earlier answer would take other acks with it, which would bring more answers.
     pub fn time_for_answers(&self, now: Moment) -> Moment {
-        let is_after_exchange =
-            self.is_long() && self.if_in_this_beat(self.exchange(), now).is_none();
-        if is_after_exchange { self.next(0, now) } else { now }
+        if self.is_long() { self.next(self.exchange(), now).min(self.next(0, now)) } else { now }
     }
 
     /// How long a step and its ack may wait in all: for the exchange, and for the entry between them.
@@ -234,7 +233,7 @@ mod tests {
         assert_eq!(sent(1, EntryPace::time_for_messages), [4, 12, 12, 28, 36].map(turn));
         assert_eq!(sent(4, EntryPace::time_for_plain_steps), [24, 24, 24, 24, 29].map(turn));
         assert_eq!(sent(4, EntryPace::time_for_hurried_steps), [8, 8, 9, 24, 29].map(turn));
-        assert_eq!(sent(4, EntryPace::time_for_answers), [3, 5, 9, 32, 32].map(turn));
+        assert_eq!(sent(4, EntryPace::time_for_answers), [24, 24, 24, 32, 32].map(turn));
         assert_eq!(sent(4, EntryPace::time_for_messages), [24, 24, 24, 24, 56].map(turn));
         assert_eq!(sent(4, EntryPace::time_for_writes), [24, 24, 24, 24, 29].map(turn));
         assert_eq!(sent(4, EntryPace::time_for_background), [16, 16, 16, 48, 48].map(turn));

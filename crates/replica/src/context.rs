@@ -219,10 +219,10 @@ impl WriteContext {
         self.send(ticket.gateway, ReplicaMessage::Response { number: ticket.number, response });
     }
 
-    /// Responds that a write is saved in `owner`. That may leave as late as the entry that records it.
-    pub fn respond_to_acked(&mut self, ticket: ItemTicket, owner: PartitionId) {
+    /// Responds that a write is saved in `owner`, when its last step has been acked.
+    pub fn respond_to_acked(&mut self, ticket: ItemTicket, owner: PartitionId, is_hurried: bool) {
         let (number, response) = (ticket.number, ItemResponse::Saved(owner));
-        let by = self.entry_pace.time_for_answers(self.now);
+        let by = if is_hurried { self.now } else { self.entry_pace.time_for_answers(self.now) };
         self.send_by(ticket.gateway, ReplicaMessage::Response { number, response }, by);
     }
 

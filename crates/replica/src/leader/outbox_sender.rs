@@ -220,7 +220,9 @@ impl OutboxSender {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;
             } else if intent.is_last_step(message) {
-                intent.tickets().for_each(|ticket| cx.respond_to_acked(ticket, intent.owner));
+                let is_hurried =
+                    message.is_one_of_several_steps() || directory_owner.is_awaited(id);
+                intent.tickets().for_each(|it| cx.respond_to_acked(it, intent.owner, is_hurried));
             }
             if !intent.is_last_step(message) || directory_owner.is_awaited(id) {
                 turn.proposals.keep_short_beat(cx);

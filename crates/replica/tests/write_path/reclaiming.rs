@@ -76,9 +76,13 @@ fn a_sweep_beside_other_writes_seldom_opens_the_gate_if_its_entry_was_prepared()
         cluster.run_for(Duration::from_millis(10));
     }
     for server in cluster.servers.values() {
-        let [sweeps, openings] = [&server.gate.sweeps, &server.gate.openings].map(|it| it.load(Relaxed));
+        let [sweeps, openings] =
+            [&server.gate.sweeps, &server.gate.openings].map(|it| it.load(Relaxed));
         // The end of a lap opens it anyway.
-        assert!(sweeps > 5 && (2 * openings < sweeps) == server.prepares(), "{openings} in {sweeps}");
+        assert!(
+            sweeps > 5 && (2 * openings < sweeps) == server.prepares(),
+            "{openings} in {sweeps}"
+        );
     }
     assert_sound(&mut cluster, 2310);
 }

@@ -124,10 +124,12 @@ fn a_replica_that_differs_in_one_vertex_is_found() {
 #[test]
 fn an_edge_to_an_empty_slot_is_found() {
     let misdirect = |graph: &mut Graph, [vertex, _]: [Address; 2]| {
+        // Back-edges can evict any other vertex's edge before a slow check gets there, but none comes this far.
+        let remote = graph.insert(vertex.cell, &vec![1000.0; graph.dim()], 0);
+        graph.link(remote, &[]);
         // So many slots are freed that the writes do not get to fill the middle one.
         let point = vec![0.0; graph.dim()];
         let added = Vec::from_iter((0..3000).map(|_| graph.insert(vertex.cell, &point, 0)));
-        // Back-edges evict most of the edges to it.
         for parent in Vec::from_iter(graph.addresses(SlotState::Linked)) {
             graph.adopt(Adoption { parent, orphan: added[1500] });
         }

@@ -23,6 +23,9 @@ judge it as an old disk, and B's word needs a spare whether B has woken or not, 
 
 **What failed.** Rule 3 at first applied only after a sure jump. In the 37th random attack A woke sooner, by an echo, and B vouched for it at first hand before it had woken itself.
 
+The fix also reshuffled the simulator's seeds, and `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_*` then met too few hand-offs. It left to one coin in each of eight seeds whether the searches
+wake before the control thread. If they do, each seed has 3 to 14 hand-offs, and otherwise 0 to 3. Every seed now runs in both orders, with the same bound.
+
 | Option that lost | Why |
 |---|---|
 | Wake at any jump within one boot of a peer | A link whose delay falls by 1.5 s looks like that. It would also miss a peer whose process has restarted. |

@@ -289,7 +289,9 @@ fn a_search_that_is_paused_with_its_coordinator_too_late_to_start_over_is_partia
 /// Ids are overwritten in every partition during the pause, and their pointers expire. `if_full` gets
 /// each search that is then handed off and yet is full, and the time at which the pause ended.
 fn pause_searches_after(age: Duration, if_full: fn(&mut Operation, Time)) {
-    let handed_off = (0..SEEDS).into_par_iter().map(|seed| {
+    // A search is seldom handed off unless it wakes before the control thread.
+    let runs = (0..SEEDS).into_par_iter().flat_map(|seed| [(seed, false), (seed, true)]);
+    let handed_off = runs.map(|(seed, searches_first)| {
         let mut world = busy_world(seed, 7);
         let search = |world: &mut World| {
             let first = world.history.operations.len();
@@ -314,7 +316,7 @@ fn pause_searches_after(age: Duration, if_full: fn(&mut Operation, Time)) {
         world.machines[paused].disk_delay = disk_delay;
         world.set_stall(paused, Some(Stall::Everything));
         world.run_for(2 * PAUSE);
-        wake(&mut world, &[paused]);
+        world.set_stall_in_order(paused, None, Some(searches_first));
         // A baton that left before the pause has finished, and is answered as its coordinator wakes.
         let woke = world.now();
         world.run_for(Duration::from_secs(1));

@@ -149,6 +149,16 @@ impl World {
 
     /// Stalls all or part of a process, or with `None` resumes it.
     pub fn set_stall(&mut self, server: usize, stall: Option<Stall>) {
+        self.set_stall_in_order(server, stall, None);
+    }
+
+    /// The same, if it is not to be left to chance whether the search threads wake first.
+    pub fn set_stall_in_order(
+        &mut self,
+        server: usize,
+        stall: Option<Stall>,
+        searches_first: Option<bool>,
+    ) {
         let now = self.now();
         let Machine { process: Some(process), clock, .. } = &mut self.machines[server] else {
             return;
@@ -171,7 +181,7 @@ impl World {
         // Threads wake in any order, so a search may run before the control thread has handled the
         // messages that make its replicas stale.
         let mut backlog = std::mem::take(&mut process.backlog);
-        let searches_first = self.rng.chance(0.5);
+        let searches_first = searches_first.unwrap_or_else(|| self.rng.chance(0.5));
         backlog.sort_by_key(|server_event| {
             matches!(server_event, ServerEvent::Search(_)) != searches_first
         });

@@ -146,7 +146,8 @@ impl Shortlist {
         // Only for a query that is like the data are codes known to err independently, and as stated.
         let is_ordinary = baton.progress.results.trace.scanned == 0 && self.len() <= CROWDED * k;
         let thrift = if is_ordinary { baton.progress.walk.effort.thrift(k) } else { 1.0 };
-        let (on_disk, in_cache) = (thrift * self.sigmas, thrift.sqrt() * self.sigmas);
+        // A cached record costs far less than the steps or hand-offs that would add as many results.
+        let (on_disk, in_cache) = (thrift * self.sigmas, self.sigmas);
         let cautious = |one: &Contender| one.score + CAUTION * on_disk * one.sigma;
         self.contenders.sort_unstable_by(|a, b| cautious(a).total_cmp(&cautious(b)));
         // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.

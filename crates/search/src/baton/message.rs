@@ -50,6 +50,18 @@ pub struct SearchMessage {
 impl Format for SearchMessage {
     const NAME: &'static str = "search message";
     const READ_FROM: FormatVersion = FormatVersion::PAYLOADS;
+
+    fn least_version(&self) -> FormatVersion {
+        let results = match &self.body {
+            MessageBody::Baton(baton) => &baton.progress.results,
+            MessageBody::News {
+                news: News::Finished(Ok(results)) | News::FoundSoFar(results),
+                ..
+            } => results,
+            _ => return Self::WRITTEN_FROM,
+        };
+        if results.trace.rung.is_some() { FormatVersion::EVIDENCE } else { Self::WRITTEN_FROM }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use trellis_search::{
     ThreadId, View,
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
-use trellis_types::format;
+use trellis_types::format::{self, Format};
 use trellis_types::{Address, CollectionId, Metric, Moment, PartitionId, Schema, ServerId};
 
 pub const COLLECTION: CollectionId = CollectionId(1);
@@ -40,6 +40,7 @@ pub struct Rig {
     pub wait_for_thread: Duration,
     pub bytes_sent: usize,
     pub messages_sent: usize,
+    pub encoded_twice: usize,
     pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
     pub stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
@@ -174,6 +175,7 @@ impl Rig {
             wait_for_thread: Duration::ZERO,
             bytes_sent: 0,
             messages_sent: 0,
+            encoded_twice: 0,
             stalled_reads: None,
             warm_cache: None,
             in_flight: VecDeque::new(),
@@ -451,6 +453,7 @@ impl Rig {
                 Output::Send { to, message } => {
                     let (bytes, version) = format::newest_encoded_by(|| format::encode(&message));
                     assert!(version <= view.format, "a message is newer than its cluster");
+                    self.encoded_twice += usize::from(version > message.least_version());
                     self.bytes_sent += bytes.len();
                     self.messages_sent += 1;
                     if !self.frozen.contains(&to.server) {

@@ -188,3 +188,11 @@ fn recall_holds_while_a_third_of_the_partitions_have_all_their_edges_to_the_othe
         assert!(answers.iter().all(|answer| !answer.partial));
     }
 }
+
+#[test]
+fn batons_and_results_are_encoded_once() {
+    let mut rig = rig_of(&BUILT);
+    queries().for_each(|query| _ = rig.search(request(query, 10)).unwrap());
+    assert!(rig.messages_sent > 100);
+    assert_eq!(rig.encoded_twice, 0);
+}

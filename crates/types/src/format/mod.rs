@@ -78,6 +78,12 @@ pub trait Format: Serialize + DeserializeOwned {
     /// The oldest version that is encoded. A value that needs a newer one is encoded twice, so a type
     /// that is often stored raises this.
     const WRITTEN_FROM: FormatVersion = Self::READ_FROM;
+
+    /// The version that is tried first for this value, and never more than it needs. A type that is often sent
+    /// cannot raise [`Self::WRITTEN_FROM`], so it works this out instead.
+    fn least_version(&self) -> FormatVersion {
+        Self::WRITTEN_FROM
+    }
 }
 
 /// Bytes that arrived intact, but that this build does not understand. Unlike damage, this is not
@@ -119,7 +125,7 @@ pub fn encode(value: &impl Format) -> Vec<u8> {
 
 /// Encodes a value at the end of `bytes`.
 pub fn append<T: Format>(value: &T, bytes: &mut Vec<u8>) {
-    append_from(T::WRITTEN_FROM, value, bytes);
+    append_from(value.least_version(), value, bytes);
 }
 
 /// Like [`append`], for a value that is known to need at least version `least`. It is then encoded only once.

@@ -6,6 +6,10 @@
 //!
 //! One replica, the *reader*, holds grants, and one, the *judge*, decides what is settled. That
 //! loses no generality: other holders could only delay settling, and each judge decides alone.
+//!
+//! The scenarios of [`pauses`] also stop clocks, and have the reader confirm its lease before it answers.
+
+mod pauses;
 
 use std::time::Duration;
 
@@ -46,6 +50,8 @@ struct Scenario {
     delays: bool,
     /// Whether the reader may give its grants back, and its requests be late.
     releases: bool,
+    /// Whether a grant says when it ends by its grantor's clock.
+    grants_have_ends: bool,
     flaw: Option<Flaw>,
 }
 
@@ -74,6 +80,8 @@ struct World {
     left: Option<BootId>,
     restarts: u8,
     lapses: u32,
+    /// Through how many of those each replica's clock has stood still.
+    lapses_missed: [u8; 4],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -98,7 +106,10 @@ enum Action {
     },
     DeliverDelayed,
     Restart(usize),
-    Lapse,
+    /// Time passes, but for the replicas whose bits are set.
+    Lapse {
+        paused: u8,
+    },
 }
 
 fn member(replica: usize) -> MemberId {
@@ -125,6 +136,7 @@ impl Scenario {
             lapses: 1,
             delays: true,
             releases: false,
+            grants_have_ends: false,
             flaw: None,
         }
     }
@@ -177,7 +189,8 @@ impl Scenario {
 
     fn clock(&self, world: &World, replica: usize) -> Moment {
         let slow = LEASE - Duration::from_millis(self.has(Flaw::ClockDriftsTooFar).into());
-        Moment::ZERO + if replica == self.reader { slow } else { GRANT } * world.lapses
+        let lapses = world.lapses - u32::from(world.lapses_missed[replica]);
+        Moment::ZERO + if replica == self.reader { slow } else { GRANT } * lapses
     }
 
     fn membership(&self, replica: &Replica) -> &Membership {
@@ -272,13 +285,14 @@ impl Model for Scenario {
             left: None,
             restarts: 0,
             lapses: 0,
+            lapses_missed: [0; 4],
         }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         actions.extend(self.may_commit(world).then_some(Action::Commit));
         actions.extend(world.delayed.is_some().then_some(Action::DeliverDelayed));
-        actions.extend((world.lapses < self.lapses).then_some(Action::Lapse));
+        actions.extend((world.lapses < self.lapses).then_some(Action::Lapse { paused: 0 }));
         let may_delay = self.delays && world.delayed.is_none();
         actions.extend((self.releases && world.left.is_none()).then_some(Action::Leave));
         for to in (0..self.replicas).filter(|&to| self.releases && to != self.reader) {
@@ -311,7 +325,11 @@ impl Model for Scenario {
             }
             Action::Grant { by, delayed } => {
                 self.send(&mut next, Message::Request(by, asked), false);
-                let grant = next.replicas[by].leases.grant_for(member(self.reader))?;
+                let Replica { leases, boot_id, .. } = &next.replicas[by];
+                let until = leases.granted_until(member(self.reader));
+                let ends = until.map(|at| Stamp { boot_id: *boot_id, at });
+                let ends = ends.filter(|_| self.grants_have_ends);
+                let grant = Grant { ends, ..leases.grant_for(member(self.reader))? };
                 self.send(&mut next, Message::Grant(by, grant), delayed);
             }
             Action::Report { by, delayed } => {
@@ -337,9 +355,10 @@ impl Model for Scenario {
             }
             Action::DeliverDelayed => self.send(&mut next, world.delayed.clone()?, false),
             Action::Restart(index) => self.restart(&mut next, index),
-            Action::Lapse => {
+            Action::Lapse { paused } => {
                 next.lapses += 1;
                 for index in 0..self.replicas {
+                    next.lapses_missed[index] += (paused >> index) & 1;
                     let now = self.clock(&next, index);
                     next.replicas[index].leases.expire(now);
                 }

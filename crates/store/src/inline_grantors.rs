@@ -13,7 +13,8 @@ pub struct InlineGrantors(pub SmallVec<[InlineQuorum; 1]>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InlineQuorum {
     pub needed: usize,
-    pub ends: SmallVec<[ClockReading; 2]>,
+    /// A voter has two grantors, and a read replica three.
+    pub ends: SmallVec<[ClockReading; 3]>,
 }
 
 impl InlineGrantors {

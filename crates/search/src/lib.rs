@@ -36,7 +36,7 @@ mod schedule;
 mod view;
 mod walk;
 
-pub use baton::message::{SearchMessage, SearchTicket, ThreadId};
+pub use baton::message::{ProbeKey, SearchMessage, SearchTicket, ThreadId};
 pub use consistency::probes::Probes;
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};

@@ -59,6 +59,7 @@ use crate::host::memory::MemoryLoan;
 pub use crate::host::signals::log_fatal_signals;
 use crate::host::{clock, cores, memory, panics, signals};
 use crate::net::listener::Listener;
+use crate::net::probes::AttentiveGate;
 use crate::net::{expiry, listener, revocation};
 use crate::recall::RecallMonitor;
 pub use crate::salvage::{Salvager, Shortfall};
@@ -130,10 +131,11 @@ fn start(
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
+    let nodes_gate = AttentiveGate::around(gate.clone());
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let volume = trellis_store::VolumeIdentity::of(data_dir, &disk, seed)?;
     let node_config = trellis_node::Config {
-        gate: gate.clone(),
+        gate: nodes_gate.clone(),
         marker: config.marker(data_dir, volume.whole),
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),
@@ -143,7 +145,9 @@ fn start(
         ..config.resolve(listener.local_addr()?, build)?
     };
     let (server, reach) = (node_config.server.clone(), node_config.reach);
-    cores::set_own(&config.cores, drivers_among(server.threads as usize))?;
+    let drivers = drivers_among(server.threads as usize);
+    cores::set_own(&config.cores, drivers)?;
+    let transport = transport.with_udp(listener.local_addr()?, drivers);
     let marker = node_config.marker.clone();
     let disk_and_reserve = (disk.clone(), node_config.reserved_disk_bytes);
     memory::tune_for(server.memory_bytes, server.threads);
@@ -174,6 +178,7 @@ fn start(
     let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
     let depth = config.read_depth();
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
+    nodes_gate.answer_for(handle.clone());
     RecallMonitor::start(handle.clone())?;
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();

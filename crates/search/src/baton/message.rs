@@ -81,6 +81,21 @@ pub(crate) enum MessageBody {
         round: u64,
         reading: ClockReading,
     },
+    /// For the receiver's host, from format 10 on.
+    ProbeKey(ProbeKey),
+}
+
+/// The key of the probes that a thread will send as datagrams, and of their answers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ProbeKey {
+    pub id: u64,
+    pub secret: [u8; 32],
+}
+
+impl std::fmt::Debug for ProbeKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("ProbeKey").field("id", &self.id).finish_non_exhaustive()
+    }
 }
 
 /// What a holder tells a baton's coordinator.
@@ -117,7 +132,29 @@ impl SearchMessage {
                 ..
             } => None,
             MessageBody::News { ticket, .. } => Some(*ticket),
-            MessageBody::Probe { .. } | MessageBody::Reading { .. } => None,
+            MessageBody::Probe { .. } | MessageBody::Reading { .. } | MessageBody::ProbeKey(_) => {
+                None
+            }
+        }
+    }
+
+    /// The round, if this is a probe for its next receiver. A host may carry that in any way, and give the
+    /// answer to [`crate::Probes::handle_reading`].
+    pub fn round_of_probe(&self) -> Option<u64> {
+        match self.body {
+            MessageBody::Probe { round, .. } if self.forward_to.is_none() => Some(round),
+            _ => None,
+        }
+    }
+
+    pub fn with_probe_key(sender: ServerId, key: ProbeKey) -> Self {
+        Self { body: MessageBody::ProbeKey(key), sender, backlog: 0, forward_to: None, bytes: 0 }
+    }
+
+    pub fn probe_key(&self) -> Option<&ProbeKey> {
+        match &self.body {
+            MessageBody::ProbeKey(key) => Some(key),
+            _ => None,
         }
     }
 

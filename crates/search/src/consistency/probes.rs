@@ -4,12 +4,15 @@
 //! A *probe* asks another server for a reading of its clock. Probes are sent in numbered rounds, and
 //! a visit notes the number of the next round as it arrives. Any answer to that round or a later one
 //! was read after the visit arrived, so it serves that visit, whichever thread asked for it.
+//! A round is numbered by the nanosecond at which it leaves. So a machine that has gone back with its
+//! memory does not repeat a number, and takes no late answer from its lost future for a new one.
 //!
 //! A round is sent only when a visit needs one. It waits for company only if the last round had some,
 //! so an idle server sends none, a lone search's leaves at once, and a busy server's are milliseconds apart.
 //! A busy server's rounds need nearly all of its leases anyway. So it counts visits as they arrive, and
 //! the answers come while they queue and walk.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -21,7 +24,7 @@ use trellis_routing::{LatencyEstimate, OWN_PAUSE};
 use trellis_store::{InlineGrantors, InlineQuorum};
 use trellis_types::{ClockReading, CollectionId, Moment, ServerId, fewest_to_ask};
 
-use crate::baton::message::{SearchTicket, ThreadId};
+use crate::baton::message::SearchTicket;
 use crate::view::View;
 
 /// The longest that a round waits for more visits to share it, until the host [says](Probes::set_gap).
@@ -35,9 +38,14 @@ pub(crate) const PATIENCE: Duration = OWN_PAUSE;
 const MOST_PATIENCE: Duration = Duration::from_millis(10);
 /// For how long a server that owes an answer is asked only if no other will do.
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
+/// How many rounds a server may still answer. It has been silent for long if it owes more.
+const MOST_OWED: usize = 256;
 
 /// What one server's search threads share.
 pub struct Probes {
+    /// The number of a round at the clock's zero.
+    origin: u64,
+    /// No later round has a lower number, and no earlier one so high a number.
     next_round: AtomicU64,
     /// Counts the answers, so that a thread can tell without the lock whether it has any news.
     answers: AtomicU64,
@@ -80,8 +88,8 @@ struct Cover {
 struct Peer {
     /// The first answer to the latest round that it has answered.
     answer: Option<(u64, ClockReading)>,
-    /// The rounds from the first that it may still answer, to the last in which it was asked.
-    owed: Range<u64>,
+    /// The rounds in which it was asked since then, in order.
+    owed: VecDeque<u64>,
     /// When it counts as late, if it owes an answer.
     late: Range<Moment>,
     /// The round whose trip is being timed, and when it was sent.
@@ -113,7 +121,7 @@ impl Probes {
     /// `seed` should be random, so that an answer from before a restart matches no round.
     pub fn new(seed: u64) -> Self {
         let rounds = Mutex::new(Rounds { gap: GAP, ..Rounds::default() });
-        Self { next_round: (seed / 2).into(), answers: 0.into(), rounds }
+        Self { origin: seed / 2, next_round: (seed / 2).into(), answers: 0.into(), rounds }
     }
 
     /// Sets how long a round may wait for company.
@@ -156,7 +164,8 @@ impl Probes {
         if now < rounds.next_due() {
             return None;
         }
-        let round = self.next_round.fetch_add(1, SeqCst);
+        let round = self.next_round().max(self.origin + now.as_nanos());
+        self.next_round.store(round + 1, SeqCst);
         while let Some(id) = rounds.foreseen.pop() {
             let replicas = view.collections.get(&id).into_iter().flat_map(|it| it.local.values());
             for replica in replicas.filter(|replica| replica.is_searchable(now)) {
@@ -170,10 +179,10 @@ impl Probes {
         let (servers, patience) = (rounds.cover(me, view, now), rounds.patience());
         for &server in &servers {
             let peer = rounds.peers.entry(server).or_default();
-            if peer.owed.is_empty() {
-                peer.owed.start = round;
+            if peer.owed.len() == MOST_OWED {
+                peer.owed.pop_front();
             }
-            peer.owed.end = round + 1;
+            peer.owed.push_back(round);
             peer.timed.get_or_insert((round, now));
             if now >= peer.late.end {
                 peer.late = now + patience..now + SHUNNED_FOR;
@@ -185,33 +194,26 @@ impl Probes {
         Some((round, servers))
     }
 
-    /// Keeps an answer that thread `me` has received. If that completes its round, returns the other
-    /// threads that should look at their checks.
-    pub(crate) fn handle_reading(
-        &self,
-        me: ThreadId,
-        round: u64,
-        reading: ClockReading,
-        now: Moment,
-    ) -> Vec<u16> {
+    /// Keeps an answer. If that completes its round, returns the threads that should look at their checks.
+    pub fn handle_reading(&self, round: u64, reading: ClockReading, now: Moment) -> Vec<u16> {
         let mut rounds = self.lock();
         let peer = rounds.peers.get_mut(&reading.server);
         let Some(peer) = peer.filter(|peer| peer.owed.contains(&round)) else { return Vec::new() };
-        (peer.answer, peer.owed.start, peer.late) = (Some((round, reading)), round + 1, now..now);
+        (peer.answer, peer.late) = (Some((round, reading)), now..now);
+        peer.owed.retain(|&owed| owed > round);
         if let Some((_, sent)) = peer.timed.take_if(|(timed, _)| *timed <= round) {
             rounds.trips.record((now - sent).min(MOST_PATIENCE));
         }
         self.answers.fetch_add(1, SeqCst);
         let is_awaited = |peer: &Peer| {
-            !peer.owed.is_empty()
-                && peer.owed.start <= round
+            peer.owed.front().is_some_and(|&owed| owed <= round)
                 && (now < peer.late.start || peer.late.is_empty())
         };
         if rounds.peers.values().any(is_awaited) {
             return Vec::new();
         }
         rounds.expected = CROWD.min(rounds.served + rounds.askers);
-        rounds.sleepers.drain(..).filter(|&thread| thread != me.thread).collect()
+        std::mem::take(&mut rounds.sleepers)
     }
 }
 
@@ -243,7 +245,9 @@ impl Rounds {
             Some((_, reading)) if reading.is_before(end) => Standing::Confirmed,
             Some(_) => Standing::Lapsed,
             None if claim.is_overdue && !view.loads.contains_key(&end.server) => Standing::Lapsed,
-            None if peer.is_some_and(|peer| peer.owed.end > claim.first_round) => Standing::Asked,
+            None if peer.is_some_and(|peer| peer.owed.back() >= Some(&claim.first_round)) => {
+                Standing::Asked
+            }
             None => Standing::Unasked,
         }
     }

@@ -112,11 +112,12 @@ impl Engine {
                 self.send(view, from, MessageBody::Reading { round, reading });
             }
             MessageBody::Reading { round, reading } => {
-                let sleepers =
-                    self.lease_checks.probes.handle_reading(self.me, round, reading, now);
-                self.outputs.extend(sleepers.into_iter().map(|thread| Output::Wake { thread }));
+                let sleepers = self.lease_checks.probes.handle_reading(round, reading, now);
+                let others = sleepers.into_iter().filter(|&thread| thread != self.me.thread);
+                self.outputs.extend(others.map(|thread| Output::Wake { thread }));
                 self.scheduler.timers.hasten(Timer::Leases, now);
             }
+            MessageBody::ProbeKey(_) => {}
         }
         true
     }

@@ -4,8 +4,11 @@
 mod age;
 pub mod expiry;
 pub mod listener;
+pub mod probes;
 pub mod refusals;
 pub mod revocation;
 #[allow(unsafe_code)]
 mod steering;
 pub mod transport;
+#[allow(unsafe_code)]
+mod udp;

@@ -2,14 +2,15 @@
 //!
 //! The second queue is a second listener on the same port, and a filter of classic BPF chooses
 //! between the two. That needs no privilege. See journal/bug-S1-callers-with-no-key.md.
+//! Another such filter shares out the datagrams of the [UDP port](super::udp).
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use libc::{
-    BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC, BPF_RET, BPF_RSH, BPF_TAX,
-    BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF, sock_filter,
+    BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC, BPF_MOD,
+    BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF, sock_filter,
 };
 use socket2::SockRef;
 use tokio::net::TcpListener;
@@ -30,9 +31,23 @@ pub fn second_listener(first: &TcpListener) -> io::Result<TcpListener> {
 
 /// From now on, `second` gets the connections from these addresses, and the first listener all others.
 pub fn steer(second: &TcpListener, addresses: &[IpAddr]) -> io::Result<()> {
-    let mut filter = filter(addresses);
+    attach(second, &mut filter(addresses))
+}
+
+/// Gives each datagram to the one of a port's `count` sockets that its first two bytes name, modulo `count`.
+pub fn steer_by_first_bytes(any: &UdpSocket, count: usize) -> io::Result<()> {
+    let load = op(BPF_LD | BPF_ABS | BPF_H, 0);
+    attach(any, &mut [load, op(BPF_ALU | BPF_MOD, count as u32), op(BPF_RET | BPF_A, 0)])
+}
+
+fn op(code: u32, k: u32) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+/// Has `filter` choose among the sockets that share a port with `socket`, by the order in which they were bound.
+fn attach(socket: &impl AsRawFd, filter: &mut [sock_filter]) -> io::Result<()> {
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
-    let (socket, size) = (second.as_raw_fd(), size_of_val(&program) as libc::socklen_t);
+    let (socket, size) = (socket.as_raw_fd(), size_of_val(&program) as libc::socklen_t);
     let (level, option) = (libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF);
     // SAFETY: the kernel only copies the program and its `len` instructions, which outlive the call.
     let result =
@@ -42,7 +57,6 @@ pub fn steer(second: &TcpListener, addresses: &[IpAddr]) -> io::Result<()> {
 
 /// A filter that returns 1 if the [`fingerprint`] of a packet's source is one of theirs, or else 0.
 fn filter(addresses: &[IpAddr]) -> Vec<sock_filter> {
-    let op = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
     let load = |size, at| op(BPF_LD | BPF_ABS | size, (SKF_NET_OFF + at) as u32);
     let unless = |value, skipped| sock_filter { jf: skipped, ..op(BPF_JMP | BPF_JEQ, value) };
     let fold_in = |at| {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use tonic::transport::Endpoint;
 use trellis_security::{Certificate, Identity, PublicKey};
 
 use super::age;
+use super::probes::ProbePort;
 use crate::gateway::connections::{ConnectionPermit, Stage};
 
 /// The first byte of every TLS connection.
@@ -76,6 +78,7 @@ pub struct Transport {
     /// For the key of each server that has had a connection, or has been revoked.
     revocations: Arc<Mutex<BTreeMap<PublicKey, CancellationToken>>>,
     next_revocation: Arc<Mutex<CancellationToken>>,
+    probe_ports: Arc<[Arc<ProbePort>]>,
 }
 
 impl Transport {
@@ -84,7 +87,19 @@ impl Transport {
             identity: identity.map(Arc::new),
             revocations: Arc::default(),
             next_revocation: Arc::default(),
+            probe_ports: Arc::default(),
         }
+    }
+
+    /// Opens the UDP port for so many drivers, if it can. A server works without it.
+    pub fn with_udp(self, address: SocketAddr, drivers: usize) -> Self {
+        let warn = |error: &_| tracing::warn!(%error, "no UDP port, so searches take more CPU");
+        let ports = ProbePort::bind_all(address, drivers).inspect_err(warn).unwrap_or_default();
+        Self { probe_ports: ports.into(), ..self }
+    }
+
+    pub fn probe_port(&self, driver: u16) -> Option<&Arc<ProbePort>> {
+        self.probe_ports.get(usize::from(driver))
     }
 
     pub fn certificate(&self) -> Option<Arc<[u8]>> {

@@ -5,6 +5,9 @@
 //! writes on the connection that its counterpart has dialled, so that TCP's acknowledgement of a
 //! baton is piggybacked on the next message back. Nothing is retransmitted here. If a broken or
 //! full connection loses a baton, the search's coordinator sends its copy.
+//!
+//! Probes of leases go beside a link as [datagrams](crate::net::probes) where those get through, and
+//! else on it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -26,11 +29,12 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
 use tokio_util::sync::CancellationToken;
 use trellis_search::{SearchMessage, ThreadId};
-use trellis_types::ServerId;
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use super::{Searcher, SearcherEvent};
 use crate::Handle;
+use crate::net::probes::{LinkKeys, ProbePort, Prober};
 use crate::net::refusals;
 use crate::net::transport::{Stream, adopt, socket_of};
 use crate::peers::frame;
@@ -89,12 +93,23 @@ struct BatonLink {
     writer: RefCell<Option<(WriteHalf<Stream>, Waker)>>,
     /// Why a flush failed.
     error: Cell<Option<io::Error>>,
+    keys: RefCell<LinkKeys>,
 }
 
 impl Links {
     pub fn new(cluster: u64, me: ThreadId, handle: Arc<Handle>, searcher: Searcher) -> Self {
         let (current, unflushed, closing, is_closed) = Default::default();
-        Self { cluster, me, handle, searcher, current, unflushed, closing, is_closed }
+        let links = Self { cluster, me, handle, searcher, current, unflushed, closing, is_closed };
+        if let Some(port) = links.probe_port().cloned() {
+            let handle = links.handle.clone();
+            let serve = async move { port.serve(&*handle).await };
+            spawn_local(links.closing.clone().run_until_cancelled_owned(serve));
+        }
+        links
+    }
+
+    fn probe_port(&self) -> Option<&Arc<ProbePort>> {
+        self.handle.transport.probe_port(self.me.thread)
     }
 
     pub fn are_of(&self, cluster: u64, server: ServerId) -> bool {
@@ -125,12 +140,34 @@ impl Links {
                 links.run(to, link, stream).await;
             });
         }
-        if let Some(link) = current.get(&to) {
-            if link.unsent.borrow().is_empty() {
-                self.unflushed.borrow_mut().push(link.clone());
-            }
-            link.push(message);
+        if let Some(link) = current.get(&to)
+            && !message.round_of_probe().is_some_and(|round| self.probe_beside(link, to, round))
+        {
+            self.queue(link, message);
         }
+    }
+
+    fn queue(&self, link: &Rc<BatonLink>, message: &SearchMessage) {
+        if link.unsent.borrow().is_empty() {
+            self.unflushed.borrow_mut().push(link.clone());
+        }
+        link.push(message);
+    }
+
+    /// Returns whether a probe has left as a datagram, so that the link need not carry it.
+    fn probe_beside(&self, link: &Rc<BatonLink>, to: ThreadId, round: u64) -> bool {
+        let Some(port) = self.probe_port().filter(|_| link.is_open()) else {
+            return false;
+        };
+        let endpoint = || {
+            let is_understood = self.handle.view.load().format >= FormatVersion::WHOLE_WRITES;
+            self.handle.api_view().ok().filter(|_| is_understood)?.endpoint_of(to.server).cloned()
+        };
+        let mut keys = link.keys.borrow_mut();
+        if let Some(key) = port.new_key(&mut keys, [self.me, to], endpoint) {
+            self.queue(link, &SearchMessage::with_probe_key(self.me.server, key));
+        }
+        port.probe(&keys, round)
     }
 
     /// Writes all that is queued, in one write for each peer, without a turn of the runtime.
@@ -182,12 +219,13 @@ impl Links {
                 biased;
                 () = revocation.cancelled() => Ok(()),
                 ended = link.transmit(writer) => ended,
-                ended = receive(reader, &self.searcher) => ended,
+                ended = self.receive(reader, &link) => ended,
                 () = self.closing.cancelled() => Ok(()),
             }
         };
         let error = converse.await.err();
         link.writer.take();
+        self.probe_port().iter().for_each(|port| port.forget(link.keys.take()));
         let is_current = || self.current.borrow().get(&peer).is_some_and(|l| Rc::ptr_eq(l, &link));
         if is_current() {
             tracing::debug!(server = %peer.server, ?error, "lost a baton connection");
@@ -203,9 +241,50 @@ impl Links {
             }
         }
     }
+
+    /// Delivers a connection's messages until it ends or a frame is invalid.
+    async fn receive(&self, reader: impl AsyncRead + Unpin, link: &BatonLink) -> io::Result<()> {
+        let mut frames = FramedRead::new(reader, Frames::new(Instant::now));
+        while let Some(frame) = frames.next().await.transpose()? {
+            let message = frame::verify(&frame).map_err(io::Error::other)?;
+            let message =
+                format::decode(message).inspect_err(|error| refusals::report(None, error));
+            let mut message: SearchMessage = message.map_err(io::Error::other)?;
+            message.bytes = frame.len();
+            match message.probe_key().zip(self.probe_port()) {
+                Some((key, port)) => port.accept_key(&mut link.keys.borrow_mut(), key),
+                None => self.searcher.send(SearcherEvent::Message(message)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Prober for Handle {
+    fn boot_id(&self) -> u64 {
+        self.view.load().boot_id
+    }
+
+    fn handle_reading(&self, round: u64, reading: ClockReading, now: Moment) {
+        let searchers = self.searchers();
+        for thread in searchers.shared.probes.handle_reading(round, reading, now) {
+            searchers.drivers[usize::from(thread)].send(SearcherEvent::Probed);
+        }
+    }
+}
+
+impl Handle {
+    /// Answers the probes that wait for a driver. Call this between pieces of work that may keep it from them.
+    pub fn answer_probes(&self, driver: u16) {
+        self.transport.probe_port(driver).iter().for_each(|port| port.look(self));
+    }
 }
 
 impl BatonLink {
+    fn is_open(&self) -> bool {
+        self.writer.borrow().is_some()
+    }
+
     fn push(&self, message: &impl Format) {
         let mut unsent = self.unsent.borrow_mut();
         let start = unsent.len();
@@ -303,19 +382,6 @@ impl<Clock: Fn() -> Instant> Decoder for Frames<Clock> {
         }
         Ok(frame)
     }
-}
-
-/// Delivers a connection's messages until it ends or a frame is invalid.
-async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Result<()> {
-    let mut frames = FramedRead::new(reader, Frames::new(Instant::now));
-    while let Some(frame) = frames.next().await.transpose()? {
-        let message = frame::verify(&frame).map_err(io::Error::other)?;
-        let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
-        let mut message: SearchMessage = message.map_err(io::Error::other)?;
-        message.bytes = frame.len();
-        searcher.send(SearcherEvent::Message(message));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -121,6 +121,33 @@ async fn a_secured_cluster_imports_writes_searches_and_rebuilds() {
     let servers = client.cluster().await.unwrap().servers;
     assert!(servers.iter().filter(|server| server.rss_bytes > 0).count() > 1, "{servers:?}");
     assert_eq!(cluster.check("c")["live"], 12_001);
+}
+
+#[tokio::test]
+async fn leases_are_confirmed_over_udp_and_without_it_where_that_goes_unanswered() {
+    let (mut cluster, vectors) = (Cluster::up_secured(3), Vectors::base(100, 4));
+    cluster.import("c", &vectors, &[]);
+    let search_until = async |cluster: &Cluster, is_done: &dyn Fn() -> bool| {
+        let client = Client::pinned(access(cluster, Some(own_key(cluster)))).await.unwrap();
+        let (began, mut searches_since) = (std::time::Instant::now(), 0);
+        while searches_since < 20 {
+            let search = SearchRequest::new(vectors.row(7).to_vec());
+            let search = SearchRequest { deadline_ms: PATIENT_MS, ..search };
+            let reply = client.search("c", search).await.unwrap();
+            assert_eq!((reply.hits[0].id, reply.partial), (7, false));
+            assert!(began.elapsed() < PATIENCE, "no datagram has arrived");
+            searches_since += u32::from(is_done());
+        }
+    };
+    let log = || fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
+    search_until(&cluster, &|| log().contains("leases are confirmed over UDP")).await;
+
+    cluster.down().unwrap();
+    let take_port = |at: usize| UdpSocket::bind(cluster.servers()[at].address()).unwrap();
+    let taken = [1, 2].map(take_port);
+    taken.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    cluster.start().unwrap();
+    search_until(&cluster, &|| taken.iter().any(|socket| socket.peek(&mut [0]).is_ok())).await;
 }
 
 #[tokio::test]

@@ -79,10 +79,9 @@ impl Server {
         self.probe().expect("a round is due")
     }
 
-    /// Gives thread 0 an answer, and returns the threads that it wakes.
+    /// Gives the server an answer, and returns the threads that it wakes.
     fn answer(&mut self, round: u64, server: u32, ms: u64) -> Vec<u16> {
-        let LeaseChecks { me, probes, .. } = &self.threads[0];
-        let woken = probes.handle_reading(*me, round, reading(server, ms), self.now);
+        let woken = self.threads[0].probes.handle_reading(round, reading(server, ms), self.now);
         self.review();
         woken
     }
@@ -109,12 +108,26 @@ fn an_answer_to_a_probe_from_before_the_visit_proves_nothing() {
 }
 
 #[test]
+fn a_machine_that_has_gone_back_takes_no_answer_from_its_lost_future() {
+    let [(_, lost, _), (mut server, round, baton)] = [1, 2].map(|nanos| {
+        let mut server = Server::new();
+        let baton = server.visit(0, &[[1, 2]]);
+        let (round, _) = server.probe_after(Duration::from_nanos(nanos));
+        (server, round, baton)
+    });
+    server.answer(lost, 2, GOOD_MS);
+    assert_eq!(baton.are_leases_confirmed(), None);
+    server.answer(round, 2, GOOD_MS);
+    assert_eq!(baton.are_leases_confirmed(), Some(true));
+}
+
+#[test]
 fn one_small_round_serves_all_threads_and_a_visit_that_was_still_queued() {
     let (mut server, pairs) = (Server::new(), [[1, 2], [1, 3], [1, 4]]);
     let walked = [server.visit(0, &pairs), server.visit(1, &pairs[..1])];
     let queued = server.arrive();
     let (round, servers) = server.probe().unwrap();
-    assert_eq!((servers, server.answer(round, 1, GOOD_MS)), (vec![1], vec![1]));
+    assert_eq!((servers, server.answer(round, 1, GOOD_MS)), (vec![1], vec![0, 1]));
     assert_eq!(walked.each_ref().map(Baton::are_leases_confirmed), [Some(true); 2]);
     assert_eq!(server.walk(1, queued, &pairs).are_leases_confirmed(), Some(true));
     server.now += TICK;

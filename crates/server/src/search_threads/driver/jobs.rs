@@ -45,6 +45,9 @@ impl Driver {
             {
                 break;
             }
+            if has_worked {
+                shared.handle.answer_probes(self.thread);
+            }
             has_worked |= self.lend(view, time);
             if !self.may_have_jobs {
                 break;

@@ -18,7 +18,7 @@ They stand out only against their own collection, which has to be measured.
 | 7, 8, 9 | 1.4 | 30, 100, 300 | 0 | The whole fallback, and at least 64, 256 or 1,024 |
 | 10 | | | | An exact search |
 
-[Rungs 0 to 2 were reshaped later](spread-of-misses.md#the-low-rungs), and [2 and 4 after that](rungs-at-scale.md). The lean walk keeps in its frontier all that the widest slack would expand, so climbing repeats no work.
+[Rungs 0 to 2 were reshaped later](spread-of-misses.md#the-low-rungs), [2 and 4 after that](rungs-at-scale.md), and [2 once more](what-the-ladder-spends.md). The lean walk keeps in its frontier all that the widest slack would expand, so climbing repeats no work.
 
 ## The check
 A third of ordinary searches of real text fire the trigger, and the whole fallback grows with the collection. So a triggered search finishes its walk, and scans 64 cells. A cell at rank *r* that adds to the best

@@ -3,7 +3,8 @@
 //! The search goes to the best server for its vector. It is also sent to another if the first is
 //! lost, stalled, overdue, overloaded or cut off from its peers, and the first full reply wins. If the
 //! first server is gone or [stalled](trellis_routing::Stalls), the retry is always allowed. Otherwise the
-//! [`Hedger`](trellis_routing::Hedger) decides, as it does for a coordinator's batons.
+//! [`Hedger`](trellis_routing::Hedger) decides, as it does for a coordinator's batons. While the other servers
+//! [take as long](trellis_routing::Paces), only one that stays silent makes a search overdue.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -34,6 +35,8 @@ const BATCH_WINDOW: usize = 256;
 /// A search first looks whether its server has stalled after this share of the time until it is
 /// overdue, and then whenever it has waited half as long again.
 const FIRST_LOOK: f32 = 0.3;
+/// A search that is only as late as all others looks again after this share of that time.
+const NEXT_LOOK: f32 = 0.15;
 
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
@@ -170,11 +173,16 @@ impl ClientSearch<'_> {
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         let sent = health::now();
+        let share_used = || start.elapsed().div_duration_f32(give_up_at - start);
         while !self.open.is_empty() {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
                 Event::Ended(server, Answered(Ok(reply))) if !reply.partial => {
+                    let mut detector = server.health.detector.lock();
+                    if server.id == self.tried[0] {
+                        detector.paces.record(server.id, share_used());
+                    }
                     if !overdue {
-                        server.health.detector.lock().record_on_time(server.id);
+                        detector.record_on_time(server.id);
                     }
                     return Ok(reply);
                 }
@@ -184,7 +192,9 @@ impl ClientSearch<'_> {
                 Event::Ended(server, ending) => self.handle_setback(&server, ending),
                 Event::Timer if overdue => break,
                 Event::Timer if timer.deadline() < hedge_at => {
-                    if self.open.iter().all(|(server, _)| server.has_stalled()) {
+                    let is_stuck =
+                        |it: &Arc<Server>| it.has_stalled() && !it.is_usual(share_used());
+                    if self.open.iter().all(|(server, _)| is_stuck(server)) {
                         self.ask_another();
                     }
                     timer.as_mut().reset((start + start.elapsed() * 3 / 2).min(hedge_at));
@@ -194,6 +204,11 @@ impl ClientSearch<'_> {
                 Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
                     timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(give_up_at));
+                }
+                Event::Timer if self.waits_like_all(hedge_after / 2, share_used()) => {
+                    let next_look = Instant::now() + hedge_after.mul_f32(NEXT_LOOK);
+                    overdue = next_look >= give_up_at;
+                    timer.as_mut().reset(next_look.min(give_up_at));
                 }
                 Event::Timer => {
                     overdue = true;
@@ -242,14 +257,22 @@ impl ClientSearch<'_> {
         }
     }
 
+    /// The server of the first attempt, if that is still open. Only it can be overdue. If it has already
+    /// failed, the retry that replaced it may have been sent only a moment ago.
+    fn first_server(&self) -> Option<&Arc<Server>> {
+        self.open.iter().map(|(server, _)| server).find(|server| server.id == self.tried[0])
+    }
+
+    /// Whether the first server has been heard `within` this time, and any other would take about as long.
+    fn waits_like_all(&self, within: Duration, share_used: f32) -> bool {
+        self.first_server().is_some_and(|it| it.was_heard(within) && it.is_usual(share_used))
+    }
+
     fn handle_overdue(&mut self, sent: Moment) {
-        // Only the first attempt can be overdue. If it has already failed, the retry that replaced
-        // it may have been sent only a moment ago.
-        let Some((server, _)) = self.open.iter().find(|(s, _)| s.id == self.tried[0]) else {
-            return;
-        };
+        let Some(server) = self.first_server() else { return };
         let diagnosis = server.record_overdue(sent, self.client.routes.server_count());
-        if self.open.len() == 1 && self.client.hedger.lock().try_hedge(diagnosis) {
+        let is_allowed = || server.has_stalled() || self.client.hedger.lock().try_hedge(diagnosis);
+        if self.open.len() == 1 && is_allowed() {
             self.ask_another();
         }
     }

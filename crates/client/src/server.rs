@@ -109,6 +109,15 @@ impl Server {
         stalls.has(self.id)
     }
 
+    pub fn was_heard(&self, within: Duration) -> bool {
+        self.health.detector.lock().last_heard(self.id).is_some_and(|heard| now() < heard + within)
+    }
+
+    /// See [`Paces::is_usual`](trellis_routing::Paces::is_usual).
+    pub fn is_usual(&self, waited: f32) -> bool {
+        self.health.detector.lock().paces.is_usual(self.id, waited)
+    }
+
     fn review(self: &Arc<Self>, stalls: &mut Stalls) {
         if stalls.review(self.id) {
             let server = Arc::downgrade(self);

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use trellis_types::{Moment, ServerId};
 
-use crate::Stalls;
 use crate::server_gains::load_score;
+use crate::{Paces, Stalls};
 
 /// How many overdue requests in a row eject a server.
 const MISSES_TO_EJECT: u32 = 3;
@@ -36,8 +36,9 @@ pub struct FailureDetector {
     calm_at: Moment,
     /// When any server was last heard from.
     heard: Moment,
-    /// Only a client has any, since a baton is not answered by the server that it is sent to.
+    /// Only a client has these two, since a baton is not answered by the server that it is sent to.
     pub stalls: Stalls,
+    pub paces: Paces,
 }
 
 #[derive(Default)]
@@ -69,8 +70,8 @@ impl FailureDetector {
     /// server. A caller that probes ejected servers passes `Duration::MAX`. A caller that does not
     /// must pass a finite time, after which it retries the server with real requests.
     pub fn new(silence_extends_by: Duration) -> Self {
-        let (servers, calm_at, heard, stalls) = Default::default();
-        Self { servers, silence_extends_by, calm_at, heard, stalls }
+        let (servers, calm_at, heard, stalls, paces) = Default::default();
+        Self { servers, silence_extends_by, calm_at, heard, stalls, paces }
     }
 
     /// Records a message from a server, with the backlog that it reports. Every baton and every
@@ -88,6 +89,10 @@ impl FailureDetector {
         self.servers.entry(server).and_modify(|record| record.misses = 0);
     }
 
+    pub fn last_heard(&self, server: ServerId) -> Option<Moment> {
+        self.servers.get(&server).map(|record| record.heard)
+    }
+
     /// Says why a request that was `sent` to one of `servers` servers is overdue.
     pub fn diagnose(
         &self,
@@ -96,7 +101,7 @@ impl FailureDetector {
         servers: usize,
         now: Moment,
     ) -> Diagnosis {
-        let is_silent = self.servers.get(&server).is_none_or(|record| record.heard <= sent);
+        let is_silent = self.last_heard(server).is_none_or(|heard| heard <= sent);
         let is_late = |&(&other, record): &(&ServerId, &ServerRecord)| {
             other != server && (now < record.late_until || self.keeps_out(record, now))
         };
@@ -141,6 +146,7 @@ impl FailureDetector {
     pub fn forget(&mut self, server: ServerId) {
         self.servers.remove(&server);
         self.stalls.forget(server);
+        self.paces.forget(server);
     }
 
     pub fn is_ejected(&self, server: ServerId, now: Moment) -> bool {

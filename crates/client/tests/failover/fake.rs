@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::{StreamExt, future};
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ pub enum Behaviour {
     Healthy,
     /// Takes requests and never answers.
     Frozen,
+    /// Answers each search after this long, as a server with a backlog does.
+    Queueing(Duration),
     Failing(Error),
     /// Takes a request, and then fails as a broken connection does.
     Breaking,
@@ -167,9 +170,10 @@ impl Fake {
     fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
         let hits = vec![Hit { id: self.id.into(), distance: 0.0, ..Hit::default() }];
         let result = match self.take(batch.searches.len()) {
-            Behaviour::Healthy | Behaviour::SlowMap(_) | Behaviour::SlowStatus => {
-                Ok(SearchReply { hits, ..Default::default() })
-            }
+            Behaviour::Healthy
+            | Behaviour::Queueing(_)
+            | Behaviour::SlowMap(_)
+            | Behaviour::SlowStatus => Ok(SearchReply { hits, ..Default::default() }),
             Behaviour::Frozen => return None,
             Behaviour::Failing(error) => Err(error),
             Behaviour::Breaking => return Some(Err(Status::unavailable("reset"))),
@@ -228,9 +232,17 @@ impl Trellis for Service {
         request: Request<Streaming<proto::SearchBatch>>,
     ) -> Result<Response<BoxStream<proto::AnswerBatch>>, Status> {
         let fake = self.0.clone();
-        let answer =
-            move |batch: Result<_, _>| future::ready(batch.ok().and_then(|b| fake.answer(b)));
-        Ok(Response::new(Box::pin(request.into_inner().filter_map(answer))))
+        let answer = move |batch: Result<_, _>| {
+            let (behaviour, answers) = (fake.take(0), batch.ok().and_then(|b| fake.answer(b)));
+            let fake = fake.clone();
+            async move {
+                let Behaviour::Queueing(wait) = behaviour else { return answers };
+                tokio::time::sleep(wait).await;
+                answers.filter(|_| !matches!(fake.take(0), Behaviour::Frozen))
+            }
+        };
+        let answers = request.into_inner().map(answer).buffered(usize::MAX);
+        Ok(Response::new(Box::pin(answers.filter_map(future::ready))))
     }
 
     async fn search(
@@ -294,6 +306,7 @@ impl Trellis for Service {
         };
         match self.0.take(1) {
             Behaviour::Healthy
+            | Behaviour::Queueing(_)
             | Behaviour::CutOff
             | Behaviour::SlowMap(_)
             | Behaviour::SlowStatus => {

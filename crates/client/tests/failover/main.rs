@@ -124,6 +124,27 @@ async fn a_stall_of_every_server_is_not_amplified_by_hedges() {
 }
 
 #[tokio::test]
+async fn a_backlog_on_every_server_is_not_hedged_but_a_freeze_amid_it_is() {
+    let (cluster, client) = start(3).await;
+    // With this deadline a search is overdue after a second.
+    cluster.set_all(Behaviour::Queueing(Duration::from_millis(1100)));
+    let search = async |number: u64| {
+        tokio::time::sleep(Duration::from_millis(number)).await;
+        answerers(&client, 1).await
+    };
+    join_all((0..2000).map(search)).await;
+    let taken: usize = cluster.requests().iter().sum();
+    assert!(taken < 2050, "{taken} were taken");
+
+    // The server freezes with more searches than the budget for hedges covers, and none may fail.
+    let freeze = async {
+        tokio::time::sleep(Duration::from_millis(2200)).await;
+        cluster.set(0, Behaviour::Frozen);
+    };
+    tokio::join!(join_all((0..6000).map(|number| search(number / 2))), freeze);
+}
+
+#[tokio::test]
 async fn overload_is_not_amplified_by_retries() {
     let (cluster, client) = start(3).await;
     cluster.set_all(Behaviour::Failing(Error::new(ErrorCode::Overloaded, "busy")));

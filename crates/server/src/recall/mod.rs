@@ -16,10 +16,11 @@ mod wanted;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use tokio::runtime::{self, Builder};
+use tokio::runtime::{self, Builder, Runtime};
 use trellis_search::recall::{MeasuredRecall, RecallMeter, Sampler, TrialBudget};
 use trellis_search::{Answer, EngineRequest, SearchError, View};
 use trellis_types::CollectionId;
@@ -64,12 +65,7 @@ impl RecallMonitor {
     /// Reads the saved evidence, and starts the monitor's thread. Call it before there is any view.
     pub fn start(handle: Arc<Handle>) -> io::Result<()> {
         handle.recall.keeper.load(&handle.disk);
-        // Beside the scans, one thread saves the evidence, and one looks up peers' names.
-        let runtime = Builder::new_current_thread()
-            .max_blocking_threads(handle.threads() + 2)
-            .thread_name("recall")
-            .enable_all()
-            .build()?;
+        let runtime = new_runtime(handle.threads())?;
         handle.recall.runtime.get_or_init(|| runtime.handle().clone());
         let run = move || {
             Priority::Background.assume();
@@ -126,7 +122,36 @@ impl RecallMonitor {
     }
 }
 
+/// Beside the scans, one thread saves the evidence, and one looks up peers' names.
+fn new_runtime(scans: usize) -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .max_blocking_threads(scans + 2)
+        // A thread that ended between two scans would take its CPU time out of the reports.
+        .thread_keep_alive(Duration::MAX)
+        .thread_name("recall")
+        .enable_all()
+        .build()
+}
+
 /// A number below `bound`, which must not be zero.
 fn random_below(bound: usize) -> usize {
     RandomState::new().hash_one(()) as usize % bound
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::host::clock::thread_time;
+    use crate::host::cpu_times::by_kind_of_thread;
+
+    #[test]
+    fn a_scan_still_counts_as_recall_when_the_next_is_long_in_coming() {
+        let runtime = new_runtime(1).unwrap();
+        let scan = || while thread_time() < Duration::from_millis(100) {};
+        runtime.block_on(runtime.spawn_blocking(scan)).unwrap();
+        // By default Tokio ends a thread that has been idle for ten seconds.
+        thread::sleep(Duration::from_secs(11));
+        let counted = by_kind_of_thread().remove("recall").unwrap_or_default();
+        assert!(counted.user_seconds + counted.kernel_seconds >= 0.05, "{counted:?}");
+    }
 }

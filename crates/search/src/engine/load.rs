@@ -105,10 +105,15 @@ impl Engine {
         (self.scheduler.backlog() as u32 + costly.max().unwrap_or(0)) / (1 + self.workers as u32)
     }
 
+    /// How long a new search would wait for the thread.
+    pub fn queue_wait(&self, now: Moment) -> Duration {
+        self.scheduler.queue_wait(now)
+    }
+
     /// How long a new search would wait for the thread and then for the disk.
     pub fn wait(&self, now: Moment) -> Duration {
         let (_, disk) = self.scheduler.disk_waits(now).nth(STRAGGLERS).unwrap_or_default();
-        self.scheduler.queue_wait(now) + disk
+        self.queue_wait(now) + disk
     }
 
     /// How many keys have visits that wait to begin.

@@ -179,6 +179,7 @@ impl Driver {
         self.turn_ended = time;
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         self.searcher.backlog.store(engine.backlog(), Relaxed);
+        self.shared.gate.rush.note(engine.queue_wait(time), time);
         let (work, wait) = (engine.work(), engine.wait(time));
         let mut report = self.searcher.report.lock();
         let delays = report.delays.plus(std::mem::take(&mut spans.delays));

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 use trellis_store::Gate;
 
+use super::rush::Rush;
+
 /// How long the gate keeps new walks out while it waits for running walks to end. After that it
 /// reopens until those stragglers have ended, and tries again. Each further try waits half as long
 /// again, since all of a collection's walks may be slow. More often another has just lost its core, so it
@@ -30,6 +32,8 @@ pub struct WalkGate {
     state: Mutex<GateState>,
     opened: Condvar,
     emptied: Condvar,
+    /// Linking walks wait for this too.
+    pub(super) rush: Rush,
 }
 
 #[derive(Debug, Default)]
@@ -173,6 +177,7 @@ impl Gate for WalkGate {
     }
 
     fn walk(&self, walk: &mut dyn FnMut()) {
+        self.rush.give_way();
         // Nobody waits for this walk, so it is no reason to pause a run of changes.
         let pass = self.enter_counted(true, |state| &mut state.unhurried);
         walk();
@@ -216,6 +221,7 @@ mod tests {
     use std::thread::{scope, yield_now};
 
     use super::*;
+    use crate::host::clock::now;
 
     #[test]
     fn walks_go_on_behind_a_straggler_which_still_holds_changes_up() {
@@ -257,6 +263,14 @@ mod tests {
             assert!(!changed.load(SeqCst));
             drop(slow);
         });
+    }
+
+    #[test]
+    fn a_linking_walk_waits_for_the_end_of_a_rush() {
+        let (gate, began) = (WalkGate::default(), now());
+        let last_queued = began + Duration::from_millis(10);
+        [began, last_queued].into_iter().for_each(|at| gate.rush.note(Duration::MAX, at));
+        gate.walk(&mut || assert!(now() > last_queued));
     }
 
     #[test]

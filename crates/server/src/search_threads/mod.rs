@@ -9,6 +9,7 @@ mod driver;
 pub mod gate;
 mod links;
 mod pool;
+mod rush;
 pub mod spans;
 mod stalls;
 mod workers;
@@ -276,6 +277,11 @@ impl Searchers {
             self.shared.polling.set_window(patience.saturating_sub(POLL).min(POLL));
         }
         load
+    }
+
+    /// Sleeps during a [rush](rush). It is for a thread whose work no client waits for.
+    pub fn give_way(&self) {
+        self.shared.gate.rush.give_way();
     }
 
     /// How clients' searches have fared since the last call.

@@ -85,4 +85,5 @@ The real beats also showed [an older wrong answer](bug-761-a-read-cut-short-was-
 
 **That wait is a hedge's late start.** With 120 seeds in place of the test's four, searches waited up to 21.6 ms. The ten that were printed last were all among their coordinators' first 35. Until a coordinator has learnt how long searches take, it hedges
 too soon, and a hedge that wins shows only its own route. The test allows 6 ms for that in the first 20 searches, but the delay grows beyond 6 ms, and for longer. With hedges put off to 150 ms and no allowance at all, the longest wait in those 120 seeds was 10.5 ms.
-So probes do cost one round trip, and the test's accounting is at fault. It is unchanged, and a shift of its traces can fail it again. A search's trace would have to say when its baton began.
+So probes do cost one round trip, and the test's accounting is at fault. A shift of its traces later failed it again, on a coordinator's 23rd search. It now runs with no hedges and no allowance, on eight seeds.
+That is stricter, since a hedge could also hide a slow baton. In 100 seeds the longest wait was 10.4 ms.

@@ -13,10 +13,6 @@ use crate::world::World;
 
 /// How long a message takes. Beside that, walks and reads take no time.
 const ONE_WAY: Duration = Duration::from_millis(4);
-/// A coordinator hedges so many searches this soon, until it has learnt how long they take. If the hedge
-/// wins, the trace has only its route, which began that much later.
-const LEARNING_SEARCHES: usize = 20;
-const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(6);
 
 /// Runs a cluster with no faults, whose vectors keep being reassigned. Returns for each search its
 /// hand-offs, and how much longer it took than its baton's and its result's messages did.
@@ -42,6 +38,10 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
     world.create_lasting_collection().unwrap();
     wait_until_whole(&mut world).unwrap();
 
+    // A hedge that wins would hide a slow baton, and its late start would pass for a wait.
+    for machine in &mut world.machines {
+        machine.process.as_mut().unwrap().searcher.as_mut().unwrap().engine.stop_hedging();
+    }
     world.network.distance = ONE_WAY;
     // Clients derive their deadline from this, and it comes to 210 ms.
     world.scenario.network_delay = 2 * ONE_WAY;
@@ -51,7 +51,6 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
     world.run_for(Duration::from_secs(4));
     assert!(world.reshaping.splits > 0, "the cells never changed");
 
-    let mut coordinated = [0; 6];
     let wait_of = |search: &Operation| {
         let Some((answered, Response::Hits(answer))) = search.response() else {
             panic!("it failed: {search:?}");
@@ -61,15 +60,9 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
         let coordinator = process.searcher.as_ref().unwrap().server;
         let route = [&[coordinator], &answer.trace.servers[..], &[coordinator]].concat();
         let messages = route.windows(2).filter(|pair| pair[0] != pair[1]).count() as u32;
-        coordinated[search.server] += 1;
-        let may_be_hedged = coordinated[search.server] <= LEARNING_SEARCHES;
-        let travel = messages * ONE_WAY + u32::from(may_be_hedged) * FIRST_HEDGE_DELAY;
-        let wait = (answered - search.sent).saturating_sub(travel);
+        let wait = (answered - search.sent).saturating_sub(messages * ONE_WAY);
         if wait >= 3 * ONE_WAY {
-            println!(
-                "search {} of its server waited {wait:?}: {search:?}",
-                coordinated[search.server]
-            );
+            println!("in seed {seed}, a search waited {wait:?}: {search:?}");
         }
         (answer.trace.handoffs(), wait)
     };
@@ -79,7 +72,7 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
 
 #[test]
 fn a_search_waits_for_one_round_trip_of_probes_however_many_servers_it_visits() {
-    let searches = (0..4).into_par_iter().flat_map(waits);
+    let searches = (0..8).into_par_iter().flat_map(waits);
     let waits: Vec<_> = searches.filter(|search| search.0 >= 2).map(|search| search.1).collect();
     assert!(waits.len() > 100, "only {} searches made three visits", waits.len());
     let longest = waits.into_iter().max().unwrap();

@@ -77,6 +77,12 @@ impl Engine {
         self
     }
 
+    /// Starts no second baton for a search that is only slow. That is for tests which time a search by its
+    /// trace, since a trace does not say when its baton began.
+    pub fn stop_hedging(&mut self) {
+        self.coordinator.may_hedge = false;
+    }
+
     /// Queues a baton, or deals with any other message at once. Returns false if there is no room
     /// for the baton. Its coordinator will then send another.
     pub fn handle_message(&mut self, view: &View, mut message: SearchMessage, now: Moment) -> bool {

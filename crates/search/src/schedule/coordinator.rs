@@ -36,6 +36,7 @@ pub(crate) struct Coordinator {
     searches: FxHashMap<SearchTicket, CoordinatedSearch>,
     pub detector: FailureDetector,
     hedger: Hedger,
+    pub may_hedge: bool,
     tracking: Tracking,
     /// How long searches take.
     latency: LatencyEstimate,
@@ -77,7 +78,7 @@ impl Coordinator {
         let (searches, tracking, latency) = Default::default();
         let (detector, hedger) =
             (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
-        Self { me, searches, detector, hedger, tracking, latency }
+        Self { me, searches, detector, hedger, may_hedge: true, tracking, latency }
     }
 
     pub fn len(&self) -> usize {
@@ -298,7 +299,7 @@ impl Coordinator {
     /// How long to wait for a baton before starting another.
     fn hedge_delay(&self, baton: &Baton) -> Duration {
         // A second baton's time would go uncounted.
-        if baton.query.is_shadow {
+        if baton.query.is_shadow || !self.may_hedge {
             return baton.deadline();
         }
         let usual = self.latency.bound(1.5, 5.0);

@@ -569,6 +569,10 @@ mod tests {
             Vec::from_iter((0..world.scenario.servers).filter(is_in))
         };
         let (home, gateway) = (machines(partition), machines(layout.directory_owner(id))[0]);
+        // Another partition may lose the same two disks, and only an order to its own survivor revives it.
+        let stranded = placed.iter().map(|other| machines(other.id));
+        let stranded = stranded.filter(|its| home[1..].iter().all(|lost| its.contains(lost)));
+        let stranded = BTreeSet::from_iter(stranded.flatten());
         let collection = world.workload.collection;
         let write = |write| Request::Operate(collection, Operation::Write(vec![write]), GRACE);
 
@@ -591,7 +595,8 @@ mod tests {
         }
         world.is_reviving = true;
         home.iter().for_each(|&machine| world.start(machine).unwrap());
-        for machine in (0..world.scenario.servers).filter(|at| revives_all && !home.contains(at)) {
+        let is_told = |at: &usize| (revives_all || stranded.contains(at)) && !home.contains(at);
+        for machine in (0..world.scenario.servers).filter(is_told) {
             world.crash(machine);
             world.start(machine).unwrap();
         }

@@ -653,7 +653,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3223-import-into-an-empty-collection.md](bug-3223-import-into-an-empty-collection.md): an import into an empty collection undoes writes (open).
 - [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create cannot be repeated once a point has lacked the only vector (open).
 - [bug-3226-read-only-collection-had-no-backup.md](bug-3226-read-only-collection-had-no-backup.md): a collection that a revival made read-only could not be backed up.
-- [bug-3401-3402-3403-what-versions-still-get-wrong.md](bug-3401-3402-3403-what-versions-still-get-wrong.md): what versioned writes still get wrong.
+- [bug-3401-too-large-depends-on-order.md](bug-3401-too-large-depends-on-order.md): `too_large` depends on order.
 - [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count can miss a point just after a long outage (suspected).
 - [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).

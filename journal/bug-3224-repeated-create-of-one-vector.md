@@ -1,9 +1,11 @@
-# Bug 3224: a create cannot be repeated once a point has lacked the only vector (open)
+# Bug 3224: a create could not be repeated once a point had lacked the only vector
 
-**Found by** an independent test of restores. A collection of string ids took a point with no vector through Qdrant's API. Its program's create was then 409 for good, and its export was refused by a collection with the first settings. fcdde5a4's create is refused too.
+**Found by** an independent test of restores. A collection of string ids took a point with no vector through Qdrant's API. Its program's create was then 409 for good. fcdde5a4's create is refused too.
 
 **Cause.** The fix of bug 3001 compares the settings that clients see (`server/src/admin/collections.rs`). With one vector, those show `has_bare` as `optional_vector`.
 
-**No fix has been tried.** The metadata does not say whether a client chose that setting.
+**Fix.** The metadata does not say who chose that setting, and need not. Any collection of string ids can come to have it, so the one that exists is one that this create could have made.
 
-**Test,** expected to fail: `test_a_create_can_be_repeated_once_a_point_lacks_the_only_vector`.
+**Cost.** Such a create also succeeds on a collection that was created with `optional_vector`. An export with points that have no vector still needs a collection that has the setting.
+
+**Test.** `test_a_create_can_be_repeated_once_a_point_lacks_the_only_vector`, which was an expected failure.

@@ -27,7 +27,17 @@ A sibling can still *lack* a point that the head has shown, as promise 3 allows 
 **Costs.**
 - Overwrites, changes and deletes in a collection with several dense vectors make one more write in each sibling. Inserts, and other collections, make none.
 - A search by a later vector whose hit is being written takes a peek more, and sometimes a second walk. Without the head's partitions for that id it is partial. A search among listed ids, or by an id, reads the head.
+  No walk gives over 1,000 hits, so a search for nearly that many can only try again, and is partial if hits keep being dropped.
 - A write that is refused after some sibling has marked its copy leaves the mark until the id's next write. Searches that meet it pay for the peek.
 - A copy that no replica can read gets no mark, so that the write can mend it.
+
+Two clusters of three servers ran side by side on a busy host, with 3,000 points of two vectors of 32 floats, and one client. These are medians of one run, in ms:
+
+| | Insert | Overwrite | Change | Delete | 500 overwrites | Search by the second, beside overwrites | Its p99 |
+|---|---|---|---|---|---|---|---|
+| Before | 11.8 | 19.8 | 11.9 | 13.6 | 434 | 1.26 | 7.7 |
+| After | 11.8 | 25.9 | 18.3 | 25.3 | 474 | 1.16 | 12.5 |
+
+None of those 1,500 searches was partial. A new record, of five servers under faults for 130 s, broke the rule of one register in none of 93,753 values.
 
 **Tests.** `test_no_search_goes_back_behind_a_search_by_another_vector` and `test_a_search_has_the_next_nearest_in_place_of_points_that_another_has_shown_to_be_gone` fail without the fix. The simulator's writers of named vectors now race with peeks too.

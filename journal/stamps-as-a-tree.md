@@ -35,7 +35,6 @@ Half of a place [is stored](bug-3023-3024-halves-of-a-place.md).
 
 ## What is still open
 
-- `too_large` depends on order: a change that fits only after a late removal is refused if it comes first.
-- A point that format 9 stored keeps the names in its stamps until its payload is next written in format 10.
+- `too_large` [depends on order](bug-3401-too-large-depends-on-order.md): a change that fits only after a late removal is refused if it comes first.
 - In format 9 a grave has no remains, so [the point stays](bug-3403-a-late-delete-dropped-newer-changes.md) for the changes that overtook its delete.
 - Whoever can read the files can confirm a guess at a removed name from its hash.

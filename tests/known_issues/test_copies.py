@@ -1,6 +1,6 @@
 """Imports and backups of collections that are in use, or that have been revived."""
 
-from lab import known_issue, promised, run
+from lab import promised, run
 
 from harness import PATIENCE_S, TRELLIS, eventually, random_vectors
 
@@ -18,13 +18,13 @@ def test_an_import_into_an_empty_collection_undoes_no_write(lab):
     promised(not lab.ask("get", "shop", ids=[9_999])["points"])
 
 
-@known_issue(3224)
 def test_a_create_can_be_repeated_once_a_point_lacks_the_only_vector(lab):
     lab.up(1)
     lab.create(id_type="string")
     lab.ok("PUT", "/collections/c/points?wait=true", {"points": [{"id": 1, "vector": {}}]})
     eventually(lambda: lab.ok("GET", "/v1/collections/c").get("optional_vector"))
-    promised(lab.call("PUT", "/v1/collections/c", {"dim": 2, "id_type": "string"})[0] == 200)
+    assert lab.call("PUT", "/v1/collections/c", {"dim": 2, "id_type": "string"})[0] == 200
+    assert lab.call("PUT", "/v1/collections/c", {"dim": 3, "id_type": "string"})[0] == 409
 
 
 def test_a_collection_that_became_read_only_during_inserts_can_be_backed_up(lab):

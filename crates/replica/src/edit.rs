@@ -64,6 +64,8 @@ pub enum Versioned {
     Change(Bytes),
     /// As `Deleted`, with the grave's [remains](trellis_types::stamps::Draft::remains). Since format 10.
     Buried(u64, Bytes),
+    /// Makes the point what format 10 would have made of the writes that it has had. Since format 10.
+    Renew,
 }
 
 impl Precondition {

@@ -13,7 +13,8 @@
 //!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
 //!
 //! After a revival, a `custodian` takes the leader's place for as long as no write is safe. If the
-//! partition resumes, the `matcher` makes the graphs of its points' vectors agree.
+//! partition resumes, the `matcher` makes the graphs of its points' vectors agree. After an upgrade, the
+//! `renewer` finishes what format 9 left of versioned writes.
 //!
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.
@@ -37,6 +38,7 @@ mod reassign_throttle;
 mod reassigner;
 mod reclaim_scheduler;
 mod relisting;
+mod renewer;
 mod siblings;
 mod table_cache;
 
@@ -63,6 +65,7 @@ use self::reassigner::Reassigner;
 pub(crate) use self::reassigner::{Misplaced, ReassignBatch};
 use self::reclaim_scheduler::ReclaimScheduler;
 pub(crate) use self::relisting::Holdings;
+use self::renewer::Renewer;
 use self::siblings::{MAX_UNSYNCED, Siblings};
 use crate::context::{OwnRequest, WriteContext};
 use crate::job::{Lane, Product};
@@ -96,6 +99,7 @@ pub(crate) struct Leader {
     donor: Donor,
     siblings: Siblings,
     matcher: Matcher,
+    renewer: Renewer,
 }
 
 /// A message for a leader, or the result of something that it began.
@@ -119,6 +123,7 @@ pub(crate) enum LeaderEvent {
     Peeked(ItemTicket, Option<ItemResponse>),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
+    Unrenewed(Result<Vec<PointKey>>),
     /// The next step in replacing a slab's anchors.
     Reanchoring(Result<PartitionCommand>),
     Overdue,
@@ -180,6 +185,7 @@ impl Leader {
             donor: Donor::new(),
             siblings: Siblings::new(state),
             matcher: Matcher::new(),
+            renewer: Renewer::default(),
         };
         leader.handle_layout(state);
         leader
@@ -331,10 +337,12 @@ impl Leader {
             LeaderEvent::Peeked(_, None) => {}
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
+            LeaderEvent::Unrenewed(found) => self.renewer.handle_read(turn, found),
             LeaderEvent::Reanchoring(command) => self.anchor_eraser.handle_read(turn, command),
             LeaderEvent::Replied(request, reply) => {
                 owner.handle_head_read(turn, request, &reply);
                 owner.handle_doubted(turn, request, &reply);
+                self.renewer.handle_reply(turn, request, &reply);
                 self.matcher.handle_reply(turn, request, &reply);
                 self.siblings.handle_reply(turn, owner, request, &reply);
             }
@@ -371,6 +379,7 @@ impl Leader {
         self.filling.poll(turn);
         self.siblings.poll(turn);
         self.matcher.poll(turn);
+        self.renewer.poll(turn);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
         self.outbox_sender.poll(turn.cx, groups, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {

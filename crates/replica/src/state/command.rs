@@ -155,6 +155,8 @@ pub(crate) enum PartitionCommand {
     /// Remember from now on which ids are deleted, for the [fill](super::Fills) with this number. This and the next are since format 10.
     BeginFill(u64),
     EndFill(u64),
+    /// Record that no stored point has the stamps of format 9 any more. Since format 10.
+    Renewed,
 }
 
 impl Format for PartitionCommand {
@@ -197,7 +199,7 @@ impl PartitionCommand {
             Self::Reanchor { .. } | Self::Recode(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Misplaced { .. } | Self::Placed | Self::AwaitFrame(_) => "growth",
-            Self::SetUnmatched(_) => "write",
+            Self::SetUnmatched(_) | Self::Renewed => "write",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
             Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }

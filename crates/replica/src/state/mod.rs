@@ -117,6 +117,9 @@ pub(crate) struct ProtocolState {
     pub awaits_frame: bool,
     #[serde(with = "Since::<10>")]
     pub fills: Fills,
+    /// Whether a leader has been through all payloads, for the stamps of format 9.
+    #[serde(with = "Since::<10>")]
+    pub is_renewed: bool,
 }
 
 impl Format for ProtocolState {
@@ -300,6 +303,7 @@ impl PartitionState {
             PartitionCommand::AwaitFrame(awaits) => {
                 self.protocol.awaits_frame = awaits && self.may_be_framed()
             }
+            PartitionCommand::Renewed => self.protocol.is_renewed = true,
             PartitionCommand::Placed => self.finish_placing(),
             PartitionCommand::Reanchor { slab, anchors } => self.begin_reanchoring(slab, anchors),
             PartitionCommand::Recode(codes) => self.recode(codes),

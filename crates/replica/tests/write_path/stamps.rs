@@ -1,7 +1,8 @@
 //! Stamps that format 9 spelt out, once the cluster is in format 10.
 
-use trellis_replica::Versioned;
+use trellis_replica::{Guard, Versioned};
 use trellis_types::format::FormatVersion;
+use trellis_types::payload::Payload;
 
 use super::*;
 
@@ -32,9 +33,30 @@ fn a_change_without_a_version_takes_the_names_out_of_them() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3402")]
-fn known_issue_3402_the_names_go_even_if_the_point_is_not_written_again() {
+fn the_names_go_even_if_the_point_is_not_written_again() {
     let mut cluster = finalized_after_a_removal();
     cluster.run_for(Duration::from_secs(10));
-    assert!(!has_name(&mut cluster), "known issue 3402");
+    assert!(!has_name(&mut cluster));
+}
+
+#[test]
+fn a_point_that_was_kept_for_newer_changes_goes_and_leaves_them_for_its_upsert() {
+    let mut cluster = Cluster::new(1);
+    set_format(&mut cluster, FormatVersion::EVIDENCE);
+    insert(&mut cluster, 0..100);
+    for write in [Versioned::Change(r#"[7,{"p":7}]"#.into()), Versioned::Delete(5)] {
+        let write = |id: u64| Write::Versioned { id: id.into(), write: write.clone() };
+        save(&mut cluster, (0..80).map(write).collect());
+    }
+    cluster.servers.get_mut(&ServerId(0)).unwrap().checkpoint(PartitionId(1));
+    set_format(&mut cluster, FormatVersion::WHOLE_WRITES);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get((0..100).collect()).len(), 20);
+
+    let (vector, guard) = (cluster.vector(), Guard::Version(6).into());
+    save(
+        &mut cluster,
+        vec![Write::Guarded { id: 0.into(), vector, payload: Default::default(), guard }],
+    );
+    assert_eq!(Payload::decode(&cluster.get(vec![0])[0].payload).unwrap().json, r#"{"p":7}"#);
 }

@@ -14,9 +14,9 @@ use trellis_api::{
 };
 use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
-use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::LOOKUP_TIMEOUT;
+use trellis_types::{CollectionId, IdType};
 
 use crate::gateway::Call;
 use crate::gateway::access::{check_scope, listable, no_such_collection};
@@ -65,10 +65,16 @@ impl Service {
         let wanted = Stored::new(settings.clone());
         let id = match self.handle.create_collection(settings, must_be_new).await {
             // The command also compares `has_bare`, which a write may have set since, and which no client chose.
+            // With string ids that holds even of a collection's only vector.
             Err(error) if error.code == ErrorCode::AlreadyExists && !must_be_new => {
                 let metadata = self.handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
                 let existing = metadata.collection_named(name);
-                existing.filter(|(_, it)| settings_of(it) == settings_of(&wanted)).ok_or(error)?.0
+                let is_wanted = |(_, it): &(_, &Stored)| {
+                    let mut points = wanted.point_schema.clone();
+                    points.has_bare |= it.point_schema.has_bare && points.id_type == IdType::String;
+                    settings_of(it) == CollectionSettings::of(schema, target_recall, &points)
+                };
+                existing.filter(is_wanted).ok_or(error)?.0
             }
             created => created.map_err(about(name))?,
         };

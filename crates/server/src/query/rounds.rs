@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::time::Instant;
 
-use trellis_api::{Error, ErrorCode, Result, limits};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_query::{Near, Query};
 use trellis_search::Answer;
 
@@ -149,7 +149,7 @@ impl Finder<'_> {
             let sought = (vector, filter.as_deref());
             Box::pin(self.resolve_doubts(&mut answer, sought, cut_at, memory)).await?;
             if cut_at.is_some() && answer.hits.len() < needed.min(asked) && !answer.partial {
-                if may_repeat(tries) && asked < limits::MAX_K {
+                if may_repeat(tries) {
                     (tries.changed, tries.spare) = (tries.changed + 1, SPARE_PER_DOUBT * doubts);
                     return Ok(None);
                 }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use trellis_graph::Graph;
+use trellis_types::PointKey;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::PayloadAt;
@@ -23,6 +24,22 @@ impl Records {
             let payload = cursor.payload(place)?;
             Ok(if payload.is_empty() { digest } else { xxh3_64_with_seed(payload, seed) })
         })
+    }
+
+    /// The ids of the records at these places whose payloads `are_wanted`. It blocks, and bypasses the cache.
+    pub fn ids_whose_payloads(
+        &self,
+        mut places: Vec<u32>,
+        are_wanted: fn(&[u8]) -> bool,
+    ) -> Result<Vec<PointKey>> {
+        let (mut cursor, mut ids) = (RecordCursor::new(self), Vec::new());
+        places.sort_unstable();
+        for place in places {
+            if are_wanted(cursor.payload(place)?) {
+                ids.push(cursor.record(place)?.id);
+            }
+        }
+        Ok(ids)
     }
 }
 

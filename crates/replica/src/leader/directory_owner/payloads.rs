@@ -33,7 +33,7 @@ impl DirectoryOwner {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let is_doubt = matches!(queue.waiting[0].request.action, Action::Doubt);
         let change: &[u8] = match &queue.waiting[0].request.action {
-            Action::Doubt => &[],
+            Action::Doubt | Action::Versioned(Versioned::Renew) => &[],
             Action::Guarded(Upsert { payload, .. }, guard) if guard.needs_record() => payload,
             Action::SetPayload(change)
             | Action::Merge(Upsert { payload: change, .. })

@@ -202,6 +202,10 @@ fn judge(
             facts().judge_delete(version)
         }
         Action::Versioned(Versioned::Change(changes)) => facts().judge_change(&changes),
+        // This server may have yet to hear that the format has risen.
+        Action::Versioned(Versioned::Renew) => {
+            Facts { form: Form::Hashed, ..facts() }.judge_renewal()
+        }
         _ => unreachable!("no other action is resolved"),
     }
 }
@@ -287,6 +291,14 @@ impl<'a> Facts<'a> {
         match self.record.filter(|_| draft.deleted_at().is_none() || holds_remains) {
             Some(record) => self.amendment(draft, record),
             None => self.burial(draft),
+        }
+    }
+
+    fn judge_renewal(self) -> Result<Verdict, Refusal> {
+        let Some(record) = self.record else { return Ok(Verdict::Repeat) };
+        match self.draft()? {
+            draft if draft.deleted_at().is_some() => self.burial(draft),
+            _ => Ok(stamps::with_hashes(&record.payload).map_or(Verdict::Repeat, Verdict::Amend)),
         }
     }
 

@@ -265,6 +265,16 @@ fn a_write_that_contradicts_its_own_version_is_stale_as_a_whole() {
 }
 
 #[test]
+fn a_change_that_fits_only_after_a_late_removal_is_made_when_it_is_sent_again() {
+    let (mut id, half) = (Id::new(Form::Hashed), "x".repeat(40_000));
+    let added = Event::Change(json!({"new": half}));
+    id.follow(vec![(1, Event::Upsert(json!({"old": half})))]);
+    assert!(id.write(3, &added).is_err());
+    id.follow(vec![(2, Event::Change(json!({"old": null}))), (3, added)]);
+    assert_eq!(id.point(), Some((1, json!({"new": half}))));
+}
+
+#[test]
 #[should_panic(expected = "known issue 3401")]
 fn known_issue_3401_a_change_that_fits_only_after_a_late_removal_is_not_refused_for_good() {
     let (mut id, half) = (Id::new(Form::Hashed), "x".repeat(40_000));

@@ -13,6 +13,10 @@ A slot that is used again later belongs to a write that runs beside the scan, wh
 
 The simpler fix is to wait for those writes before selecting. It would add a second wait for writes to every count and sparse search (bug 1104).
 
+**A bug in the fix (4121).** CI found facets that counted about 20 points twice beside overwrites, as half of all did on freshly imported data. The ids were read by `RecordHandle::read_all`, which reads each block once,
+and told blocks apart by their segment's number. Replicas share those numbers, and this was its first caller with several. So a point's own slot seemed to have another id, and the point was counted there as well as by its get.
+`read_all` now tells segments apart. The test of this bug had only deletes, and no slot that was still its owner's. `test_points_that_move_meanwhile_count_and_come_once` shows it, as does `records_of_several_replicas_can_be_read_together`.
+
 **Cost.** No wait, and no round trip. A scan reads the id of each vertex that is about to be removed. A server of fcdde5a4 does not take part, so the bug remains while one runs.
 
 **Test.** `test_a_count_has_the_points_in_slots_whose_deletes_are_recorded_late`.

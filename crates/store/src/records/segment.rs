@@ -160,7 +160,10 @@ impl RecordHandle {
         mut wanted: Vec<(T, Self)>,
         mut visit: impl FnMut(&T, Record<'_>),
     ) -> Result<()> {
-        let block_of = |(_, handle): &(T, Self)| (handle.segment.entry.number, handle.block);
+        // The segments of different replicas share their numbers.
+        let block_of = |(_, Self { segment, block, .. }): &(T, Self)| {
+            (segment.entry.number, Arc::as_ptr(segment), *block)
+        };
         wanted.sort_by_key(block_of);
         let mut pages = Pages::default();
         for together in wanted.chunk_by(|a, b| block_of(a) == block_of(b)) {

@@ -198,6 +198,23 @@ fn a_bad_block_of_payloads_loses_only_its_records_and_a_copy_of_those_mends_it()
 }
 
 #[test]
+fn records_of_several_replicas_can_be_read_together() {
+    let mut wanted = Vec::new();
+    for writes in [0, 100] {
+        let mut replica = Replica { writes, ..Replica::new() };
+        replica.insert(6, false, 10);
+        let (_, index) = replica.finish(replica.capture(false));
+        for (&address, record) in &replica.model {
+            let Some(Located::Disk(handle)) = index.locate(address) else { panic!("it is saved") };
+            wanted.push((record.id, handle));
+        }
+    }
+    let mut ids = Vec::new();
+    trellis_store::RecordHandle::read_all(wanted, |&id, record| ids.push((id, record.id))).unwrap();
+    assert!(ids.len() == 12 && ids.iter().all(|(wanted, read)| wanted == read), "{ids:?}");
+}
+
+#[test]
 fn a_record_tells_that_it_is_doubted_without_its_payload_wherever_it_is_kept() {
     let mut replica = Replica::new();
     replica.insert(6, false, 10);

@@ -63,17 +63,15 @@ pub struct Lowest {
 impl Lowest {
     /// As [`lowest`], among the scores that are under `limit`.
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
-        // A cut for a few costs less than listing the positions once more.
-        let is_few = 2 * count <= FEW_GROUPS;
-        let Some(cut) = (if is_few { cut_for_few(scores, count, limit) } else { Some(limit) })
-        else {
-            return &[];
+        let cut = if 2 * count <= FEW_GROUPS {
+            cut_for_few(scores, count, limit)
+        } else if count_under(scores, limit) > MOST_COUNTED.max(2 * count) {
+            Some(likely_cut(scores, count).next_up().min(limit))
+        } else {
+            Some(limit)
         };
-        let mut listed = positions_below(scores, cut, &mut self.positions);
-        if !is_few && listed > MOST_COUNTED.max(2 * count) {
-            let cut = likely_cut(scores, count).next_up().min(limit);
-            listed = positions_below(scores, cut, &mut self.positions);
-        }
+        let Some(cut) = cut else { return &[] };
+        let listed = positions_below(scores, cut, &mut self.positions);
         self.rank(scores, listed, count)
     }
 
@@ -235,6 +233,12 @@ widest! {
     }
 }
 
+widest! {
+    fn count_under(scores: &[f32], limit: f32) -> usize {
+        scores.iter().map(|&score| u32::from(score < limit)).sum::<u32>() as usize
+    }
+}
+
 /// Writes the positions of the scores that are below `cut`, and returns how many they are.
 fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) -> usize {
     const WORD: usize = u64::BITS as usize;
@@ -308,8 +312,8 @@ mod tests {
         #[test]
         fn a_limit_leaves_the_lowest_of_those_under_it(
             scores in vec(prop_oneof![9 => 0.0..1e3f32, 1 => Just(5.0), 1 => Just(f32::INFINITY)], 0..300),
-            count in 0..20usize,
-            limit in prop_oneof![0.0..200f32, Just(0.0), Just(5.0)],
+            count in 0..40usize,
+            limit in prop_oneof![0.0..200f32, 0.0..1e3f32, Just(0.0), Just(5.0)],
         ) {
             let mut expected = Vec::from_iter(scores.iter().zip(0..).map(|(&score, at)| Ranked::new(score, at)));
             expected.retain(|ranked| ranked.score() < limit);

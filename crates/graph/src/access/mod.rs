@@ -23,8 +23,13 @@ use crate::slab::{Slab, SlabId, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
-/// Rows are prefetched about so far ahead of a kernel. A core has room for two dozen lines, and may drop any more.
-const AHEAD_BYTES: usize = 1280;
+
+/// How many rows ahead a kernel prefetches. A core has room for about two dozen cache lines, and may drop any more.
+#[inline(always)]
+fn rows_ahead(row_bytes: usize) -> usize {
+    const AHEAD_BYTES: usize = 1280;
+    AHEAD_BYTES.div_ceil(row_bytes)
+}
 
 /// What [`Accessor::score`] found, in no particular order.
 #[derive(Clone, Debug, Default)]

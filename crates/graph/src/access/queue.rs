@@ -1,9 +1,10 @@
 //! Finds the rows of a batch of vertices, as bare addresses. With slices and their bounds checks, that took
 //! twice as many instructions.
 //!
-//! The rows are fetched in loops of their own. A prefetch that misses the TLB holds up all that follows it, so only
-//! those that are a few instructions apart overlap. But a processor may drop those that it has no room for, and the
-//! kernel would then miss their rows one by one. So a *stage* of rows is first prefetched, and later loaded.
+//! Each row is prefetched twice. A prefetch that misses the TLB holds up all that follows it, so only those that
+//! are a few instructions apart overlap. The whole batch is therefore prefetched in one loop. But a processor may
+//! drop those that it has no room for, and the kernel would miss their rows one by one. So it prefetches them again
+//! as it goes, when their pages are in the TLB. See journal/dropped-prefetches.md.
 
 #![allow(unsafe_code)]
 
@@ -15,14 +16,11 @@ use std::slice::from_raw_parts;
 use trellis_vector::{Estimates, RoundedQuery, ScoredAnchor, prefetch_addresses, prefetch_line};
 use zerocopy::FromZeros;
 
-use super::AHEAD_BYTES;
 use super::met::{BATCH, Graphs, MetSlab, MetSlabs};
+use super::rows_ahead;
 use crate::cells::cards::Card;
 use crate::slab::{LINE_BYTES, Row, VertexKey};
 
-/// A stage has about as many rows as a core can wait for at once. It has only the first line of each, and the
-/// kernel prefetches the rest as it goes.
-const STAGE: usize = 32;
 const ROOM: usize = BATCH + Estimates::GROUP;
 
 /// Buffers for dividing one batch.
@@ -53,11 +51,10 @@ pub(super) struct Queued<'q, 'a> {
 }
 
 impl RowQueue {
-    /// Queues those of up to [`BATCH`] vertices that are here, and prefetches the first rows. Any that has no card
+    /// Queues those of up to [`BATCH`] vertices that are here, and prefetches their rows. Any that has no card
     /// goes to `cardless` instead.
     ///
-    /// Most are on known slabs, and are queued first. Their rows come while the new slabs' cards do, and they
-    /// are scored while the new slabs' rows come.
+    /// Most are on known slabs, and are queued first. Their rows come while the new slabs' cards do.
     #[inline(never)]
     pub fn fill<'q, 'a>(
         &'q mut self,
@@ -72,11 +69,14 @@ impl RowQueue {
             *number = met.number(graphs, key);
         }
         met.find_cards(first_new);
-        prefetch_heads(&self.rows[..known.min(STAGE)]);
+        prefetch_heads(&self.rows[..known]);
         met.read_cards(first_new);
         let len = self.find_rows(met, known..here, cardless);
-        prefetch_heads(&self.rows[known.min(STAGE)..len.min(STAGE)]);
+        prefetch_heads(&self.rows[known..len]);
         met.score_anchors(first_new, query);
+        for &row in &self.rows[..len.min(rows_ahead(row_bytes))] {
+            prefetch_addresses(row..row + row_bytes);
+        }
         let (row, slab) = (self.rows[0], self.slabs[0]);
         self.rows[len..][..Estimates::GROUP].fill(row);
         self.slabs[len..][..Estimates::GROUP].fill(slab);
@@ -193,20 +193,6 @@ impl<'q, 'a> Queued<'q, 'a> {
         Row(unsafe { from_raw_parts(row, self.row_bytes) })
     }
 
-    /// Waits for the stage that begins at `first`, and prefetches the next.
-    #[inline(always)]
-    fn begin_stage(self, first: usize) {
-        let (own, next) = (self.len.min(first + STAGE), self.len.min(first + 2 * STAGE));
-        let padded = &self.queue.rows[first..own + Estimates::GROUP - 1];
-        for group in padded.as_chunks::<{ Estimates::GROUP }>().0 {
-            for &row in group {
-                // SAFETY: `fill` has found or padded each.
-                unsafe { with_exposed_provenance::<u8>(row).read_volatile() };
-            }
-        }
-        prefetch_heads(&self.queue.rows[own..next]);
-    }
-
     /// Gives each row of the group that begins at `first`, and its anchor.
     #[inline(always)]
     pub fn group(
@@ -215,11 +201,9 @@ impl<'q, 'a> Queued<'q, 'a> {
         row_bytes: usize,
     ) -> impl Fn(usize) -> (&'q [u8], &'q [u8], &'q ScoredAnchor) {
         assert!(first < self.len && row_bytes == self.row_bytes);
-        if first.is_multiple_of(STAGE) {
-            self.begin_stage(first);
-        }
-        let ahead = AHEAD_BYTES.div_ceil(row_bytes);
-        let later = &self.queue.rows[self.len.min(first + ahead)..][..Estimates::GROUP];
+        let later = self.len.min(first + rows_ahead(row_bytes));
+        let later = &self.queue.rows[later..][..Estimates::GROUP];
+        prefetch_heads(later);
         let rows = &self.queue.rows[first..][..Estimates::GROUP];
         let numbers = &self.queue.slabs[first..][..Estimates::GROUP];
         // SAFETY: `fill` has found or padded each, and a card is as long as two rows.

@@ -3,7 +3,7 @@
 
 use trellis_vector::{Cut, Estimates, prefetch_all, set_bits};
 
-use super::{AHEAD_BYTES, Accessor, Buffers, Hit};
+use super::{Accessor, Buffers, Hit, rows_ahead};
 use crate::slab::{Row, Slab, SlabId};
 
 const RUN: usize = Estimates::RUN;
@@ -68,7 +68,7 @@ impl<'a> Accessor<'a> {
             (&mut self.buffers, &mut *self.scratch.estimates);
         scorers.finish(self.scoring, self.point);
         let row = |index: u16| slab.row(index.into());
-        let ahead = AHEAD_BYTES.div_ceil(Row::bytes(slab.dim()));
+        let ahead = rows_ahead(Row::bytes(slab.dim()));
         indexes.iter().take(ahead).for_each(|&index| prefetch_all(row(index).0));
         for (start, run) in (0..).step_by(RUN).zip(indexes.chunks(RUN)) {
             let rows = |first: usize, _| {

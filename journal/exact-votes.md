@@ -88,6 +88,7 @@ A record in the cache was read if it was within 1.4 standard deviations of the l
 | 3.0 | 20.5 | 1.074 | 1.702 |
 
 Votes would need a tenth more hand-offs on ten servers to find as much. They were not lowered in return, since a server whose cache is cold gains nothing.
+On the three other sets, searches for ten missed 0.05 to 0.15 points less, for 0.5 to 1.8 more records. Those for one are unchanged, and those for 100 read at most 1.4% more.
 
 ## Wrong guesses
 

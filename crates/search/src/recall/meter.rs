@@ -8,9 +8,8 @@ use trellis_types::Moment;
 
 use crate::request::EngineHit;
 
-/// The recall is that of the searches in this time, and of enough older ones to make [`ENOUGH`].
+/// The recall is that of the searches in this time, and of enough older ones to make [`RecallMeter::ENOUGH`].
 const WINDOW: Duration = Duration::from_secs(45);
-const ENOUGH: f64 = 200.0;
 /// Nothing is reported of fewer.
 const FEWEST: f64 = 20.0;
 /// Sums that arrive within this time are kept as one.
@@ -59,6 +58,13 @@ pub struct MeasuredRecall {
 pub struct RecallMeter(VecDeque<(Moment, RecallSums)>);
 
 impl RecallMeter {
+    pub const ENOUGH: usize = 200;
+
+    /// How many more searches must be checked before it has enough.
+    pub fn lacking(&self) -> usize {
+        Self::ENOUGH.saturating_sub(self.0.iter().map(|(_, sums)| sums.searches as usize).sum())
+    }
+
     pub fn add(&mut self, sums: RecallSums, now: Moment) {
         match self.0.back_mut() {
             _ if sums.searches == 0.0 => return,
@@ -67,7 +73,7 @@ impl RecallMeter {
         }
         let mut newer = 0.0;
         let is_needed = |(at, sums): &&(Moment, RecallSums)| {
-            let is_needed = newer < ENOUGH || now < *at + WINDOW;
+            let is_needed = newer < Self::ENOUGH as f64 || now < *at + WINDOW;
             newer += sums.searches;
             is_needed
         };

@@ -35,11 +35,14 @@ impl<T> Sampler<T> {
         self.drawn_from = self.drawn_from.min(self.places.len() as u64);
     }
 
-    /// The sample, and how many searches each of its members stands for.
-    pub fn take(&mut self) -> (Vec<T>, f64) {
+    /// At `most` so many of the sample, drawn at random, and how many searches each of those stands for.
+    pub fn take(&mut self, most: usize, mut random: impl FnMut() -> usize) -> (Vec<T>, f64) {
         let Self { searches, places, .. } = std::mem::take(self);
-        let weight = (searches as f64 / places.len().max(1) as f64).max(1.0);
-        (places.into_values().collect(), weight)
+        let mut sample = Vec::from_iter(places.into_values());
+        sample.sort_by_cached_key(|_| random());
+        sample.truncate(most);
+        let weight = (searches as f64 / sample.len().max(1) as f64).max(1.0);
+        (sample, weight)
     }
 }
 
@@ -53,13 +56,18 @@ mod tests {
 
     #[test]
     fn early_and_late_searches_are_equally_likely_and_the_weights_add_up_to_all() {
+        [16, 50, 300, 500].into_iter().for_each(take_16_of);
+    }
+
+    fn take_16_of(size: usize) {
         let (mut sampler, mut by_quarter) = (Sampler::default(), [0; 4]);
+        let mut draws = (0u64..).map(|nth| FxBuildHasher.hash_one(FxBuildHasher.hash_one(nth)));
         for round in 0..250u64 {
             for search in 0..400 {
                 let random = FxBuildHasher.hash_one(FxBuildHasher.hash_one((round, search)));
-                sampler.choose(16, random).into_iter().for_each(|at| sampler.put(at, search));
+                sampler.choose(size, random).into_iter().for_each(|at| sampler.put(at, search));
             }
-            let (sample, weight) = sampler.take();
+            let (sample, weight) = sampler.take(16, || draws.next().unwrap() as usize);
             assert_eq!((sample.len(), weight), (16, 25.0));
             sample.into_iter().for_each(|search: usize| by_quarter[search / 100] += 1);
         }

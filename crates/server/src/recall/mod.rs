@@ -28,8 +28,8 @@ use trellis_types::format::FormatVersion;
 
 pub use self::calls::service;
 use self::keeper::Keeper;
+use self::trials::LiveSearch;
 pub use self::trials::earn_evidence;
-use self::trials::{BATCH, LiveSearch};
 use crate::Handle;
 use crate::host::priority::Priority;
 use crate::reports::usage::UsageClients;
@@ -95,7 +95,9 @@ impl RecallMonitor {
         }
         let share = (handle.server.memory_bytes / MEMORY_DIVISOR) as usize / view.collections.len();
         let bytes = LiveSearch::memory_bytes(request);
-        let size = (share.min(SAMPLE_BYTES) / bytes).min(BATCH).max((bytes <= SAMPLE_BYTES).into());
+        let size = (share.min(SAMPLE_BYTES) / bytes)
+            .min(RecallMeter::ENOUGH)
+            .max((bytes <= SAMPLE_BYTES).into());
         let place = {
             let Samples { by_collection, hasher, draws } = &mut *handle.recall.samples.lock();
             *draws += 1;

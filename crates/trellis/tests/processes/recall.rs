@@ -98,6 +98,18 @@ fn every_server_shows_the_recall_which_a_client_that_saves_each_query_afterwards
 }
 
 #[test]
+fn a_first_burst_of_searches_is_checked_whole_however_fast_it_comes() {
+    let cluster = Cluster::up(1);
+    cluster.import("photos", &Vectors::base(5000, 16), &[]);
+    let http = cluster.http(0);
+    Vectors::queries(200, 16).rows().for_each(|(_, query)| _ = http.search("photos", query, 10));
+    // That takes over 150 checks of equal weight.
+    eventually("it has been measured", || {
+        metric(&cluster, 0, "measured_recall_error").is_some_and(|error| error < 0.02)
+    });
+}
+
+#[test]
 fn queries_that_are_repeated_through_every_server_count_once_each() {
     const DISTINCT: u64 = 16;
     let cluster = Cluster::up(3);

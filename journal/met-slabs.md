@@ -63,6 +63,8 @@ The last build also leaves other servers' slabs out of the table. It was run alt
 
 65 kinds of 21 cases from `tests/hard` were run at rung 1 and k = 10, with 300 queries each. None lost more than 0.0004 of recall. The other cases were not run.
 
+[dropped-prefetches.md](dropped-prefetches.md) has why prefetching all rows first was slow, and what replaced this overlap.
+
 ## What failed
 The switches are in [met-slabs-trials.patch](met-slabs-trials.patch), against 4f01fd4a.
 

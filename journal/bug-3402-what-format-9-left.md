@@ -2,17 +2,18 @@
 
 **Found** while [stamps were redesigned](stamps-as-a-tree.md), by reasoning.
 
-**Symptom.** Stamps that format 9 stored kept the names of removed members for good, against promise 18. And a point that [outlived its delete](bug-3403-a-late-delete-dropped-newer-changes.md), on fcdde5a4 or
-before an upgrade was finalized, was returned until the delete was sent again.
+**Symptom.** Stamps that format 9 stored kept the names of removed members for good, against promise 18.
 
 **Cause.** Only a write of the point converted it. The eraser rewrites files, and not records.
 
 **Fix.** In format 10, the leader of each partition that has payloads reads them once (`replica/src/leader/renewer.rs`). For each such point it sends `Versioned::Renew` to the id's directory, which hashes
-the stamps, or finishes the delete and keeps the newer members in the grave. That is an ordinary write, so siblings follow it. The log then records that the partition is done.
+the stamps. That is an ordinary write, so siblings follow it. The log then records that the partition is done.
+
+At first it also finished the deletes that points had [outlived](bug-3403-a-late-delete-dropped-newer-changes.md). That [lost data](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md).
 
 **Cost.** One reading of all payloads, from the budget of backups, and one write for each point that was changed with versions. A partition that is made in format 10 is also read once, by the first leader that finds payloads in it.
 
 **Left.** A point that a rebalancing moves, from a slab that has yet to be read to one that has been, is missed. Converting it as it moves would leave its siblings' copies different.
 A point that is imported afterwards from an older export can keep its spelt stamps too. Neither has a test.
 
-**Tests.** `the_names_go_even_if_the_point_is_not_written_again`, which was an expected failure, and `a_point_that_was_kept_for_newer_changes_goes_and_leaves_them_for_its_upsert`.
+**Tests.** `the_names_go_even_if_the_point_is_not_written_again`, which was an expected failure, and `a_point_that_was_kept_for_newer_changes_goes_only_when_its_delete_is_sent_again`.

@@ -12,8 +12,8 @@
 |---|---|
 | Delete, and drop the members | The bug. The loss is silent, and lasts. |
 | Refuse the delete until its upsert comes or the upgrade is finalized | Nothing is wrong, but a consumer that sends deletes and upserts in order waits for an upsert that is behind it, for as long as the format is held. fcdde5a4 never did that. |
-| **Keep the point for its members** | Chosen. A leader of fcdde5a4 does so anyway during the upgrade. The upsert at 6 mends it, and the stamps record the delete for [format 10 to finish](bug-3402-what-format-9-left.md). |
+| **Keep the point for its members** | Chosen. A leader of fcdde5a4 does so anyway during the upgrade. The upsert at 6 mends it, and so does a repeat of the delete in format 10. |
 
-**Cost.** Bug 1002 remains until the upgrade is finalized, and a background pass has reached the point.
+**Cost.** Bug 1002 remains for deletes that come before the upgrade is finalized.
 
 **Tests.** `in_format_9_a_delete_keeps_the_changes_that_overtook_it`, and `in_format_9_so_does_any_that_changes_no_deleted_point`, which tries 20,000 orders of random feeds. Its former version left out either deletes or changes.

@@ -1,4 +1,4 @@
-# Bug 4203: stamps make small reads too large (open)
+# Bug 4203: stamps make small reads too large
 
 **Found by** an independent test of the fixes of versions. fcdde5a4 refuses the writes that lead to it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** These calls read `POINTS_PER_READ` points at a time, which fit in 8 MiB only without the room that format 10 gives to stamps.
 
-**No fix has been tried.** Such a read could be halved until it fits.
+**Fix.** A read of up to so many points may bring all that they can hold. It pays for twice as much at each attempt (`server/src/reads/paid_reads.rs`).
 
-**Test,** expected to fail: `test_a_search_for_three_of_some_large_points_with_versions_is_answered`.
+**Cost.** Only such reads take more memory. `check` compares the graphs of named vectors by reads that still have the old limit.
+
+**Test,** which was an expected failure: `test_a_search_for_three_of_some_large_points_with_versions_is_answered`.

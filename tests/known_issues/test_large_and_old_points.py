@@ -1,16 +1,17 @@
 """Points that an earlier release wrote, or whose size shows where it should not."""
 
+import os
 import shutil
+import subprocess
 import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import Lab, known_issue, old_build, points, promised, run, within
+from lab import Lab, old_build, points, within
 
 from harness import TRELLIS, eventually
 
 
-@known_issue(4201)
 def test_a_point_that_was_appended_after_its_late_delete_outlives_an_upgrade(lab: Lab) -> None:
     lab.up(1, "--finalize-after-s=1", program=old_build("fcdde5a4"))
     lab.create()
@@ -25,10 +26,9 @@ def test_a_point_that_was_appended_after_its_late_delete_outlives_an_upgrade(lab
     lab.start(0, "--alone", program=TRELLIS)
     eventually(lambda: lab.status()["format"] >= 10)
     lab.save("payload", [{"id": 0, "set": {"price": 8}, "version": 8}])
-    promised(lab.ask("get", ids=[0])["points"])
+    assert lab.ask("get", ids=[0])["points"]
 
 
-@known_issue(4202)
 def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: Lab) -> None:
     lab.add_volume(0)
     lab.up(1)
@@ -39,15 +39,25 @@ def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: La
         for id in ids
     ]
     lab.save("upsert", rows, batch=50)
-    # The server frees some of its log once the disk is nearly full.
-    for step in range(12):
+    # The server frees some of its log once the disk is nearly full, and its checkpoints take some.
+    filler, steady = lab.volume(0) / "filler", list[bool]()
+    filler.touch()
+
+    def has_just_that_much_room() -> bool:
         spare = shutil.disk_usage(lab.volume(0)).free - (16 << 20)
-        run("fallocate", f"--length={max(spare, 1)}", lab.volume(0) / f"filler-{step}")
+        if spare < 0:
+            os.truncate(filler, filler.stat().st_size + spare)
+        else:
+            # It fails if the server has taken that room meanwhile.
+            subprocess.run(["fallocate", f"-l{filler.stat().st_size + spare}", filler], check=False)
+        steady.append(abs(spare) < 1 << 20)
         time.sleep(0.5)
-    promised(within(10, lambda: lab.saves("delete", ids)))
+        return steady[-6:] == [True] * 6
+
+    eventually(has_just_that_much_room)
+    assert within(10, lambda: lab.saves("delete", ids))
 
 
-@known_issue(4203)
 def test_a_search_for_three_of_some_large_points_with_versions_is_answered(lab: Lab) -> None:
     lab.up(1, memory="1GiB")
     lab.create()
@@ -56,5 +66,4 @@ def test_a_search_for_three_of_some_large_points_with_versions_is_answered(lab: 
     lab.save("payload", [{"id": id, "set": prices, "version": 2} for id in ids])
     query = {"vector": [0, 0], "k": 3, "filter": {"must": [{"has_id": ids}]}, "deadline_ms": 5000}
     status, reply = lab.post("search", query)
-    assert status in (200, 413), reply
-    promised(status == 200, reply)
+    assert status == 200 and len(reply["hits"]) == 3, reply

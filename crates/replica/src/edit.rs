@@ -64,7 +64,7 @@ pub enum Versioned {
     Change(Bytes),
     /// As `Deleted`, with the grave's [remains](trellis_types::stamps::Draft::remains). Since format 10.
     Buried(u64, Bytes),
-    /// Makes the point what format 10 would have made of the writes that it has had. Since format 10.
+    /// Hashes the names in the point's stamps, if they are spelt out. Since format 10.
     Renew,
 }
 

@@ -14,7 +14,7 @@
 //!
 //! After a revival, a `custodian` takes the leader's place for as long as no write is safe. If the
 //! partition resumes, the `matcher` makes the graphs of its points' vectors agree. After an upgrade, the
-//! `renewer` finishes what format 9 left of versioned writes.
+//! `renewer` hashes the stamps that format 9 stored.
 //!
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.

@@ -1,8 +1,7 @@
-//! Finishes what format 9 could not do with versions, once the cluster is in format 10.
+//! Takes the names of removed members out of the stamps that format 9 stored, once the cluster is in format 10.
 //!
-//! Its stamps spell out the names of removed members, and it keeps a deleted point for the changes that
-//! overtook the delete. So the leader reads its partition's payloads once, and has each such point written again through its
-//! directory. A new leader starts from the beginning, until the log records that one has finished.
+//! The leader reads its partition's payloads once, and has each point with such stamps written again through its directory. A new
+//! leader starts from the beginning, until the log records that one has finished.
 
 use std::time::Duration;
 
@@ -76,7 +75,7 @@ impl Renewer {
             (Vec::from_iter(live.map(|it| slab.place(it))), index.records.clone());
         turn.cx.upkeep.charge(Chore::Backup, READ_COST * places.len() as u32, turn.cx.now);
         self.step = Step::Reading(slab.id());
-        let find = move || records.ids_whose_payloads(places, stamps::need_renewal);
+        let find = move || records.ids_whose_payloads(places, stamps::are_spelt);
         turn.spawn(Lane::Slow, move || LeaderEvent::Unrenewed(find()));
     }
 

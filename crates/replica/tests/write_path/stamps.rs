@@ -40,7 +40,7 @@ fn the_names_go_even_if_the_point_is_not_written_again() {
 }
 
 #[test]
-fn a_point_that_was_kept_for_newer_changes_goes_and_leaves_them_for_its_upsert() {
+fn a_point_that_was_kept_for_newer_changes_goes_only_when_its_delete_is_sent_again() {
     let mut cluster = Cluster::new(1);
     set_format(&mut cluster, FormatVersion::EVIDENCE);
     insert(&mut cluster, 0..100);
@@ -51,6 +51,13 @@ fn a_point_that_was_kept_for_newer_changes_goes_and_leaves_them_for_its_upsert()
     cluster.servers.get_mut(&ServerId(0)).unwrap().checkpoint(PartitionId(1));
     set_format(&mut cluster, FormatVersion::WHOLE_WRITES);
     cluster.run_for(Duration::from_secs(10));
+    let stored = cluster.get((0..100).collect());
+    assert!(
+        stored.len() == 100
+            && !stored.iter().any(|it| trellis_types::stamps::are_spelt(&it.payload))
+    );
+    let delete = |id: u64| Write::Versioned { id: id.into(), write: Versioned::Delete(5) };
+    save(&mut cluster, (0..80).map(delete).collect());
     assert_eq!(cluster.get((0..100).collect()).len(), 20);
 
     let (vector, guard) = (cluster.vector(), Guard::Version(6).into());

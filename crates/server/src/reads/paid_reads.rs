@@ -15,7 +15,7 @@ use trellis_replica::{StoredVector, Wanted};
 use trellis_types::payload::{MAX_CONTENT_BYTES, MAX_REPLY_BYTES, MAX_STORED_BYTES};
 use trellis_types::{CollectionId, PartitionId};
 
-use super::PAYLOAD_COPIES;
+use super::{PAYLOAD_COPIES, POINTS_PER_READ};
 use crate::gateway::call::Call;
 use crate::gateway::connections::Charge;
 use crate::service::Service;
@@ -108,7 +108,7 @@ impl PaidReads<'_> {
     }
 
     /// Makes an attempt that `charge` has paid for. `None` if its payloads were larger than it allowed, in
-    /// which case it now allows the most.
+    /// which case it now allows more.
     pub async fn try_read(
         &self,
         attempt: &mut Attempt,
@@ -131,8 +131,8 @@ impl PaidReads<'_> {
             {
                 // Few payloads have so many stamps that they need the rest.
                 let unstamped = MAX_REPLY_BYTES.min(wanted.count() * MAX_CONTENT_BYTES);
-                *allowed_bytes =
-                    if *allowed_bytes < unstamped { unstamped } else { most_bytes(wanted) };
+                let more = MAX_REPLY_BYTES.max(2 * *allowed_bytes).min(most_bytes(wanted));
+                *allowed_bytes = if *allowed_bytes < unstamped { unstamped } else { more };
                 return Ok(None);
             }
             Err(error) => return Err(error),
@@ -142,6 +142,11 @@ impl PaidReads<'_> {
     }
 }
 
+/// Callers count on a read of [`POINTS_PER_READ`] to succeed, and with their stamps those can pass a reply's limit.
 fn most_bytes(wanted: &Wanted) -> usize {
-    MAX_REPLY_BYTES.min(wanted.count() * MAX_STORED_BYTES)
+    if wanted.count() <= POINTS_PER_READ {
+        wanted.count() * MAX_STORED_BYTES
+    } else {
+        MAX_REPLY_BYTES
+    }
 }

@@ -219,15 +219,13 @@ pub fn each_change(changes: &[u8]) -> Result<Vec<(u64, &str)>> {
     parsed.ok_or(PatchError::TooLarge)
 }
 
-/// Whether a stored point's stamps spell names out, or show that it has outlived its delete.
-pub fn need_renewal(stored: &[u8]) -> bool {
-    let (_, stamps) = Payload::decode_with_stamps(stored).unwrap_or_default();
-    let is_deleted = || Draft::of(stored).is_ok_and(|draft| draft.deleted_at().is_some());
-    stamps.starts_with('[') || stamps.contains('!') && is_deleted()
+/// Whether a stored payload's stamps spell names out.
+pub fn are_spelt(stored: &[u8]) -> bool {
+    Payload::decode_with_stamps(stored).is_some_and(|(_, stamps)| stamps.starts_with('['))
 }
 
 /// If a stored payload's stamps spell names out, the same payload with hashes in their place.
 pub fn with_hashes(stored: &[u8]) -> Option<Vec<u8>> {
-    Payload::decode_with_stamps(stored).filter(|(_, stamps)| stamps.starts_with('['))?;
+    are_spelt(stored).then_some(())?;
     payload::with_vectors_of(stored, Draft::of(stored).ok()?.finish(Form::Hashed).ok()?)
 }

@@ -8,9 +8,10 @@
 //! marks until it has the write.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trellis_types::format::FormatVersion;
-use trellis_types::{LayoutVersion, PointKey, vectors};
+use trellis_types::{LayoutVersion, Moment, PointKey, vectors};
 
 use super::{DirectoryOwner, QueueStep};
 use crate::leader::LeaderTurn;
@@ -18,11 +19,16 @@ use crate::message::{ItemResponse, ItemTicket};
 use crate::state::{DirectoryEntry, PartitionCommand};
 use crate::{Error, Operation, Refusal, RequestId, Write, WriteOutcome, WritePathReply};
 
+/// A mark writes its whole record again, and deletes must make room. So they have none while any disk is full, nor for this long
+/// afterwards, when the first of them have only just freed some.
+const SHORT_OF_DISK_FOR: Duration = Duration::from_secs(120);
+
 /// In a head: the writes that have been decided on, and wait for the siblings' marks.
 #[derive(Default)]
 pub(super) struct Doubts {
     due: Vec<(PointKey, Held)>,
     rounds: Vec<Round>,
+    short_of_disk_until: Moment,
 }
 
 struct Held {
@@ -43,7 +49,15 @@ impl Doubts {
         self.due.iter().map(|(_, held)| held).chain(asked).flat_map(|held| held.command.tickets())
     }
 
+    fn is_short_of_disk(&mut self, turn: &LeaderTurn) -> bool {
+        if turn.cx.topology.is_any_disk_full() {
+            self.short_of_disk_until = turn.cx.now + SHORT_OF_DISK_FOR;
+        }
+        turn.cx.now < self.short_of_disk_until
+    }
+
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
+        self.is_short_of_disk(turn);
         if self.due.is_empty() {
             return;
         }
@@ -64,7 +78,11 @@ impl DirectoryOwner {
         command: PartitionCommand,
     ) {
         let layout = &turn.state.layout;
-        if layout.family.siblings().is_empty() || turn.cx.format < FormatVersion::WHOLE_WRITES {
+        let is_delete = matches!(command, PartitionCommand::Intend { new: None, .. });
+        if layout.family.siblings().is_empty()
+            || turn.cx.format < FormatVersion::WHOLE_WRITES
+            || is_delete && self.doubts.is_short_of_disk(turn)
+        {
             return turn.proposals.push(command);
         }
         self.doubts.due.push((id, Held { command, layout_version: layout.version, failure: None }));

@@ -202,9 +202,9 @@ fn judge(
             facts().judge_delete(version)
         }
         Action::Versioned(Versioned::Change(changes)) => facts().judge_change(&changes),
-        // This server may have yet to hear that the format has risen.
         Action::Versioned(Versioned::Renew) => {
-            Facts { form: Form::Hashed, ..facts() }.judge_renewal()
+            let hashed = record().and_then(|record| stamps::with_hashes(&record.payload));
+            Ok(hashed.map_or(Verdict::Repeat, Verdict::Amend))
         }
         _ => unreachable!("no other action is resolved"),
     }
@@ -262,8 +262,8 @@ impl<'a> Facts<'a> {
         };
         let (age, form) = (draft.age(), self.form_for(&draft));
         match self.record {
-            _ if draft.deleted_at().is_some() && form == Form::Spelt => Err(Refusal::Stale),
-            _ if draft.deleted_at().is_some() => self.burial(draft),
+            None if draft.deleted_at().is_some() && form == Form::Hashed => self.burial(draft),
+            _ if draft.deleted_at().is_some() => Err(Refusal::Stale),
             // A copy's vector may have been changed without a version.
             Some(record)
                 if draft.takes_vector
@@ -283,6 +283,7 @@ impl<'a> Facts<'a> {
         }
     }
 
+    /// Only this takes a record away. One whose stamps say that it was deleted may have been given a vector since, without a version.
     fn judge_delete(self, version: u64) -> Result<Verdict, Refusal> {
         let mut draft = self.draft()?;
         draft.delete(version);
@@ -291,14 +292,6 @@ impl<'a> Facts<'a> {
         match self.record.filter(|_| draft.deleted_at().is_none() || holds_remains) {
             Some(record) => self.amendment(draft, record),
             None => self.burial(draft),
-        }
-    }
-
-    fn judge_renewal(self) -> Result<Verdict, Refusal> {
-        let Some(record) = self.record else { return Ok(Verdict::Repeat) };
-        match self.draft()? {
-            draft if draft.deleted_at().is_some() => self.burial(draft),
-            _ => Ok(stamps::with_hashes(&record.payload).map_or(Verdict::Repeat, Verdict::Amend)),
         }
     }
 
@@ -311,7 +304,7 @@ impl<'a> Facts<'a> {
         self.places.check_alone(|stored| changed(stored, changes))?;
         let keeps_remains = self.form_for(&draft) == Form::Hashed;
         match self.record {
-            _ if draft.deleted_at().is_some() && keeps_remains => self.burial(draft),
+            None if draft.deleted_at().is_some() && keeps_remains => self.burial(draft),
             Some(record) => self.amendment(draft, record),
             None if self.grave.is_some() && draft.age() < Age::Newer => Err(Refusal::Stale),
             // It needs an upsert that has yet to come.

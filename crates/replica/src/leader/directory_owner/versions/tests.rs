@@ -229,7 +229,9 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
         );
     }
     let changed = (8, Event::Change(json!({"q": 8})));
-    assert_eq!(after(Form::Hashed, std::slice::from_ref(&changed)), None);
+    // An import without versions may have listed it again, and left no trace of that.
+    let late = (3, Event::Upsert(json!({})));
+    assert_eq!(after(Form::Hashed, &[changed.clone(), late]), Some((1, json!({"p": 7, "q": 8}))));
     assert_eq!(
         after(Form::Hashed, &[changed, relisted]),
         Some((6, json!({"p": 7, "q": 8, "t": 6})))

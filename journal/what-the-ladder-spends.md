@@ -41,7 +41,7 @@ The rungs that searches earn did not change. A collection whose floor is rung 1 
 
 **Hard kinds.** With rung 2 pinned, no far side at all and votes of 1.4, 54 of 55 kinds in 17 cases lost at most 0.003. `centres-and-parts/part` fell from 0.925 to 0.913, and earns a higher rung either way.
 At their earned rungs, 16 of those cases had the same recalls for ten results as before. Of their 156 rows at k of 1, 10 and 100, only the [known](what-the-margin-buys.md#searches-for-a-hundred-and-for-one) `brand-elsewhere` at k = 1 was under 0.98.
-Few of their searches take rung 2.
+Few of their searches take rung 2, so the 26 tests of later groups, faint likenesses and new topics were also run with `SEARCHES_RUNG=2`. They passed, as did the cases of bugs 1401 to 1405.
 
 **Saved evidence.** The rung changes with format 10, so during a rolling upgrade it means the same to both builds. After that, earlier trials count for rung 2 as they do for rung 1, all of whose work it does.
 That holds for saved counts, and for trials from a server that has yet to learn of the format. A collection whose floor was rung 2 therefore takes rung 3 until its rows have been tried again.

@@ -172,7 +172,10 @@ impl Model for Paused {
         for action in actions {
             match action {
                 Action::Lapse { .. } if self.goes_back => steps.extend([0, 1 << reader].map(lapse)),
-                Action::Lapse { .. } => steps.extend((0..1 << replicas).map(lapse)),
+                // A reader whose clock runs sees its lease lapse.
+                Action::Lapse { .. } => {
+                    steps.extend((0..1 << replicas).filter(|it| it & (1 << reader) != 0).map(lapse))
+                }
                 Action::Grant { .. } if state.history == History::GoneBack => {}
                 Action::Restart(replica) if replica == *reader && state.search.is_some() => {}
                 Action::Restart(_) => steps.push(Step::Lease(action)),

@@ -103,7 +103,7 @@ groups, and so resume only 0.3 s sooner. What it does have is that it trusts no 
 `crates/consensus/src/tests/lease_model.rs` runs the production `Leases` under `stateright`, with Raft taken as given.
 It has up to four replicas and two entries, one late message at a time, and one moment at which grants lapse. Members
 are demoted, not removed. Every test run searches 3.3 million states, and `-- --ignored` about 27 million more, with two
-restarts, or a restart during a change of membership. None has a stale read. Each rule is then taken out:
+restarts, or a restart during a change of membership. None has a stale read, nor have [the scenarios with pauses](probes-by-datagram.md#the-design). Each rule is then taken out:
 
 | Taken out | The shortest stale read that the checker finds |
 |---|---|

@@ -54,23 +54,24 @@ At 11,000 searches a second, 74 windows each. Differences of CPU are good to abo
 
 Quicker answers make rounds a tenth more frequent, since a round waits for as many searches as came during the last. That spends most of the CPU that datagrams save, on less waiting.
 
-Later runs, on a far busier host, compared the links with all of the design. Each pair is before and after.
+Later runs, on a busier host, compared the links with all of the design. Each pair is before and after.
 
 | Servers; searches a second | Search threads, µs (median of the differences) | Other threads | A round's trip: p50; p99, ms | A search's p99 |
 |---|--:|---|---|---|
 | 14 of one core; 5,300 | −24 ± 14 | 267, 283 | 8.3, 5.6; 24, 16 | overloaded |
 | The same | −30 ± 13 | 243, 268 | 4.8, 3.4; 20, 14 | 35, 35 |
 | The same; 8,800 | −20 ± 7 | 189, 202 | 4.3, 3.3; 13, 8.8 | 33, 31 |
+| The same; 11,700, the calmest | −9 ± 3 | 149, 156 | 0.90, 0.47; 7.3, 6.0 | 13.7, 13.2 |
 | 10 of three threads, on 16 cores; 4,500 | −22 ± 8 | 309, 340 | 0.42, 0.23; 3.9, 1.6 | 10.6, 8.0 |
 
-So **a round's trip is a quarter to a half shorter, and the servers' CPU is about the same.** The control thread now pays for the answers that it gives.
+So **a round's trip is a quarter to a half shorter, and the servers' CPU is about the same.** The control thread now pays for the answers that it gives. In the two calmest runs a search's p50 fell by 0.4 ms.
 With one link losing 15% of its packets (`scripts/bad-network`), 4.4 and 6.3% of searches failed with datagrams, and 4.9 and 8.4% without. But 4 to 6% failed on that host with no fault, so this shows only that nothing broke badly.
 
 ## What lost
 | Idea | Result |
 |---|---|
 | A datagram is half the price of a write | So it is between two small programs: 6.6 µs against 12.5. In a server whose caches the walks have emptied, the kernel takes about 12 µs for either. |
-| A round leaves early for a baton that has used an eighth of its deadline | The model gives it 3%, on ten and on twenty. Five disturbed runs showed no gain in p99, and up to a tenth more rounds. It is in the patch, and **deserves a quiet host.** |
+| A round leaves early for a baton that has used an eighth of its deadline | The model gives it 3%, on ten and on twenty. Real runs showed no gain: p99 was 13.9 ms against 13.2 in the calmest, and the others had up to a tenth more rounds. None was on a quiet host. It is in the patch. |
 | Rounds 5 or 6 ms apart | They save 40 to 60 µs, but add 1 to 1.5 ms to p50 and as much to p99. In the model that loses 3%, or gains 1% if old batons hurry a round. |
 | All servers send their rounds at the same instants | It made 40% more rounds, each about a tenth cheaper. |
 | One-core drivers poll instead of sleeping | 0.6 ms off p50, for 110 µs more. |

@@ -43,7 +43,7 @@ CPU is against the beat of 50 ms in the same round: the median of ten rounds, wi
 | ... everything waits for the exchange | 0.98 (0.90 to 1.00) | 661 | 301 | 576 |
 | **... and the other changes** | 0.95 (0.91 to 1.03) | 650 | 277 | 473 |
 
-Only the longer beat's gain of CPU is beyond doubt. For the others the counts are the evidence. In two quieter pairs of windows on ten, they together saved 9% and 22%.
+These runs were before early acks ceased to be answered at once. Only the longer beat's gain of CPU is beyond doubt. For the others the counts are the evidence. In two quieter pairs of windows on ten, they together saved 9% and 22%.
 
 - **The exchange** is one turn, a quarter of a beat before the entries. Requests leave then anyway, and by then most servers have something for most others. Overwrites and reassignments keep their old, quicker steps.
 - **A read replica's ack** leaves with its report, so an entry costs it three packets and not four. No commit waits for it, and settling goes by reports alone, so to the leader this is a slow link and no rule of leases changes.
@@ -71,7 +71,7 @@ It was not kept, because gets and fetches pass through four or five turns in a r
 - **Read replicas that get only committed entries, and none of the directory's.** They would have to apply an entry before it is synced, or sync twice in a beat. By the profile that saves about 8 ms of 145, or 1% of a server.
 - **Fewer standing replicas.** Each costs its server about 5 ms a second, which is 4.6 µs a search. By [the plans](price-of-distribution.md#fewer-hand-offs), two fewer add 0.1 hand-offs, or 10 to 20 µs. So the last two about pay for themselves.
 - **No heartbeats between read replicas.** They are a fifth of the groups' heartbeats and about 1 ms a second, and a revival relies on them.
-- **Slower mopping up while deletes go on.** It made nine in ten of the sweeps of this small collection, for 8 ms a second. But it also keeps the tombstones few, which searches pay for.
+- **Slower mopping up while deletes go on.** By the count of closings it made most of this small collection's sweeps. But it also keeps the tombstones few, which searches pay for.
 
 ## What stands in the way
 Take a server to be full at 860 ms a second. Writes took about 186 of those on twenty and 160 on ten, and now take about 135 and 125. What is left for searches on twenty, over that on ten, goes from 0.96 to 0.99.

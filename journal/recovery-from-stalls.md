@@ -30,17 +30,18 @@ So hedging and avoidance hide any stall of one server. A stall of everything cos
 Hand-offs and steps stay as they were, so blame, steering and rungs do not feed it. Nothing is left after 100 ms.
 
 ## How little is spare
-- **The rate flat out depends on the hot region.** One collection answered from 52,400 to 70,600 a second, and the other from 44,800 to 62,200. A hold meets a new region every 30 s, and the worst decides it.
-- **It leaves writes out.** With them, and 520 or 640 searches in flight, seven runs answered 44,300 to 52,000. We call that the *capacity*. In two open overloads at 40M, full replies were 70 and 73% of the rate flat out.
-- **Idle cores are not spare capacity.** At 94% of the capacity 17 to 21% of the cores were idle, and at 76% about 35%. The host's 32 behave like 16 with two threads each.
+- **One rate flat out says little.** In runs of a few seconds, each after a restart, one collection answered from 52,400 to 70,600 a second, and the other from 44,800 to 62,200.
+- **Hot regions differ.** At one rate a search took 149 to 180 steps and 0.46 to 0.62 hand-offs, and the search threads 14 to 17 cores. A hold meets a new region every 30 s, and the worst decides it.
+- **The rate flat out leaves writes out.** With them, and 520 or 640 searches in flight, seven runs answered 44,300 to 52,000. We call that the *capacity*. In two open overloads at 40M, full replies were about 70% of the rate flat out.
+- **Idle cores are not spare capacity.** At 94% of the capacity 17 to 21% of the cores were idle, and at 76% about 35%. The host's 32 [behave like 16](threads-at-the-limit.md#the-idle-cores-are-not-there-to-be-had) with two threads each.
 
-By those ratios 38,300 at 100M was 66 to 80% of the capacity in the region that gave 68,000, and may well have been over 90% in another. A scan for trials takes a further two cores while it lasts, which by estimate is one or two seconds at 100M. That would explain the bursts, but is not shown.
+By those ratios 38,300 at 100M was up to 80% of the capacity in the run that gave 68,000, and may well have been over 90% in another region. A scan for trials takes a further two cores while it lasts, which by estimate is one or two seconds at 100M. That would explain the bursts, but is not shown.
 
 ## What was kept
-- **A client sends no hedge while the other servers are as slow.** Its budget allowed one in twenty even when all were late, which is half of what is spare at 90%. Nor does it then blame the server. One that is silent until the search is overdue is hedged as before.
+- **A client sends no hedge while the other servers are as slow.** Its budget allowed one in twenty even when all were late, which is half of what is spare at 90%. Nor does it then blame the server. A server that has been silent for half of the time until a search is overdue has no such excuse.
 - **Linking and the scans of trials give way while searches queue,** for 250 ms at most, and for no longer than the server has been calm. That also puts off the new edges, for which the gate closes.
 
-Each figure is from 7 to 14 windows. The first three rows are mean costs in ms, and the last two the share of slow searches. Each pair of rates has its own hot region.
+Each figure is from 7 to 14 windows. The first three rows are mean costs in ms, and the last two the share of slow searches.
 
 | A second; share of the capacity | Stall | As it was | No such hedges | Giving way | **Both** | Workers do not yield | All three | Both, and less steering |
 |---|---|---|---|---|---|---|---|---|
@@ -52,6 +53,17 @@ Each figure is from 7 to 14 windows. The first three rows are mean costs in ms, 
 
 Single windows differ by a factor of two after a stall, and a few bad ones decide the last rows. So the figure to trust is that both together won in all five. A server that was frozen for 20 or 200 ms cost 4 and 5 ms, with them and without.
 In those runs the client compared a wait with the mean of all its searches. What was kept compares it with the other servers', so that one slow server cannot excuse itself.
+A test then showed that the searches of a server that froze amid a backlog were left to the budget, and some failed. So an overdue search on a stalled server is now hedged for free.
+
+The rules as they were kept ran on 16 cores of a busier host, with five servers and 1M vectors. At 31,800 a second, 86% of the capacity, everything was stalled for 30 ms, about thirty times for each column:
+
+| | As it was | No such hedges | Giving way | Both |
+|---|---|---|---|---|
+| Cost in ms: median; mean; worst | 88; 101; 268 | 84; 86; 180 | 78; 85; 205 | **74; 75; 108** |
+| The client's hedges, median | 67 | 23 | 49 | 18 |
+| Failed, % | 0.10 | 0.00 | 0.06 | 0.00 |
+
+At 72%, with stalls of 25 ms, the mean went only from 49 to 45. A server that was frozen for 100 ms had a median cost of 1 ms either way. On ten servers of one thread, at 62%, no median moved. No rated load was sought.
 
 ## What lost
 - **Workers that do not yield.** They wait less for a core, but hold the gate up for longer. In one overload at 40M, on a host that withheld 8% of the CPU, full replies rose by a fifth. Near the rated load it lost as often as it won.

@@ -175,6 +175,14 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands
+- [recovery-from-stalls.md](recovery-from-stalls.md): what a stall costs near the rated load, and why idle cores are not spare capacity.
+- [dropped-prefetches.md](dropped-prefetches.md): why each row is prefetched twice, what a step is made of, and why the layout stays.
+- [degree.md](degree.md): why 32 edges gain about what they cost.
+- [what-the-ladder-spends.md](what-the-ladder-spends.md): rung 2's far side, who the slowest 1% are, and the shapes that lost.
+- [exact-votes.md](exact-votes.md): how many hand-offs 10, 20 and 40 servers make, and why a better estimate of their gain lost.
+- [inside-a-hand-off.md](inside-a-hand-off.md): a trace of a hand-off's milliseconds and microseconds.
+- [probes-by-datagram.md](probes-by-datagram.md): confirming leases over UDP, which waits less and costs about the same.
+- [one-exchange.md](one-exchange.md): what a beat sends and when, and why writes are not what keeps twenty servers from 1.7.
 - [long-beat.md](long-beat.md): most of what writes cost was fixed, so the beat lengthens under load.
 - [beat.md](beat.md): all of a cluster's leaders propose at the same moment, and when a stream of writes is paced.
 - [writes-under-load.md](writes-under-load.md): linking with less work, a shorter beat, what makes the files grow, and an import that had no edges.
@@ -564,6 +572,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-219-cut-off-servers.md](bug-219-cut-off-servers.md): a server that is cut off misses new outliers (still open).
 - [bug-830-901-hard-kinds.md](bug-830-901-hard-kinds.md): poor replies to hard kinds, and cases that were never measured.
 - [bug-902-1312-1313-revived-graphs-differ.md](bug-902-1312-1313-revived-graphs-differ.md): a revival left a point's graphs different.
+- [bug-902-searches-of-different-graphs.md](bug-902-searches-of-different-graphs.md): searches by different vectors disagreed until a write was saved.
 - [bug-904-a-limited-key-could-tell-what-exists.md](bug-904-a-limited-key-could-tell-what-exists.md): a limited key could tell which collections exist.
 - [bug-905-revoking-takes-a-restart.md](bug-905-revoking-takes-a-restart.md): revoking a certificate takes a restart (open).
 - [bug-906-no-long-hold.md](bug-906-no-long-hold.md): no load has been shown to hold for 15 minutes (open).
@@ -640,23 +649,30 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3005-scan-on-a-lagging-replica.md](bug-3005-scan-on-a-lagging-replica.md): a scan on a lagging replica left out live points.
 - [bug-3006-3007-stale-settings.md](bug-3006-3007-stale-settings.md): a server acted on a collection's former settings.
 - [bug-3022-remains-passed-memory.md](bug-3022-remains-passed-memory.md): late deletes moved payloads into memory.
-- [bug-3023-3024-halves-of-a-place.md](bug-3023-3024-halves-of-a-place.md): order and batching show when a place is set in halves.
-- [bug-3025-deep-removals-are-forgotten-early.md](bug-3025-deep-removals-are-forgotten-early.md): removals of deep paths are forgotten before there are 3,000.
-- [bug-3061-3062-a-stuck-write-holds-up-other-reads.md](bug-3061-3062-a-stuck-write-holds-up-other-reads.md): a stuck write holds up reads of other ids.
+- [bug-3023-3024-halves-of-a-place.md](bug-3023-3024-halves-of-a-place.md): order and batching showed when a place was set in halves.
+- [bug-3025-deep-removals-are-forgotten-early.md](bug-3025-deep-removals-are-forgotten-early.md): removals of deep paths were forgotten before there were 3,000.
+- [bug-3061-3062-a-stuck-write-holds-up-other-reads.md](bug-3061-3062-a-stuck-write-holds-up-other-reads.md): a stuck write held up reads of other ids.
 - [bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md](bug-3101-3102-3103-qdrant-calls-that-succeeded-wrongly.md): calls of Qdrant's API that succeeded with a wrong answer.
 - [bug-3121-groups-with-a-prefetch-end-early.md](bug-3121-groups-with-a-prefetch-end-early.md): groups with a prefetch end early.
 - [bug-3122-a-removed-key-changes-the-cluster.md](bug-3122-a-removed-key-changes-the-cluster.md): a removed key finishes its change of the cluster.
 - [bug-3201-a-structures-nulls-erased-members.md](bug-3201-a-structures-nulls-erased-members.md): a structure's nulls erased members.
-- [bug-3203-salvage-overlooks-a-cut-log.md](bug-3203-salvage-overlooks-a-cut-log.md): `salvage` says nothing of a log that was cut short (open).
-- [bug-3204-an-append-with-versions-erased-members.md](bug-3204-an-append-with-versions-erased-members.md): an append with versions erases members that are saved without one (open).
+- [bug-3203-salvage-overlooks-a-cut-log.md](bug-3203-salvage-overlooks-a-cut-log.md): `salvage` said nothing of a log that was cut short.
+- [bug-3204-an-append-with-versions-erased-members.md](bug-3204-an-append-with-versions-erased-members.md): an append with versions erased members that were saved without one.
 - [bug-3221-3225-outdated-graves-and-unnamed-keys.md](bug-3221-3225-outdated-graves-and-unnamed-keys.md): a backup had outdated graves, and an export's record followed a key's position.
-- [bug-3223-import-into-an-empty-collection.md](bug-3223-import-into-an-empty-collection.md): an import into an empty collection undoes writes (open).
-- [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create cannot be repeated once a point has lacked the only vector (open).
+- [bug-3223-import-into-an-empty-collection.md](bug-3223-import-into-an-empty-collection.md): an import into an empty collection undid writes.
+- [bug-3224-repeated-create-of-one-vector.md](bug-3224-repeated-create-of-one-vector.md): a create could not be repeated once a point had lacked the only vector.
 - [bug-3226-read-only-collection-had-no-backup.md](bug-3226-read-only-collection-had-no-backup.md): a collection that a revival made read-only could not be backed up.
-- [bug-3401-too-large-depends-on-order.md](bug-3401-too-large-depends-on-order.md): `too_large` depends on order.
-- [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count can miss a point just after a long outage (suspected).
+- [bug-3401-too-large-depends-on-order.md](bug-3401-too-large-depends-on-order.md): `too_large` depends on order (open).
+- [bug-3402-what-format-9-left.md](bug-3402-what-format-9-left.md): what format 9 had left stayed until a point was written again.
+- [bug-3403-a-late-delete-dropped-newer-changes.md](bug-3403-a-late-delete-dropped-newer-changes.md): in format 9, a late delete dropped the changes that had overtaken it.
+- [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count missed points just after a long outage.
 - [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
-- [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write (open).
+- [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write.
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.
 - [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counts hits that do not exist as missed (open).
+- [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
+- [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
+- [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
+- [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
+- [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.

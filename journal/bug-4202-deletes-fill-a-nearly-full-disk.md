@@ -6,9 +6,10 @@
 
 **Cause.** A sibling marks its copy by logging and storing the whole record again. That is admitted as a delete is, so it may use the reserve (`leader/directory_owner/payloads.rs`).
 
-**Fix.** A mark is admitted as any change is. A delete asks for none while any disk is full, or for two minutes afterwards, so it writes what it did before.
+**Fix.** While any disk is full, and for two minutes afterwards, a delete asks for no marks if its point's payload and later vectors pass 1 KiB. It then writes what it did before.
+A first form left out the marks of all deletes, and the simulator's race of peeks showed the result on its second seed. Its points are small, so it does not show what is left.
 
-**Cost.** For such deletes, bugs 902 and 1101 are back: until one is saved, a search by a later vector can return a point that a count, or a repeated delete by filter, has shown to be gone.
+**Cost.** For such deletes, which include any with a later vector of 256 floats, bugs 902 and 1101 are back: until one is saved, a search by a later vector can return a point that a count, or a repeated delete by filter, has shown to be gone.
 A mark that is kept beside the record, as a provisional one is, would end that. It needs the engine to look it up, and was not built.
 
 **Test,** which was an expected failure: `test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors`. Its filler raced with checkpoints, which often left no byte free before the first delete, also on a build without marks. It now holds 16 MiB free until that is steady.

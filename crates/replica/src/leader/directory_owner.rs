@@ -602,6 +602,7 @@ impl DirectoryOwner {
         queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         queue.coalesced_to = cell.filter(|_| !is_reassignment).map(|cell| state.owner(cell));
+        let marks_fit = new.is_some() || self.doubts.fit_before_deleting(turn, &old_payload);
         let intent = PartitionCommand::Intend {
             ticket,
             id,
@@ -612,7 +613,7 @@ impl DirectoryOwner {
             grave,
             remains,
         };
-        match old.is_some() && !is_reassignment {
+        match old.is_some() && !is_reassignment && marks_fit {
             true => self.propose_change(turn, id, intent),
             false => turn.proposals.push(intent),
         }

@@ -19,9 +19,11 @@ use crate::message::{ItemResponse, ItemTicket};
 use crate::state::{DirectoryEntry, PartitionCommand};
 use crate::{Error, Operation, Refusal, RequestId, Write, WriteOutcome, WritePathReply};
 
-/// A mark writes its whole record again, and deletes must make room. So they have none while any disk is full, nor for this long
-/// afterwards, when the first of them have only just freed some.
+/// Disk stays scarce for this long after any was full, since the first deletes have only just freed some.
 const SHORT_OF_DISK_FOR: Duration = Duration::from_secs(120);
+/// A mark writes its whole record again, and deletes must make room. So while disk is scarce, a delete has no marks if its
+/// point's stored payload, which includes the siblings' vectors, is larger than this (bug 4202).
+const MAX_SCARCE_MARK_BYTES: usize = 1 << 10;
 
 /// In a head: the writes that have been decided on, and wait for the siblings' marks.
 #[derive(Default)]
@@ -49,11 +51,16 @@ impl Doubts {
         self.due.iter().map(|(_, held)| held).chain(asked).flat_map(|held| held.command.tickets())
     }
 
-    fn is_short_of_disk(&mut self, turn: &LeaderTurn) -> bool {
+    pub fn is_short_of_disk(&mut self, turn: &LeaderTurn) -> bool {
         if turn.cx.topology.is_any_disk_full() {
             self.short_of_disk_until = turn.cx.now + SHORT_OF_DISK_FOR;
         }
         turn.cx.now < self.short_of_disk_until
+    }
+
+    /// Whether the disks can take the marks for a delete of the point that has this stored payload.
+    pub fn fit_before_deleting(&mut self, turn: &LeaderTurn, stored: &[u8]) -> bool {
+        stored.len() <= MAX_SCARCE_MARK_BYTES || !self.is_short_of_disk(turn)
     }
 
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
@@ -78,11 +85,7 @@ impl DirectoryOwner {
         command: PartitionCommand,
     ) {
         let layout = &turn.state.layout;
-        let is_delete = matches!(command, PartitionCommand::Intend { new: None, .. });
-        if layout.family.siblings().is_empty()
-            || turn.cx.format < FormatVersion::WHOLE_WRITES
-            || is_delete && self.doubts.is_short_of_disk(turn)
-        {
+        if layout.family.siblings().is_empty() || turn.cx.format < FormatVersion::WHOLE_WRITES {
             return turn.proposals.push(command);
         }
         self.doubts.due.push((id, Held { command, layout_version: layout.version, failure: None }));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
 use trellis_types::stamps::{self, Form};
-use trellis_types::{PointKey, payload};
+use trellis_types::{PointKey, payload, vectors};
 
 use super::admission::{doubts_siblings, siblings_have_room};
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
@@ -44,7 +44,7 @@ impl DirectoryOwner {
             _ => return false,
         };
         let needed = [turn.state.owner(old.address.cell), turn.state.partition];
-        if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
+        if needed.iter().any(|&partition| has_room(turn, partition, is_doubt).is_err()) {
             return false;
         }
         let record = queue.record.as_ref().filter(|record| record.revision == old.version);
@@ -89,7 +89,7 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let action = &queue.waiting[0].request.action;
-        let is_delete = action.is_delete();
+        let is_delete = action.is_delete() || matches!(action, Action::Doubt);
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
             Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) | Action::Doubt => true,
@@ -103,7 +103,9 @@ impl DirectoryOwner {
             _ => false,
         };
         let is_by_client = !action.is_get() && !matches!(action, Action::Reassign { .. });
-        let is_needed = is_needed || is_by_client && doubts_siblings(turn);
+        let has_siblings = !turn.state.layout.family.siblings().is_empty();
+        let weighs_marks = is_delete && has_siblings && self.doubts.is_short_of_disk(turn);
+        let is_needed = is_needed || weighs_marks || is_by_client && doubts_siblings(turn);
         if !is_needed || queue.record.as_ref().is_some_and(|record| record.revision == old.version)
         {
             return false;
@@ -218,7 +220,10 @@ impl DirectoryOwner {
         let record = queue.take_record(old);
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();
-        let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
+        // A delete needs its siblings' doubts, even if their disks are full.
+        let is_doubt = vectors::is_doubted(&payload);
+        let mut obstacles =
+            needed.filter_map(|partition| has_room(turn, partition, is_doubt).err());
         let of_siblings = || siblings_have_room(turn, id, [&record.payload, &payload]).err();
         // What stands for a lost record has no vector to keep.
         let lost = record.vector.is_empty().then_some(Refusal::Unreadable(owner));

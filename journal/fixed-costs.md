@@ -45,3 +45,6 @@ Real servers spend a quarter of their time in the kernel, and wait for memory wh
 
 Profile-guided optimisation took the same seeds to 61 s, with the same digest of their traces, so it is worth having for a long run of seeds. It was not tried on servers again: it gained 3% at d7f54cc,
 and a profile belongs to one compiler and one `Cargo.lock`.
+
+Moving the program's text onto huge pages gained nothing. Two clusters of four one-thread servers, with 400,000 vectors each, ran the main job at 4,000 a second at the same time on a busy host.
+In four runs they took 561 to 609 µs a search with it, and 516 to 581 without. Their imports differed, so a small gain could be hidden.

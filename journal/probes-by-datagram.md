@@ -90,3 +90,9 @@ With one link losing 15% of its packets (`scripts/bad-network`), 4.4 and 6.3% of
 Promise 8 makes a read replica hear from two voters of each partition, and with six votes to a server that takes five peers. A packet costs about 20 µs however it is sent, and fewer rounds cost as much in waiting as they save.
 What is left is to gather all servers' readings at one of them for each round, in four packets a server instead of ten. A coordinator could then confirm every holder's leases itself, while the search runs.
 That needs another argument for [moved vectors](moved-vectors.md), since a later holder's reading could then be older than the move.
+
+## Leads from an independent review
+None was reproduced, and none is mended.
+- A round's number comes from a clock reading made before `poll_round`. A machine that goes back to a moment between the two repeats the number, so a delayed answer could confirm a later visit.
+- An answerer that goes back with its memory can seal one round twice, with two readings and one nonce. A random nonce for each answer would end that.
+- After a link is closed or revoked, other threads honour its keys until its driver has run `forget`.

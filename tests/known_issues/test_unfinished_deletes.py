@@ -1,4 +1,4 @@
-"""Deletes that show only in part: before an upgrade is finalized, and just after a disk was full."""
+"""Deletes that show only in part: during an upgrade, and just after a disk was full."""
 
 import shutil
 import subprocess

@@ -175,6 +175,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands
+- [third-hold-at-100m.md](third-hold-at-100m.md): where the time goes at 100M, each change's gain, and what stands in the way.
 - [recovery-from-stalls.md](recovery-from-stalls.md): what a stall costs near the rated load, and why idle cores are not spare capacity.
 - [dropped-prefetches.md](dropped-prefetches.md): why each row is prefetched twice, what a step is made of, and why the layout stays.
 - [degree.md](degree.md): why 32 edges gain about what they cost.

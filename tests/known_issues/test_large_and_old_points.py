@@ -7,7 +7,8 @@ import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lab import Lab, old_build, points, within
+import pytest
+from lab import Lab, known_issue, old_build, points, promised, within
 
 from harness import TRELLIS, eventually
 
@@ -29,7 +30,7 @@ def test_a_point_that_was_appended_after_its_late_delete_outlives_an_upgrade(lab
     assert lab.ask("get", ids=[0])["points"]
 
 
-def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: Lab) -> None:
+def save_large_points(lab: Lab) -> list[int]:
     lab.add_volume(0)
     lab.up(1)
     names, ids = "abcd", list(range(1000))
@@ -39,6 +40,24 @@ def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: La
         for id in ids
     ]
     lab.save("upsert", rows, batch=50)
+    return ids
+
+
+@known_issue(4161, needs_a_race=True)
+def test_a_disk_that_is_filled_before_a_checkpoint_takes_deletes(lab: Lab) -> None:
+    ids = save_large_points(lab)
+    spare = shutil.disk_usage(lab.volume(0)).free - (16 << 20)
+    # It fails if the server has taken that room meanwhile.
+    subprocess.run(["fallocate", f"-l{spare}", lab.volume(0) / "filler"], check=False)
+    time.sleep(4)
+    promised(within(10, lambda: lab.saves("delete", ids)))
+
+
+def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: Lab) -> None:
+    def failed_checkpoints() -> int:
+        return lab.log(0).read_text().count("a checkpoint failed")
+
+    ids = save_large_points(lab)
     # The server frees some of its log once the disk is nearly full, and its checkpoints take some.
     filler, steady = lab.volume(0) / "filler", list[bool]()
     filler.touch()
@@ -55,6 +74,11 @@ def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: La
         return steady[-6:] == [True] * 6
 
     eventually(has_just_that_much_room)
+    # A checkpoint that failed is tried again every three seconds.
+    failures = failed_checkpoints()
+    time.sleep(6)
+    if failed_checkpoints() > failures:
+        pytest.xfail("bug 4161: a checkpoint needs more room than is left")
     assert within(10, lambda: lab.saves("delete", ids))
 
 

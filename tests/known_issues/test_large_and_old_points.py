@@ -77,9 +77,11 @@ def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: La
     # A checkpoint that failed is tried again every three seconds.
     failures = failed_checkpoints()
     time.sleep(6)
-    if failed_checkpoints() > failures:
+    has_stuck_checkpoint = failed_checkpoints() > failures
+    is_saved = within(10, lambda: lab.saves("delete", ids))
+    if has_stuck_checkpoint and not is_saved:
         pytest.xfail("bug 4161: a checkpoint needs more room than is left")
-    assert within(10, lambda: lab.saves("delete", ids))
+    assert is_saved
 
 
 def test_a_search_for_three_of_some_large_points_with_versions_is_answered(lab: Lab) -> None:

@@ -43,6 +43,32 @@ Control threads took 1.7 cores, linking and the other threads 1.1, recall's tria
 
 A hold of about 700 s at 27,768 a second followed. Its report was lost by a mistake in the script that ran it, so we do not know whether it passed.
 
+## At 10M
+**The rated load is about 1.3 times fcdde5a4's, and a search takes about 8% less CPU.** The builds took turns on one quiet host of the same kind, which withheld at most 2.1 core-seconds in a run.
+Each imported once, and was restarted for each round. **The holds lasted 45 s, not 60.**
+
+    trellis cluster up --dir c --servers 10 --memory 5GiB --share-files
+    trellis bench load --rows 10M --datatype f16 --seed 120111
+    trellis bench rated --traffic skewed --from 39k --prime-seconds 12 --probe-seconds 3 --warm-up 1 --seconds 45     # 36k for fcdde5a4
+
+| Three rounds | fcdde5a4 | 034852ce |
+|---|---|---|
+| Rated load | 33,164; 37,073; none in the time allowed, and under 40,736 | 47,247; 47,247; 50,803 |
+| The lowest hold that failed, with its p99 | 37,586 (17); none; 40,736 (19) | 50,803 (55); 50,803 (38); none |
+| p99, ms | 9.4; 12.0 | 14.7; 13.5; 14.8 |
+| Recall | 0.983; 0.982 | 0.984; 0.982; 0.983 |
+| ... of the sparsest tenth | 0.973; 0.973 | 0.972; 0.975; 0.972 |
+| Servers' µs a search | 517; 522 | 475; 494; 458 |
+| A write's p50, ms | 112; 111 | 138; 138; 134 |
+
+The two whole rounds give 1.42 and 1.27. The first flatters the new build, since a rating steps down further after each failure. No answer was wrong.
+
+**Twenty servers were not rated against ten again.** [Probes](probes-by-datagram.md) and [writes](one-exchange.md) add about 3% and 2% to that ratio, by estimate, so 1.7 is probably still missed.
+
+## Under faults
+Three records of clients' requests, of 70 to 110 s under 57 faults in all, broke no rule of safety on faf1c5c3. They had cut links, pauses with stopped clocks, named vectors and versions.
+The host was saturated by a build, so their many late and refused calls say nothing of service. All three were cut off during their final checks of the cluster.
+
 ## Each change's own gain
 
 | Change | Gain | Measured on |

@@ -615,7 +615,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1803-1815-memory-of-scans.md](bug-1803-1815-memory-of-scans.md): scans took memory that they had not claimed, and misread a refusal.
 - [bug-1804-1810-1814-lists-in-columns.md](bug-1804-1810-1814-lists-in-columns.md): a list cost as much as its whole slab.
 - [bug-1805-turns-of-scans.md](bug-1805-turns-of-scans.md): one key's sparse searches starved another's.
-- [bug-1806-joined-filters-break-a-link.md](bug-1806-joined-filters-break-a-link.md): joined filters break a link between servers (open).
+- [bug-1806-joined-filters-break-a-link.md](bug-1806-joined-filters-break-a-link.md): joined filters break a link between servers.
 - [bug-1807-filters-of-writes.md](bug-1807-filters-of-writes.md): a write's filter held the control thread.
 - [bug-1808-late-changes-froze-a-server.md](bug-1808-late-changes-froze-a-server.md): one call of late versioned changes stopped the control thread.
 - [bug-1809-words-of-a-text.md](bug-1809-words-of-a-text.md): Qdrant's text conditions each cut the text into words.
@@ -639,7 +639,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-2202-long-lists-of-ids.md](bug-2202-long-lists-of-ids.md): a search among a long list of ids is always partial (open).
 - [bug-2203-searches-for-over-300.md](bug-2203-searches-for-over-300.md): a search for 301 results took the fallback.
 - [bug-2204-scans-in-slices.md](bug-2204-scans-in-slices.md): the scans that measure recall failed searches in bursts.
-- [bug-2301-2302-named-searches-of-the-rust-client.md](bug-2301-2302-named-searches-of-the-rust-client.md): the Rust client's named searches fail beside a slow server (open).
+- [bug-2301-2302-named-searches-of-the-rust-client.md](bug-2301-2302-named-searches-of-the-rust-client.md): the Rust client's named searches fail beside a slow server.
 - [bug-2303-2309-reads-keep-to-a-slow-server.md](bug-2303-2309-reads-keep-to-a-slow-server.md): sparse and by-id searches keep going to a slow server (open).
 - [bug-2304-2305-2310-damaged-survivor.md](bug-2304-2305-2310-damaged-survivor.md): a damaged survivor could not be mended.
 - [bug-2306-a-dict-of-versions.md](bug-2306-a-dict-of-versions.md): Python took a dict's keys for versions.

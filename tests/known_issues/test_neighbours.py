@@ -32,7 +32,6 @@ def fill(shop: Shop, rows: list[dict[str, Any]], batch: int) -> None:
         eventually(lambda body=body: shop.call(shop.admin, "PUT", POINTS, body)[0] == 200)
 
 
-@known_issue(1806)
 def test_the_filters_of_a_query_and_its_prefetch_break_no_link_between_servers(lab: Lab) -> None:
     lab.up(4, memory="256MiB")
     lab.create()
@@ -40,11 +39,12 @@ def test_the_filters_of_a_query_and_its_prefetch_break_no_link_between_servers(l
     [via] = {*lab.ports} - {*lab.status()["partitions"][0]["replicas"]}
     search = {"query": [0, 0], "filter": {"must": [{"key": "a", "is_empty": False}] * 128}}
 
-    def breaks_a_link() -> bool:
-        lab.call("POST", f"{POINTS}/query?timeout=2", search | {"prefetch": search}, via)
-        return any("cannot be decoded" in lab.log(server).read_text() for server in lab.ports)
-
-    promised(not within(20, breaks_a_link))
+    nested = search
+    for _ in range(16):
+        nested = search | {"prefetch": nested}
+    for query in (search | {"prefetch": search}, nested):
+        assert within(20, lambda it=query: lab.call("POST", f"{POINTS}/query", it, via)[0] == 200)
+    assert not any("cannot be decoded" in lab.log(server).read_text() for server in lab.ports)
 
 
 @known_issue(1811, needs_a_race=True)

@@ -99,7 +99,8 @@ pub fn parse_filter(
         .parse(id_type, if format < FormatVersion::EVIDENCE { &no_fields } else { fields })?
     {
         Some(filter) if filter.needed_format() > format => Err(Error::invalid(
-            "filters can have dates and places only once the upgrade is finalized",
+            "filters can have dates and places, or over 128 conditions with those of prefetches, only once the \
+             upgrade is finalized",
         )),
         filter => Ok(filter.map(|filter| filter.for_format(format))),
     }

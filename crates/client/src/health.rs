@@ -67,6 +67,11 @@ impl ServerHealth {
         self.detector.lock().forget(self.server);
     }
 
+    /// Records an answer that came with no word of the server's load.
+    pub fn hear(&self) {
+        self.detector.lock().hear(self.server, 0, now());
+    }
+
     /// Records the load and backlog that the server sent with a batch of answers.
     pub fn hear_answers(&self, load: f32, backlog: u32) {
         self.load.store(load.to_bits(), Relaxed);

@@ -30,6 +30,7 @@ mod import;
 mod layouts;
 mod members;
 mod new_fields;
+mod question;
 mod queues;
 mod resend;
 mod routes;
@@ -40,7 +41,6 @@ mod stream;
 mod write;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -76,7 +76,6 @@ const HEDGE_BURST: u32 = 256;
 pub struct Client {
     routes: Arc<Routes>,
     hedger: Arc<Mutex<Hedger>>,
-    has_format_9: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -104,11 +103,7 @@ impl Client {
     }
 
     fn new(routes: Arc<Routes>) -> Self {
-        Self {
-            routes,
-            hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))),
-            has_format_9: Arc::default(),
-        }
+        Self { routes, hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))) }
     }
 
     /// Warms the client up, so that the first searches of `collection` are not slow: fetches its

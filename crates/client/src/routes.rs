@@ -2,8 +2,8 @@
 //!
 //! Routes are only hints. Any server answers any call, so stale ones cost a hand-off and no more.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ pub struct Routes {
     /// The servers of that zone.
     own_zone: ArcSwap<Vec<ServerId>>,
     round_robin: AtomicUsize,
+    /// The highest format that the cluster has been seen to have.
+    pub format: AtomicU32,
     pub layouts: Arc<Layouts>,
     refresh_now: Arc<Notify>,
 }
@@ -75,6 +77,7 @@ impl Routes {
                         zone: access.zone.clone(),
                         own_zone: ArcSwap::default(),
                         round_robin: 0.into(),
+                        format: reply.format.into(),
                         layouts,
                         refresh_now: Arc::default(),
                     };
@@ -268,6 +271,7 @@ impl Routes {
         }
         let near = reply.servers.iter().filter(|it| Some(&it.zone) == self.zone.as_ref());
         self.own_zone.store(Arc::new(near.map(|server| ServerId(server.id)).collect()));
+        self.format.fetch_max(reply.format, Relaxed);
         self.members.learn(reply, asked);
     }
 }

@@ -15,20 +15,19 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::task::coop;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use trellis_api::proto::{self, TaggedSearch};
 use trellis_api::{
-    Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_reference,
+    Error, ErrorCode, Result, SearchReply, SearchRequest, limits, validate_reference,
 };
 use trellis_routing::{Diagnosis, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::Client;
-use crate::call::{MAX_TRIES, Retry};
+use crate::call::MAX_TRIES;
 use crate::health;
+use crate::question::{Attempt, Question, is_by_name};
+use crate::queues::SearchEnding;
 use crate::queues::SearchEnding::{Answered, Lost};
-use crate::queues::{Query, SearchEnding};
-use crate::server::{Server, Stub};
-use crate::stream::Asked;
+use crate::server::Server;
 
 /// How many of a batch's searches are in flight at once.
 const BATCH_WINDOW: usize = 256;
@@ -62,23 +61,6 @@ impl Client {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    /// The client has no router for a named vector's graph. So any server coordinates, as for a search over HTTP.
-    async fn search_any_server(
-        &self,
-        collection: &str,
-        request: SearchRequest,
-        ends_at: Instant,
-    ) -> Result<SearchReply> {
-        let send = |mut stub: Stub, mut request: proto::SearchRequest| async move {
-            request.deadline_ms = Some((ends_at - Instant::now()).as_millis().max(1) as u32);
-            stub.search(request).await
-        };
-        let patience = 2 * (ends_at - Instant::now());
-        let reply =
-            self.routes.call(Retry::Always, patience, request.into_request(collection), send);
-        Ok(timeout_at(ends_at, reply).await.map_err(|_| too_late())??)
-    }
-
     async fn search_since(
         &self,
         start: Instant,
@@ -92,14 +74,10 @@ impl Client {
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
         let answer_by = start + limits::search_time(deadline);
-        let is_by_name = request.using.is_some() || !request.indices.is_empty();
-        if request.exclude_groups || is_by_name {
+        if request.exclude_groups || is_by_name(&request) {
             let checked =
                 self.require_format_9(true, "searches can leave out groups or name a vector");
             Box::pin(timeout_at(answer_by, checked)).await.map_err(|_| too_late())??;
-        }
-        if is_by_name {
-            return Box::pin(self.search_any_server(collection, request, start + deadline)).await;
         }
         if Instant::now() >= answer_by {
             return Err(too_late());
@@ -111,26 +89,9 @@ impl Client {
         // The hedge is late enough for the coordinator to have tried its own, and early enough to
         // leave another server time for a whole search.
         let hedge_after = (deadline * 2 / 5).min(Duration::from_secs(1));
-        let SearchRequest { vector, k, beam, trace, exact, with_payload, filter, .. } = request;
-        let search = TaggedSearch {
-            vector: pack_vector(&vector),
-            k,
-            beam,
-            trace,
-            exact,
-            with_payload,
-            filter,
-            id: request.id.map(|id| id.to_string()),
-            max_distance: request.max_distance,
-            group_by: request.group_by,
-            exclude_groups: request.exclude_groups,
-            ..Default::default()
-        };
-        // A message that is too large would end the stream, and with it other searches.
-        limits::size(search.variable_bytes(), limits::MAX_QUERY_BYTES)?;
-        let query = Query { collection: collection.into(), search, answer_by };
+        let question = Question::new(collection, request, answer_by)?;
         let (tried, open, fallback) = Default::default();
-        let search = ClientSearch { client: self, vector, query, tried, open, fallback };
+        let search = ClientSearch { client: self, question, answer_by, tried, open, fallback };
         // Tokio would let one task take only 128 answers in a turn. A caller with thousands ready in a
         // `FuturesUnordered` then polls them all in every turn, just when it has fallen behind.
         coop::unconstrained(search.run(start, hedge_after, give_up_at)).await
@@ -145,11 +106,11 @@ fn too_late() -> Error {
 
 struct ClientSearch<'a> {
     client: &'a Client,
-    vector: Vec<f32>,
-    query: Query,
+    question: Question,
+    answer_by: Instant,
     tried: Vec<ServerId>,
     /// The attempts that are still waiting for an answer.
-    open: Vec<(Arc<Server>, Asked)>,
+    open: Vec<(Arc<Server>, Attempt)>,
     /// The best partial reply or error so far. It is returned if no full reply comes.
     fallback: Option<Result<SearchReply>>,
 }
@@ -279,18 +240,12 @@ impl ClientSearch<'_> {
 
     fn ask_another(&mut self) {
         let (again, now) = (!self.tried.is_empty(), Instant::now());
-        if again && (self.tried.len() == MAX_TRIES || now >= self.query.answer_by) {
+        if again && (self.tried.len() == MAX_TRIES || now >= self.answer_by) {
             return;
         }
-        let routes = &self.client.routes;
-        let collection = &self.query.collection;
-        if let Some((server, route)) = routes.first_server(collection, &self.vector, &self.tried) {
-            let mut query = self.query.clone();
-            query.search.route = route.into();
-            server.record_search();
-            let asked = server.streams.ask(query);
+        if let Some((server, attempt)) = self.question.ask(&self.client.routes, &self.tried) {
             self.tried.push(server.id);
-            self.open.push((server, asked));
+            self.open.push((server, attempt));
         }
     }
 }

@@ -159,7 +159,7 @@ async fn probe(server: Weak<Server>) {
         if answers_within(stub, ROUTES_TIMEOUT).await
             && let Some(server) = server.upgrade()
         {
-            return server.health.detector.lock().hear(server.id, 0, now());
+            return server.health.hear();
         }
         sleep(PROBE_INTERVAL).await;
     }

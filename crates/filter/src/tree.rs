@@ -14,8 +14,9 @@ use crate::parse::MAX_CONDITIONS;
 use crate::path::{Shapes, is_within};
 use crate::text::{TextMatch, TextRule};
 
-/// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
-const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
+/// The most nodes of a client's filter, at five for each condition, and the most that a server before format 10
+/// decodes. Filters that have been [joined](Filter::and) can have more, but are no deeper.
+const MAX_PARSED_NODES: usize = 5 * (MAX_CONDITIONS + 1);
 pub(crate) const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -270,7 +271,11 @@ impl Filter {
                 Test::InAs(..) | Test::InDates(..) | Test::Within(..) | Test::Slice { .. }
             ),
         };
-        if self.tests().any(is_new) { FormatVersion::EVIDENCE } else { FormatVersion::FLOOR }
+        match self.nodes.len() {
+            ..=MAX_PARSED_NODES if self.tests().any(is_new) => FormatVersion::EVIDENCE,
+            ..=MAX_PARSED_NODES => FormatVersion::FLOOR,
+            _ => FormatVersion::WHOLE_WRITES,
+        }
     }
 
     /// The only ids that can match, if the filter lists them.
@@ -331,8 +336,11 @@ pub(crate) fn foregone((test, children): Condition) -> Option<bool> {
     }
 }
 
-/// The number of nodes bounds the depth of every recursion over them.
+/// The size of each outermost condition bounds the depth of every recursion over the nodes.
 fn bounded<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Node>, D::Error> {
-    let nodes = Some(Vec::deserialize(deserializer)?).filter(|nodes| nodes.len() <= MAX_NODES);
-    nodes.ok_or_else(|| serde::de::Error::custom("the filter has too many conditions"))
+    let nodes = Vec::deserialize(deserializer)?;
+    match Conditions(&nodes).all(|(_, beneath)| beneath.0.len() < MAX_PARSED_NODES) {
+        true => Ok(nodes),
+        false => Err(serde::de::Error::custom("the filter has too many conditions")),
+    }
 }

@@ -333,6 +333,19 @@ fn an_exact_filter_stays_exact_when_it_is_sent() {
 }
 
 #[test]
+fn joined_filters_at_the_limits_can_be_sent_from_format_10() {
+    let condition = json!({"key": "a", "is_empty": false}).to_string();
+    let json = format!(r#"{{"must":[{}]}}"#, vec![condition; MAX_CONDITIONS].join(","));
+    let no_ids = |_: &Value| Err(String::new());
+    let one = Filter::parse_in(Dialect::Qdrant, &Default::default(), &json, &no_ids).unwrap();
+    let joined = (0..16).fold(one.clone(), |all, _| all.and(one.clone()));
+    let sent = postcard::to_stdvec(&joined).unwrap();
+    assert_eq!(postcard::from_bytes::<Filter>(&sent).unwrap(), joined);
+    let needed = [one, joined].map(|filter| filter.needed_format());
+    assert_eq!(needed, [FormatVersion::FLOOR, FormatVersion::WHOLE_WRITES]);
+}
+
+#[test]
 fn until_format_10_dates_and_polygons_mean_what_they_do_to_older_builds() {
     let json = r#"{"at": "2026-03-04 12:00:00 UTC", "place": {"lat": 1, "lon": 1}}"#;
     let stored = Payload { id_text: "", json }.encode();

@@ -209,7 +209,10 @@ impl Trellis for Service {
             zone: format!("zone-{id}"),
         };
         let servers = (0..).zip(self.0.urls.lock().iter()).map(route).collect();
-        let mut routes = proto::Routes { answered_by: self.0.id, servers, ..Default::default() };
+        // The build of format 8 has no such field.
+        let format = Some(self.0.format.load(Ordering::Relaxed)).filter(|&it| it > 8).unwrap_or(0);
+        let mut routes =
+            proto::Routes { answered_by: self.0.id, servers, format, ..Default::default() };
         let proto::RoutesRequest { collection, map_version, omit_map, .. } = request.into_inner();
         if let (Behaviour::SlowMap(version), false) = (self.0.take(0), collection.is_empty()) {
             self.0.clients_maps.lock().extend(map_version);
@@ -249,10 +252,11 @@ impl Trellis for Service {
         &self,
         _: Request<proto::SearchRequest>,
     ) -> Result<Response<proto::SearchReply>, Status> {
-        if matches!(self.0.take(1), Behaviour::Frozen) {
-            return future::pending().await;
+        let batch = proto::SearchBatch { searches: vec![Default::default()], ..Default::default() };
+        match self.0.answer(batch) {
+            Some(answers) => Ok(Response::new(answers?.answers.remove(0).into_result()?)),
+            None => future::pending().await,
         }
-        Ok(Response::new(proto::SearchReply::default()))
     }
 
     async fn get_cluster(

@@ -285,8 +285,9 @@ async fn a_bad_request_is_an_error_and_is_tried_once() {
 
 #[tokio::test]
 async fn no_field_is_sent_to_a_cluster_that_could_ignore_it() {
-    let (cluster, client) = start(3).await;
+    let cluster = FakeCluster::start(3);
     cluster.set_format(8);
+    let client = Client::connect(cluster.url(0)).await.unwrap();
     let search = SearchRequest { deadline_ms: DEADLINE_MS, ..SearchRequest::new(vec![1.0]) };
     let next_page = SearchRequest { group_by: Some("a".into()), ..search }.without(&[1.into()]);
     let ordered = ScrollRequest { order_by: Some("a".into()), ..ScrollRequest::default() };

@@ -189,7 +189,8 @@ impl Service {
         });
         let (answered_by, servers) = (api_view.server.0, servers.collect());
         let cluster = self.handle.metadata()?.cluster.to_string();
-        let mut routes = Routes { answered_by, servers, cluster, ..Default::default() };
+        let format = api_view.metadata.format().0.into();
+        let mut routes = Routes { answered_by, servers, cluster, format, ..Default::default() };
         self.maps.retain(|id| view.collections.contains_key(id));
         if request.collection.is_empty() {
             return Ok(routes);

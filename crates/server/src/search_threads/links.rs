@@ -242,15 +242,11 @@ impl Links {
         }
     }
 
-    /// Delivers a connection's messages until it ends or a frame is invalid.
+    /// Delivers a connection's messages until it ends or a frame is damaged.
     async fn receive(&self, reader: impl AsyncRead + Unpin, link: &BatonLink) -> io::Result<()> {
         let mut frames = FramedRead::new(reader, Frames::new(Instant::now));
         while let Some(frame) = frames.next().await.transpose()? {
-            let message = frame::verify(&frame).map_err(io::Error::other)?;
-            let message =
-                format::decode(message).inspect_err(|error| refusals::report(None, error));
-            let mut message: SearchMessage = message.map_err(io::Error::other)?;
-            message.bytes = frame.len();
+            let Some(message) = message_in(&frame)? else { continue };
             match message.probe_key().zip(self.probe_port()) {
                 Some((key, port)) => port.accept_key(&mut link.keys.borrow_mut(), key),
                 None => self.searcher.send(SearcherEvent::Message(message)),
@@ -355,6 +351,16 @@ pub(super) async fn greet(stream: Stream, handle: Arc<Handle>) -> io::Result<()>
     Ok(())
 }
 
+/// `None` if the frame is intact and cannot be decoded. The frames that follow are of other searches, and are sound.
+fn message_in(frame: &[u8]) -> io::Result<Option<SearchMessage>> {
+    let decoded = format::decode(frame::verify(frame).map_err(io::Error::other)?);
+    let message = decoded.inspect_err(|error| refusals::report(None, error)).ok();
+    Ok(message.map(|mut message: SearchMessage| {
+        message.bytes = frame.len();
+        message
+    }))
+}
+
 /// Splits a byte stream into frames, and fails if one is overdue by the clock `now`.
 struct Frames<Clock> {
     codec: LengthDelimitedCodec,
@@ -406,15 +412,25 @@ mod tests {
         assert_eq!(feed_later(&[0, 0, 0, 2, 7, 7]), None);
     }
 
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Text(String);
+
+    impl Format for Text {
+        const NAME: &'static str = "example";
+    }
+
+    #[test]
+    fn a_message_that_cannot_be_decoded_is_skipped_and_only_damage_ends_the_connection() {
+        let link = BatonLink::default();
+        link.push(&Text("not a baton".into()));
+        let mut frame = link.unsent.take().split_off(4);
+        assert!(matches!(message_in(&frame), Ok(None)));
+        frame[2] ^= 1;
+        assert!(message_in(&frame).is_err());
+    }
+
     #[test]
     fn a_message_that_would_end_the_connection_is_left_out() {
-        #[derive(serde::Serialize, serde::Deserialize)]
-        struct Text(String);
-
-        impl Format for Text {
-            const NAME: &'static str = "example";
-        }
-
         let link = BatonLink::default();
         [1, MAX_MESSAGE_BYTES, 1].into_iter().for_each(|len| link.push(&Text("x".repeat(len))));
         let (mut frames, mut sent) = (Frames::new(Instant::now), link.unsent.take()[..].into());

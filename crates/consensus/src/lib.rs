@@ -12,8 +12,8 @@
 //!   that may have gone back with its memory is treated like one that has restarted (`continuity`).
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
-//! - **Peer latency** (`peer_latency`): a member that is much slower than a majority gets no grants
-//!   and cannot lead.
+//! - **Pace** (`pace`, `peers::slowness`): a member whose CPU, disk or link is much slower than a
+//!   majority's gets no grants and cannot lead.
 
 mod config;
 mod continuity;
@@ -27,6 +27,7 @@ mod membership;
 mod notaries;
 mod outages;
 mod output;
+mod pace;
 mod peer_distance;
 mod peer_latency;
 mod peers;
@@ -47,6 +48,7 @@ pub use output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus,
     Snapshot, Urgency,
 };
+pub use pace::Pace;
 pub use peers::PeerStatus;
 pub use probation::RequiredWitnesses;
 pub use wire::Packet;

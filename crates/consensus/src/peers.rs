@@ -3,22 +3,23 @@
 //! All of this is only a hint, apart from the list of servers. Nothing here decides what is committed, or that an answer is up
 //! to date.
 
+mod slowness;
+
 use std::cell::LazyCell;
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::timing::{
-    LAG_TICKS, LONGEST_ELECTION, SILENCE_TICKS, TICK, despite_drift, net_of_drift, ticks,
-};
+use trellis_types::format::FormatVersion;
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, net_of_drift};
 use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
 use crate::disk_waits::{DiskProgress, DiskWaits};
 use crate::lease::Stamp;
-use crate::membership::{MemberId, Membership};
+use crate::membership::Membership;
+use crate::pace::{PaceJudge, PaceReport};
 use crate::peer_distance::{PeerDistance, is_distant};
 use crate::peer_latency::{self, PeerLatency};
 use crate::wire::{Echo, Roles, ServerHeartbeat};
@@ -61,6 +62,8 @@ struct Peer {
     disk_waits: DiskWaits,
     disk_progress: DiskProgress,
     distance: PeerDistance,
+    /// For how many ticks in a row it has been much slower than most of the cluster.
+    slow_ticks: u32,
     /// In how many ticks the peer has repeated its latest echo.
     stale_echoes: u32,
     /// The link counts as having just stalled until then.
@@ -71,7 +74,7 @@ struct Peer {
     /// This server's verdict on whether the peer's disk is old.
     verdict: Option<DiskVerdict>,
     shares_group: bool,
-    /// This server's roles have changed since its last heartbeat to the peer.
+    /// This server's roles or its pace have changed since its last heartbeat to the peer.
     is_owed_news: bool,
 }
 
@@ -115,6 +118,7 @@ pub(crate) struct Peers {
     pub zones: BTreeMap<ServerId, String>,
     pub own_disk_waits: DiskWaits,
     pub own_disk_progress: DiskProgress,
+    pub judge: PaceJudge,
     heartbeats_due: BTreeSet<ServerId>,
     /// The first tick at which this server held leases in most of its groups, if it has any. Until then it replays
     /// its log in long turns, which say nothing about its links or its machine.
@@ -398,28 +402,6 @@ impl Peers {
         outages.filter(move |(id, _)| *id == server).map(|&(_, ticks)| ticks)
     }
 
-    pub fn slow_disks(&self) -> impl Iterator<Item = ServerId> {
-        let all = self.peers.iter().map(|(&id, peer)| (id, &peer.disk_waits));
-        all.chain([(self.me, &self.own_disk_waits)])
-            .filter(|it| it.1.has_been_slow())
-            .map(|it| it.0)
-    }
-
-    pub fn is_any_disk_slow(&self) -> bool {
-        self.slow_disks().any(|server| server == self.me || self.is_up(server))
-    }
-
-    /// The live servers whose disks drag beside most others, each with its median wait.
-    pub fn dragging_disks(&self) -> Vec<(ServerId, Duration)> {
-        let live = self.peers.iter().filter(|(_, peer)| peer.is_up());
-        let live = live.map(|(&id, peer)| (id, &peer.disk_waits));
-        let mut all = Vec::from_iter(live.chain([(self.me, &self.own_disk_waits)]));
-        all.sort_by_key(|(_, waits)| waits.upper_quartile());
-        let usual = all[all.len() / 2].1.upper_quartile();
-        all.retain(|(_, waits)| waits.drags_beside(usual));
-        all.into_iter().map(|(id, waits)| (id, waits.median())).collect()
-    }
-
     pub fn suspect(&mut self, server: ServerId, has_hung_up: bool) {
         self.peers.entry(server).and_modify(|peer| peer.has_hung_up |= has_hung_up);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
@@ -553,7 +535,9 @@ impl Peers {
         }
         let unchanged = peer.live_heartbeat().map(|last| &last.roles)
             == heartbeat.echo.map(|_| &heartbeat.roles)
-            && peer.heard.as_ref().is_some_and(|(last, _)| *last == incarnation);
+            && (peer.heard.as_ref()).is_some_and(|(life, last)| {
+                (*life, last.pace.pace) == (incarnation, heartbeat.pace.pace)
+            });
         peer.heard = Some((incarnation, heartbeat));
         peer.silent_ticks = 0;
         peer.suspected = false;
@@ -568,16 +552,20 @@ impl Peers {
     pub fn set_roles(&mut self, roles: Roles) {
         if roles != self.roles {
             self.roles = roles;
-            let is_small = self.are_few();
-            for (&server, peer) in &mut self.peers {
-                if is_small || peer.shares_group {
-                    self.heartbeats_due.insert(server);
-                } else {
-                    peer.is_owed_news = true;
-                }
-            }
-            self.refresh();
+            self.spread_news();
         }
+    }
+
+    fn spread_news(&mut self) {
+        let is_small = self.are_few();
+        for (&server, peer) in &mut self.peers {
+            if is_small || peer.shares_group {
+                self.heartbeats_due.insert(server);
+            } else {
+                peer.is_owed_news = true;
+            }
+        }
+        self.refresh();
     }
 
     fn refresh(&mut self) {
@@ -597,6 +585,7 @@ impl Peers {
         &mut self,
         sent: Stamp,
         disk_wait: Duration,
+        format: FormatVersion,
     ) -> BTreeMap<ServerId, ServerHeartbeat> {
         let distant_ticks = distant_heartbeat_ticks(self.peers.len());
         let heartbeat = |server| {
@@ -615,6 +604,10 @@ impl Peers {
                 wants_answer: false,
                 digest: None,
                 is_firsthand: false,
+                pace: match format >= FormatVersion::WHOLE_WRITES {
+                    true => self.judge.report(peer.slow_ticks >= LAG_TICKS),
+                    false => PaceReport::default(),
+                },
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };
@@ -632,54 +625,6 @@ impl Peers {
             incarnation: *incarnation,
             payload: &heartbeat.payload,
         })
-    }
-
-    /// The voters and read replicas of a group that are too slow to wait for. `disk_wait` is how
-    /// long this server's own log has been waiting for its disk.
-    pub fn slow_in(&self, members: &Membership, disk_wait: Duration, now: Moment) -> Vec<ServerId> {
-        let live_peer = |server| self.peers.get(&server).filter(|peer| peer.is_up());
-        let latency_of = |server| live_peer(server).map(|peer| &peer.latency);
-        let peak = |voter: MemberId| match voter.server == self.me {
-            true => peer_latency::undue(disk_wait),
-            false => latency_of(voter.server)
-                .and_then(|latency| latency.yardstick(self.is_unsteady))
-                .unwrap_or(Duration::MAX),
-        };
-        let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
-        let of_most_disks = |figure: fn(&DiskWaits) -> Duration| {
-            let of = |voter: MemberId| match voter.server == self.me {
-                true => figure(&self.own_disk_waits),
-                false => live_peer(voter.server).map_or(Duration::MAX, |it| figure(&it.disk_waits)),
-            };
-            members.majority_value(|voter| Reverse(of(voter))).0
-        };
-        let [ordinary_wait, quartile] =
-            [DiskWaits::ordinary, DiskWaits::upper_quartile].map(of_most_disks);
-        let lags = |peer: &Peer| {
-            let has_hung =
-                peer.heard.as_ref().is_some_and(|(_, last)| last.disk_wait >= LONGEST_ELECTION);
-            let excused =
-                if has_hung { Duration::ZERO } else { peer_latency::undue(ordinary_wait) };
-            peer.latency.is_slow_beside(of_majority.max(excused), self.is_unsteady, now)
-                || !self.is_unsteady && peer.disk_waits.drags_beside(quartile)
-        };
-        // A server that spikes is only done without if the others are a majority that keeps up.
-        let is_steady = |voter: MemberId| {
-            let keeps_up = match voter.server == self.me {
-                true => disk_wait < ticks(LAG_TICKS),
-                false => live_peer(voter.server).is_some_and(|peer| !lags(peer)),
-            };
-            keeps_up && !self.known_spiking_peers.contains(&voter.server)
-        };
-        let has_steady_majority = !self.is_unsteady && members.majority_value(is_steady);
-        // A slow server still counts as slow while it is down. Otherwise each stall that is long
-        // enough to make it look down would end with a new lease for it.
-        let is_slow = |server: &_| {
-            has_steady_majority && self.known_spiking_peers.contains(server)
-                || self.peers.get(server).is_some_and(lags)
-        };
-        let holders = members.ids().filter(|&id| members.is_voter_or_read_replica(id));
-        holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

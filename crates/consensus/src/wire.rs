@@ -16,6 +16,7 @@ use crate::log::Digest;
 use crate::membership::{GroupMember, MemberId};
 use crate::notaries::Receipt;
 use crate::output::Snapshot;
+use crate::pace::PaceReport;
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 /// The limit on an index or a term from the network or the disk. No real one comes near it, and
@@ -141,6 +142,8 @@ pub(crate) struct ServerHeartbeat {
     /// The sender has heard the addressee take part since its own start, or had embargoed it, so its verdict rests on no old disk.
     #[serde(with = "Since::<9>")]
     pub is_firsthand: bool,
+    #[serde(with = "Since::<10>")]
+    pub pace: PaceReport,
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat

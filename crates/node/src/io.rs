@@ -49,7 +49,7 @@ pub enum Input {
 pub struct Vitals {
     /// How near the server is to its tightest limit, from 0 to 1. Upkeep yields to this as to the load.
     pub strain: f32,
-    /// The share of the last few seconds for which its threads could not have run, from 0 to 1.
+    /// The share of the last second or two for which its threads could not have run, from 0 to 1.
     pub withheld: f32,
     /// The replicas whose records are still on their way into the cache.
     pub cold: Vec<PartitionId>,
@@ -93,6 +93,8 @@ pub struct ApiView {
     pub ready: bool,
     /// The servers that are about to stop, and that clients should turn away from.
     pub leaving: Vec<ServerId>,
+    /// The servers that are much slower than the rest, perhaps including this one. Clients should turn away from those too.
+    pub slow: Vec<ServerId>,
     /// The new addresses that the metadata lacks, as it does for as long as it has no majority.
     pub moved: BTreeMap<ServerId, Endpoint>,
 }

@@ -353,9 +353,6 @@ pub struct HeartbeatPayload {
     pub condition: Condition,
     /// A hash of the far groups of the partitions that the server leads, but for those that are leased.
     pub hints: u64,
-    /// See [`Vitals`](crate::Vitals).
-    #[serde(with = "Since::<10>")]
-    pub withheld_percent: u8,
 }
 
 impl Format for HeartbeatPayload {
@@ -394,9 +391,6 @@ pub struct Condition {
     /// If the disk is full: the newest server in the last metadata that it could save.
     #[serde(with = "Since::<9>")]
     pub last_saved_server: Option<ServerId>,
-    /// It gets far less of its CPU than most servers do, so others lead and link for it.
-    #[serde(with = "Since::<10>")]
-    pub is_starved: bool,
 }
 
 /// A server's answer to a status poll.

@@ -28,8 +28,8 @@ pub struct Topology {
     /// The servers that are up but shutting down, and are finishing the requests that they have
     /// taken.
     pub leaving: BTreeSet<ServerId>,
-    /// The servers that get far less of their CPU than the others.
-    pub starved: BTreeSet<ServerId>,
+    /// The servers that are up, but much slower than the others.
+    pub slow: BTreeSet<ServerId>,
     /// The servers whose disks have been slow in the last few seconds.
     pub disk_slow: BTreeSet<ServerId>,
     /// The servers that are up, but whose logs have long been waiting for their disks.
@@ -164,13 +164,13 @@ impl TopologyCache {
         placement.into_iter().flat_map(|p| &p.replicas).copied().filter(|&s| self.is_up(s))
     }
 
-    /// The replicas that should take part in linking: the live ones that are not starved, or else the live voters.
+    /// The replicas that should take part in linking: the live ones that are not slow, or else the live voters.
     pub fn linkers(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> {
-        let is_fed = |server: &ServerId| !self.topology.starved.contains(server);
-        let is_any_fed = self.live_replicas(partition).any(|server| is_fed(&server));
+        let is_quick = |server: &ServerId| !self.topology.slow.contains(server);
+        let is_any_quick = self.live_replicas(partition).any(|server| is_quick(&server));
         let read_replicas = self.topology.read_replicas.get(&partition).into_iter().flatten();
-        let voters = self.live_replicas(partition).filter(move |it| !is_any_fed || is_fed(it));
-        voters.chain(read_replicas.copied().filter(is_fed))
+        let voters = self.live_replicas(partition).filter(move |it| !is_any_quick || is_quick(it));
+        voters.chain(read_replicas.copied().filter(is_quick))
     }
 
     /// The server most likely to lead `partition`, or else one that can say who does.
@@ -354,14 +354,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn read_replicas_link_too_unless_they_are_starved() {
+    fn read_replicas_link_too_unless_they_are_slow() {
         let (partition, servers) = (PartitionId(1), [0, 1, 2].map(ServerId));
         let placement = KnownPlacement { replicas: servers[..1].into(), leader: None };
         let topology = Topology {
             partitions: [(partition, placement)].into(),
             read_replicas: [(partition, servers[1..].into())].into(),
             up: servers.into(),
-            starved: [servers[2]].into(),
+            slow: [servers[2]].into(),
             ..Topology::default()
         };
         let mut topology_cache = TopologyCache::default();

@@ -339,7 +339,7 @@ impl Engine {
         let (me, layout) = (self.me.server, &collection.layout);
         baton.extend_scan_if_crowded(layout);
         let detector = &self.coordinator.detector;
-        let shunned = detector.ejected(now).chain(view.distant.iter().copied());
+        let shunned = detector.ejected(now).chain(view.avoided());
         shunned.for_each(|server| baton.progress.detours.avoid_server(server));
         let load_score = |server| {
             let score = detector.load_score(server, *view.loads.get(&server)?, now);

@@ -28,12 +28,21 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, CollectionView>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
-    /// The servers that are much farther away than the rest. Batons and probes go there only if they must.
+    /// The servers that are up, but whose CPU, disk or link is much slower than the rest's. This one may be among them.
+    pub slow: Vec<ServerId>,
+    /// The servers that are much farther away than the rest.
     pub distant: Vec<ServerId>,
     /// The servers of this one's zone, itself included, if it has a zone. Batons stay among them where they can.
     pub own_zone: Vec<ServerId>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
+}
+
+impl View {
+    /// The servers to which batons, probes and reads go only if they must.
+    pub fn avoided(&self) -> impl Iterator<Item = ServerId> {
+        self.slow.iter().chain(&self.distant).copied()
+    }
 }
 
 #[derive(Clone)]

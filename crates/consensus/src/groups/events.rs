@@ -177,6 +177,7 @@ impl Groups {
         self.peers.note_starts(self.groups.values().map(|it| (it.id(), it.membership())), now);
         self.peers.judge_steadiness(now);
         self.peers.own_disk_progress.record(now, self.effects.log.disk_wait(now));
+        self.peers.judge_paces(self.disk_wait(now), now);
         self.outages.tick(self.ticks == 1, &self.peers);
         // Nothing waits for this sync, so a full disk is spared it.
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) && !self.is_disk_full {
@@ -371,7 +372,8 @@ impl Groups {
         let disk_wait = self.disk_wait(now);
         let asked = std::mem::take(&mut self.continuity.asked);
         asked.iter().for_each(|&server| self.peers.heartbeat_soon(server));
-        let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
+        let mut heartbeats =
+            self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.format);
         if !heartbeats.is_empty() {
             self.continuity.note_heartbeats(now);
         }

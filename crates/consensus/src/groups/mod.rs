@@ -26,6 +26,7 @@ use crate::outages::Outages;
 use crate::output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
+use crate::pace::Pace;
 use crate::peers::{PeerStatus, Peers};
 use crate::probation::{Probation, RequiredWitnesses};
 use crate::wire::Packet;
@@ -590,6 +591,21 @@ impl Groups {
         self.peers.least_clocks(now)
     }
 
+    /// Says for what share of the last second or two this server's threads could not have run, from 0 to 1.
+    pub fn set_withheld(&mut self, share: f32) {
+        self.peers.judge.withheld_percent = (100.0 * share.clamp(0.0, 1.0)) as u8;
+    }
+
+    /// Whether a server, which may be this one, keeps pace with the cluster. Before format 10 all seem to.
+    pub fn pace(&self, server: ServerId) -> Pace {
+        self.peers.pace(server)
+    }
+
+    /// Whether this server has long had its CPU again, and counts as starved only because it has relapsed before.
+    pub fn is_starved_on_suspicion(&self, now: Moment) -> bool {
+        self.peers.judge.is_starved_on_suspicion(now)
+    }
+
     /// The servers whose disks have been slow in the last few seconds in which they were heard.
     pub fn slow_disks(&self) -> impl Iterator<Item = ServerId> {
         self.peers.slow_disks()
@@ -680,7 +696,7 @@ impl Groups {
         self.peers.leases_of(server)
     }
 
-    /// A counter that changes whenever a peer goes up or down or changes its incarnation, or a
+    /// A counter that changes whenever a peer goes up or down or changes its incarnation or pace, or a
     /// group's leader or lease holders change.
     pub fn view_version(&self) -> u64 {
         self.peers.version()

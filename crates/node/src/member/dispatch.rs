@@ -33,6 +33,7 @@ impl Member {
             Input::Load(load) => cx.liveness.set_load(load),
             Input::Vitals(vitals) => {
                 cx.partitions.use_cache(&vitals.cache);
+                cx.groups.set_withheld(vitals.withheld);
                 cx.liveness.set_vitals(vitals)
             }
             Input::DateJumped => cx.groups.renew_leases(),

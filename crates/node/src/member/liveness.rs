@@ -8,7 +8,6 @@ use trellis_types::format::{self, FormatVersion, Unreadable};
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::starvation::Starvation;
 use crate::Vitals;
 use crate::wire::{self, Condition, HeartbeatPayload};
 
@@ -19,9 +18,6 @@ pub struct LivenessTable {
     own: HeartbeatPayload,
     /// The replicas that the host last called cold.
     pub cold: Vec<PartitionId>,
-    withheld_percent: u8,
-    starvation: Starvation,
-    pub is_starved: bool,
     up: BTreeMap<ServerId, Present>,
     /// The servers that hold a lease in each group though the metadata no longer has them there.
     outgoing: BTreeMap<PartitionId, Vec<ServerId>>,
@@ -47,9 +43,6 @@ impl LivenessTable {
             started: now,
             own,
             cold: Vec::new(),
-            withheld_percent: 0,
-            starvation: Starvation::default(),
-            is_starved: false,
             up,
             outgoing,
             down_since,
@@ -63,9 +56,8 @@ impl LivenessTable {
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
     }
 
-    pub fn set_vitals(&mut self, Vitals { strain, withheld, cold, .. }: Vitals) {
-        [self.own.strain_percent, self.withheld_percent] =
-            [strain, withheld].map(|share| (100.0 * share.clamp(0.0, 1.0)) as u8);
+    pub fn set_vitals(&mut self, Vitals { strain, cold, .. }: Vitals) {
+        self.own.strain_percent = (100.0 * strain.clamp(0.0, 1.0)) as u8;
         self.cold = cold;
     }
 
@@ -89,12 +81,6 @@ impl LivenessTable {
     ) -> Option<(ServerId, Unreadable)> {
         groups.set_disk_full(own.disk_full);
         self.own.condition = own;
-        if metadata.format() >= FormatVersion::WHOLE_WRITES {
-            let peers = self.up.iter().filter(|(server, _)| **server != self.me);
-            let peers = peers.map(|(_, present)| &present.heartbeat);
-            self.is_starved = self.starvation.judge(self.withheld_percent, peers, now);
-            self.own.withheld_percent = self.withheld_percent;
-        }
         groups.set_payload(wire::encode(&self.own));
         let mut unreadable = None;
         self.up.retain(|server, _| metadata.servers.contains_key(server));
@@ -114,7 +100,9 @@ impl LivenessTable {
         }
         let down = metadata.servers.keys().copied().filter(|server| !self.up.contains_key(server));
         self.down_since = lasting(&self.down_since, down, now);
-        self.hung_since = lasting(&self.hung_since, groups.hung_disks(REQUEST_TIMEOUT, now), now);
+        let hung = lasting(&self.hung_since, groups.hung_disks(REQUEST_TIMEOUT, now), now);
+        self.version += u64::from(hung != self.hung_since);
+        self.hung_since = hung;
         self.outgoing.clear();
         for &server in self.up.keys() {
             for &group in groups.leases_of(server) {

@@ -7,7 +7,7 @@
 //!
 //! | For | Read |
 //! |---|---|
-//! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
+//! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness`, `fitness` |
 //! | coming and going | `admission`, `introductions`, `witnesses`, `waivers`, `marker`, `lone_disk`, `early_writes`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops`, `switches` |
@@ -29,6 +29,7 @@ mod dispatch;
 mod drops;
 mod early_writes;
 mod eraser;
+pub mod fitness;
 mod gossip;
 pub mod growth;
 mod heat;
@@ -56,7 +57,6 @@ mod router_tiers;
 pub mod scrub;
 mod sizes;
 mod standing;
-mod starvation;
 mod status;
 mod status_poll;
 pub(crate) mod summaries;

@@ -38,8 +38,9 @@ impl Published {
         let relays = cx.messenger.relay_routes.relays().clone();
         let (format, boot_id) = (cx.format, cx.groups.boot_id());
         let (loads, distant) = (loads(cx), Vec::from_iter(cx.groups.distant_peers()));
-        let own_zone = own_zone(cx);
-        self.set_view(cx, View { format, boot_id, collections, loads, distant, own_zone, relays });
+        let (slow, own_zone) = (cx.slow_servers().collect(), own_zone(cx));
+        let view = View { format, boot_id, collections, loads, slow, distant, own_zone, relays };
+        self.set_view(cx, view);
     }
 
     pub fn update_loads(&mut self, cx: &mut MemberContext) {
@@ -62,13 +63,14 @@ impl Published {
     pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
         let versions = || cx.collections.iter().map(|(&id, open)| (id, open.layout.version));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
+        let slow = Vec::from_iter(cx.slow_servers());
         let moved = BTreeMap::from_iter(cx.metadata.servers.iter().filter_map(|(&id, listed)| {
             let heard = cx.messenger.endpoint_of(id)?;
             (*heard != listed.endpoint && cx.liveness.is_up(id)).then(|| (id, heard.clone()))
         }));
         let is_current = |last: &Arc<ApiView>| {
             (last.ready, last.metadata.version) == (ready, cx.metadata.version)
-                && (&last.leaving, &last.moved) == (&leaving, &moved)
+                && (&last.leaving, &last.slow, &last.moved) == (&leaving, &slow, &moved)
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.version)).eq(versions())
         };
         if !self.api_view.as_ref().is_some_and(is_current) {
@@ -76,7 +78,7 @@ impl Published {
                 cx.collections.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
             let (server, metadata) = (cx.me, cx.metadata.clone());
             self.api_view =
-                Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving, moved }));
+                Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving, slow, moved }));
             cx.outputs.push(Output::ApiView(self.api_view.clone()));
         }
     }
@@ -122,7 +124,7 @@ pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
             .collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
-        starved: up().filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.is_starved)).collect(),
+        slow: cx.slow_servers().collect(),
         disk_slow,
         disk_hung,
         disk_long_hung,

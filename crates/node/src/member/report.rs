@@ -35,7 +35,6 @@ impl Member {
             takes_deletes: self.resource_monitor.has_room_only_for_deletes() && !self.log.is_full(),
             spared_leavers: if has_evidence { self.cx.groups.spared_leavers() } else { Vec::new() },
             last_saved_server: self.gossip.last_saved_server.filter(|_| has_evidence && disk_full),
-            is_starved: self.cx.liveness.is_starved,
         }
     }
 
@@ -50,7 +49,11 @@ impl Member {
         let has_settled_in = self.gossip.is_current(cx)
             && visible.flatten().all(|open| self.has_long_vectors(open))
             && (votes || !cx.metadata.voters.contains(&cx.me));
-        let keeps_up = |id| self.resource_monitor.has_kept_up_within(id, LEASE, cx.now);
+        let is_only_suspected = cx.groups.is_starved_on_suspicion(cx.now);
+        let keeps_up = |id| {
+            self.resource_monitor.has_kept_up_within(id, LEASE, cx.now)
+                || is_only_suspected && cx.groups.is_up_to_date(id)
+        };
         let lacks_router = |id| self.routers.missing(&cx.metadata, id).is_some();
         self.readiness.revise(cx, takes_part, has_settled_in, keeps_up, lacks_router)
     }
@@ -58,8 +61,9 @@ impl Member {
     pub(super) fn summary(&self) -> ServerSummary {
         let cx = &self.cx;
         let is_served = |&id: &PartitionId| {
-            let mut live = cx.metadata.placement(id).iter().filter(|&&server| cx.has_room(server));
-            cx.has_leader(id) && live.all(|&server| cx.serves(server, id))
+            let is_awaited = |&&server: &&_| cx.has_room(server) && cx.fitness(server).may_serve();
+            let mut awaited = cx.metadata.placement(id).iter().filter(is_awaited);
+            cx.has_leader(id) && awaited.all(|&server| cx.serves(server, id))
         };
         let served = cx.collections.iter().filter(|(_, open)| {
             open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
+use trellis_consensus::Pace;
 use trellis_types::{PartitionId, ServerId};
 
 use super::refounding::groups_in_service;
@@ -241,7 +242,11 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
                     wait.as_millis()
                 )
             }
-            Some(_) => continue,
+            Some(_) => match cx.groups.pace(id) {
+                Pace::Starved => "is short of CPU; writes and searches go round it",
+                Pace::Lagging => "is slow to answer; writes and searches go round it",
+                Pace::Normal | Pace::Recovering => continue,
+            },
         };
         warnings.push(format!("server {id} ({endpoint}) {trouble}"));
     }

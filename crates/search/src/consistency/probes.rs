@@ -299,7 +299,7 @@ impl Rounds {
     fn cover(&mut self, me: ServerId, view: &View, now: Moment) -> Vec<ServerId> {
         let is_prompt = |server| {
             view.loads.contains_key(&server)
-                && !view.distant.contains(&server)
+                && view.avoided().all(|avoided| avoided != server)
                 && self.peers.get(&server).is_none_or(|peer| !peer.late.contains(&now))
         };
         let (mut chosen, mut quorums) = (Vec::new(), Vec::with_capacity(self.wanted.len()));

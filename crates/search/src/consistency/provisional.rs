@@ -213,7 +213,7 @@ pub(crate) fn next_step(
     // A leader hears from a distant replica in half the time that a visit there would take.
     let is_worth_asking = |lookup: &ReplicaLookup, server| {
         let is_needless =
-            view.distant.contains(&server) && lookup.leader.is_some_and(|at| is_up(&at));
+            view.avoided().any(|it| it == server) && lookup.leader.is_some_and(|at| is_up(&at));
         server == me || !waits(lookup) && !is_needless
     };
     let unasked = lookups.iter().flat_map(|lookup| {

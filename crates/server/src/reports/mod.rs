@@ -180,10 +180,15 @@ impl Service {
     pub async fn routes(&self, call: &Call, request: RoutesRequest) -> Result<Routes> {
         let api_view = self.handle.api_view()?;
         let view = self.handle.view();
+        // A client takes a server that names no majority for one that is cut off.
+        let quick = view.loads.keys().filter(|id| !api_view.slow.contains(id));
+        let spares_slow = 2 * quick.count() > api_view.metadata.servers.len();
+        let takes_calls =
+            |id| !(api_view.leaving.contains(id) || spares_slow && api_view.slow.contains(id));
         let servers = api_view.metadata.servers.iter().map(|(id, server)| ServerRoute {
             id: id.0,
             url: self.handle.transport.url(&server.endpoint),
-            load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
+            load: view.loads.get(id).copied().filter(|_| takes_calls(id)),
             threads: trellis_node::drivers_among(server.threads as usize) as u32,
             zone: server.zone.clone().unwrap_or_default(),
         });

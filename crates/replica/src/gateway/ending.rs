@@ -180,7 +180,8 @@ impl Gateway {
         if batch.unfinished == 0 {
             let batch = self.batches.remove(&request).expect("it was just seen");
             self.deadlines.remove(&(batch.request.deadline, request));
-            *self.waiting_bytes.entry(Flow::Writes).or_default() -= batch.sequence_bytes();
+            let waiting = self.waiting_bytes.entry(Flow::of_writes(request));
+            waiting.and_modify(|bytes| *bytes -= batch.sequence_bytes());
             if batch.is_reassign_batch {
                 self.ended_reassignments.push((request, batch.unsaved()));
             } else {

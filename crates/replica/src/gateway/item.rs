@@ -110,22 +110,35 @@ impl UpsertMode {
 }
 
 /// Each flow of items has its own queues, so that a flood of one does not hold up the others.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flow {
-    #[default]
-    Writes,
+    Writes(KeyTag),
     Syncs,
     Gets(KeyTag),
     Lists(KeyTag),
 }
 
+impl Default for Flow {
+    fn default() -> Self {
+        Self::Writes(KeyTag::default())
+    }
+}
+
 impl Flow {
-    /// Whose share of a window its items take. All writes have one share.
+    /// That of a request's writes. The write path's own have no key, and leave its share to the syncs.
+    pub fn of_writes(request: RequestId) -> Self {
+        Self::Writes(Some(request.key()).filter(|&key| key != OWN_KEY).unwrap_or_default())
+    }
+
+    pub fn is_of_writes(self) -> bool {
+        matches!(self, Self::Writes(_))
+    }
+
+    /// Whose share of a window its items take.
     pub fn key(self) -> KeyTag {
         match self {
-            Self::Writes => KeyTag::default(),
             Self::Syncs => OWN_KEY,
-            Self::Gets(key) | Self::Lists(key) => key,
+            Self::Writes(key) | Self::Gets(key) | Self::Lists(key) => key,
         }
     }
 }
@@ -133,11 +146,12 @@ impl Flow {
 impl PendingItem {
     pub fn flow(&self) -> Flow {
         match self.task {
+            ItemTask::Upsert { from: Some(_), .. } => Flow::default(),
             ItemTask::Upsert { .. }
             | ItemTask::Delete
             | ItemTask::SetPayload(_)
             | ItemTask::Versioned(_)
-            | ItemTask::Edit(..) => Flow::Writes,
+            | ItemTask::Edit(..) => Flow::of_writes(self.request),
             ItemTask::Sync | ItemTask::Doubt => Flow::Syncs,
             ItemTask::Get | ItemTask::Peek | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
@@ -162,7 +176,7 @@ impl PendingItem {
     }
 
     pub fn is_read(&self) -> bool {
-        !matches!(self.flow(), Flow::Writes | Flow::Syncs)
+        !matches!(self.flow(), Flow::Writes(_) | Flow::Syncs)
     }
 
     /// How much of the gateway's memory the item takes.

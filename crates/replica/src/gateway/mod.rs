@@ -39,7 +39,7 @@ use crate::state::DirectoryEntry;
 use crate::window::SharedWindows;
 use crate::{Error, IdPage, Refusal, RequestId, Wanted, Write, WriteLayout, WriteOutcome};
 
-/// Once writes take this much memory, new ones are refused. So are gets, unless their key has few.
+/// Once writes take this much memory, new ones are refused, unless their key has few. So are gets.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// A write does not begin in the last quarter of its time, or in this much if that is less.
 const MAX_TIME_TO_FINISH: Duration = LONGEST_ELECTION.saturating_mul(2);
@@ -114,8 +114,8 @@ impl Gateway {
         }
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
-        let overloaded =
-            self.holds(Flow::Writes, MAX_WAITING_BYTES) && !cx.askers.contains_key(&request_id);
+        let overloaded = self.has_its_share_of_writes(Flow::of_writes(request_id))
+            && !cx.askers.contains_key(&request_id);
         self.start(cx, batch, tasks);
         // An empty request has been answered already.
         if overloaded && !is_empty {
@@ -221,6 +221,15 @@ impl Gateway {
         }
     }
 
+    /// A batch is taken whole, so one can pass the limit by far, and would leave no reserve. So while the
+    /// limit is passed, each key that writes still has an equal share of it.
+    fn has_its_share_of_writes(&self, own: Flow) -> bool {
+        let waiting = self.waiting_bytes.iter().filter(|(flow, _)| flow.is_of_writes());
+        let held = || waiting.clone().map(|(_, &bytes)| bytes).filter(|&bytes| bytes > 0);
+        held().sum::<usize>() >= MAX_WAITING_BYTES
+            && self.holds(own, MAX_WAITING_BYTES / held().count())
+    }
+
     fn holds(&self, flow: Flow, bytes: usize) -> bool {
         self.waiting_bytes.get(&flow).is_some_and(|&held| held >= bytes)
     }
@@ -234,7 +243,10 @@ impl Gateway {
         batch.take_by = cx.now + (span - (span / 4).min(MAX_TIME_TO_FINISH));
         let (layout, mut repeated) =
             (layout.clone(), Vec::from_iter(batch.sequences.keys().copied()));
-        *self.waiting_bytes.entry(Flow::Writes).or_default() += batch.sequence_bytes();
+        if !repeated.is_empty() {
+            let flow = Flow::of_writes(request);
+            *self.waiting_bytes.entry(flow).or_default() += batch.sequence_bytes();
+        }
         self.deadlines.insert((deadline, request));
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
         for (id, task) in tasks {

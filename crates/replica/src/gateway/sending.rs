@@ -140,7 +140,7 @@ impl Gateway {
             }
         }
         let has_reads =
-            self.waiting_bytes.iter().any(|(&flow, &bytes)| flow != Flow::Writes && bytes > 0);
+            self.waiting_bytes.iter().any(|(&flow, &bytes)| !flow.is_of_writes() && bytes > 0);
         if self.items.is_empty() || !has_reads && !cx.due(cx.entry_pace.time_for_writes(cx.now)) {
             return;
         }

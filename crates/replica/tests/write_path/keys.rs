@@ -1,8 +1,9 @@
-//! One API key's reads, while another floods the same server with its own.
+//! One API key's reads and writes, while another floods the same server with its own.
 
 use std::time::Duration;
 
-use trellis_replica::{Error, RequestId};
+use bytes::Bytes;
+use trellis_replica::{Error, Refusal, RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_search::KeyTag;
 use trellis_types::{PartitionId, ServerId};
 
@@ -87,4 +88,24 @@ fn gets_that_wait_for_a_lost_partition_hold_up_no_other_key_and_no_other_directo
     assert_prompt_for_another_key(&mut cluster, |c| {
         c.begin_get(VIA, vec![find(3, 3).to_integer()])
     });
+}
+
+#[test]
+fn keys_whose_changes_fill_the_gateway_have_only_their_own_writes_refused_or_held_up() {
+    let mut cluster = cluster();
+    let change = Bytes::from(format!(r#"{{"terms":"{}"}}"#, "x".repeat(8000)));
+    let write = |cluster: &mut Cluster, key, ids: std::ops::Range<u64>| {
+        let set = |id: u64| Write::SetPayload { id: id.into(), change: change.clone() };
+        cluster.key = KeyTag(key);
+        cluster.begin_write(VIA, ids.map(set).collect())
+    };
+    let outcome = |cluster: &mut Cluster, request| match cluster.wait(request) {
+        Ok(WritePathReply::Written(written)) => written[0].outcome,
+        other => panic!("{other:?}"),
+    };
+    let floods = [1, 2].map(|key| write(&mut cluster, key, 1..9000));
+    let (own, other) = (write(&mut cluster, 1, 0..1), write(&mut cluster, 3, 0..1));
+    assert_eq!(outcome(&mut cluster, own), WriteOutcome::Refused(Refusal::Overloaded));
+    assert_eq!(outcome(&mut cluster, other), WriteOutcome::Saved);
+    assert!(!floods.into_iter().any(|flood| cluster.is_answered(flood)));
 }

@@ -11,6 +11,7 @@ A `key` times its members may take 512 KiB, which allows 64 bytes before as many
 **A sibling.** Legal names still cost far more than their text: 16 vectors of one number, for 10,000 ids, are 0.6 MB of JSON and tens of megabytes as maps. Nothing claimed that, so a few such
 requests at once passed `--memory`. A JSON body with named vectors now claims it before it is parsed, and a `batch` before it is turned into points. With no room, the call waits up to 3 s and gets 429.
 
-**Left.** These claims are estimates, and Trellis's own gRPC makes none for its maps, which take about 1 KiB a point.
+**Another, in Trellis's own gRPC.** An upsert of 19,000 points with 16 empty vectors each has 1.6 MB, and takes forty times that once it is decoded. Twenty-four callers took a server of 192 MiB to 257.
+The pass that counts each point's vectors before decoding now also sizes their maps, which are charged and claimed. The same flood peaks at 117 MiB. These claims are still estimates.
 
-**Tests.** `a_long_name_or_key_is_refused_before_it_is_copied` and `upserts_of_many_small_named_vectors_wait_for_the_memory_that_they_take`.
+**Tests.** `a_long_name_or_key_is_refused_before_it_is_copied` and `upserts_of_many_small_named_vectors_wait_for_the_memory_that_they_take`, with one of the same name for gRPC in `tests/test_limits.py`.

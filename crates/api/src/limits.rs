@@ -28,6 +28,8 @@ pub const MAX_NAME_BYTES: usize = 128;
 /// How many objects and lists of a payload may enclose each other, counting the payload itself.
 pub const MAX_PAYLOAD_DEPTH: usize = trellis_types::payload::MAX_JSON_DEPTH;
 
+const MAP_NODE_BYTES: usize = 1 << 10;
+
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
 pub const K: RangeInclusive<u32> = 1..=MAX_K as u32;
@@ -116,21 +118,25 @@ pub fn fields_of_searches(batch: &[u8]) -> Result<usize> {
     Ok(outer.unwrap_or(0) + inner)
 }
 
-/// Rejects a protobuf upsert in which a point has too many named vectors, before it is decoded.
-pub fn vectors_of_points(upsert: &[u8]) -> Result<()> {
+/// Rejects a protobuf upsert in which a point has too many named vectors, before it is decoded. Returns
+/// the [memory of their maps](vector_map_bytes).
+pub fn vectors_of_points(upsert: &[u8]) -> Result<usize> {
     const POINTS_TAG: u32 = 2;
     const VECTORS_TAG: u32 = 7;
-    let check_point = |mut point: &[u8]| {
+    let mut bytes = 0;
+    let mut check_point = |mut point: &[u8]| {
         let mut count = 0;
         _ = prost::encoding::decode_varint(&mut point);
         for_each_field(point, point.len(), |tag, _| {
             count += usize::from(tag == VECTORS_TAG);
             at_most("vectors", count, MAX_VECTORS)
-        })
-        .map(drop)
+        })?;
+        bytes += vector_map_bytes(count);
+        Ok(())
     };
     let check = |tag, field: &[u8]| if tag == POINTS_TAG { check_point(field) } else { Ok(()) };
-    for_each_field(upsert, 2 * MAX_BATCH, check).map(drop)
+    for_each_field(upsert, 2 * MAX_BATCH, check)?;
+    Ok(bytes)
 }
 
 /// Visits each field's tag and what follows its key, and returns how many there are, or `None` if
@@ -164,9 +170,16 @@ fn for_each_field(
 /// The most memory that a batch takes to hold so many vectors by their names, apart from their numbers.
 /// In a request a vector may have only a few bytes, but the smallest map has room for eleven.
 pub fn named_vector_bytes(vectors: usize) -> usize {
-    const MAP_BYTES: usize = 1 << 10;
     const ENTRY_BYTES: usize = 2 * MAX_NAME_BYTES + 64;
-    MAP_BYTES * vectors.min(MAX_BATCH) + ENTRY_BYTES * vectors.min((MAX_VECTORS + 1) * MAX_BATCH)
+    MAP_NODE_BYTES * vectors.min(MAX_BATCH)
+        + ENTRY_BYTES * vectors.min((MAX_VECTORS + 1) * MAX_BATCH)
+}
+
+/// What one point takes to hold so many vectors by their names, apart from their numbers and the names' text.
+pub fn vector_map_bytes(vectors: usize) -> usize {
+    // The map's one node splits in two, under a third. Each name and list is an allocation.
+    let nodes = if vectors > 11 { 3 } else { vectors.min(1) };
+    nodes * MAP_NODE_BYTES + 96 * vectors
 }
 
 /// The most memory that the vectors of a protobuf upsert take once they are decoded. Each grows by

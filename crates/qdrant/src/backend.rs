@@ -102,6 +102,9 @@ pub trait Backend: Sync {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> impl Pending<T>;
 
+    /// Lets other requests go on if this one has had a [turn](trellis_filter::COST_PER_TURN), before work of this cost.
+    fn pay(&self, cost: usize) -> impl Future<Output = ()> + Send;
+
     fn search(&self, target: &Target, query: Query) -> impl Pending<Found>;
     fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
     /// Skips the points that `mode` rules out, and those that exist and do not match. They have no results.

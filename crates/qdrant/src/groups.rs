@@ -63,9 +63,8 @@ impl<B: Backend> Points<'_, B> {
         let lookup = request.with_lookup.take();
         let selection = request.take_selection(self.target)?;
         let needed = selection.with_member(&key);
-        let (mut hits, groups) =
+        let (hits, groups) =
             self.find_groups((request, form), (grouping, limit), (&selection, &needed)).await?;
-        hits.iter_mut().for_each(|hit| selection.trim(&mut hit.point));
         let names = Vec::from_iter(groups.iter().map(|(name, _)| name));
         let mut looked_up = match lookup {
             Some(lookup) => Box::pin(self.look_up(*lookup, &names)).await?,
@@ -110,7 +109,7 @@ impl<B: Backend> Points<'_, B> {
     }
 
     /// Makes the whole query once for each of the [rounds](Groups), prefetches included, with the round's filter.
-    /// `needed` is the `selection` with the field that is grouped by.
+    /// The hits have only the `selection`. `needed` is that with the field that is grouped by.
     async fn find_groups(
         &self,
         (request, form): (QueryRequest, Form),
@@ -120,7 +119,7 @@ impl<B: Backend> Points<'_, B> {
         let (mut groups, has_prefetch) =
             (Groups::new(grouping.clone(), limit), request.prefetch.is_some());
         let (mut hits, mut places) = (Vec::<Hit>::new(), BTreeMap::new());
-        let mut is_first = true;
+        let (mut is_first, grouped) = (true, grouping.by.outside(&[]));
         while !groups.is_done() {
             let changing =
                 || Error::unavailable("the points kept changing their groups; try again");
@@ -165,7 +164,9 @@ impl<B: Backend> Points<'_, B> {
             for hit in candidates {
                 let key = hit.point.id().key(self.target.id_type)?;
                 let rank = if is_by_distance { hit.distance } else { hits.len() as f32 };
-                if groups.offer(key, rank, &stored(&hit.point)) {
+                let stored = stored(&hit.point);
+                self.backend.pay(grouped.cost(&stored)).await;
+                if groups.offer(key, rank, &stored) {
                     places.insert(key, hits.len());
                     hits.push(hit);
                 } else {
@@ -177,6 +178,10 @@ impl<B: Backend> Points<'_, B> {
                 groups.note_exhausted();
             }
             is_first = false;
+        }
+        for Hit { point, .. } in &mut hits {
+            self.backend.pay(selection.cost(point.payload().len())).await;
+            selection.trim(point);
         }
         let place =
             |(name, keys): (_, Vec<_>)| (name, keys.iter().map(|key| places[key]).collect());

@@ -8,7 +8,6 @@ use trellis_query::Selection;
 use crate::Target;
 use crate::values::{List, bad_key, by_first_byte};
 
-/// Each member of each payload is compared with every key.
 const MAX_KEYS: usize = 256;
 
 type Keys = List<String, MAX_KEYS>;

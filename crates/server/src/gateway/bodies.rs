@@ -15,7 +15,7 @@ use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tonic::Status;
 use trellis_api::{Error, Result, limits};
 
-use super::call::{Call, CallShape, Terms, UNCLAIMED_BYTES};
+use super::call::{Call, CallShape, REPLY_PATIENCE, Terms, UNCLAIMED_BYTES};
 use super::connections::{Charge, ClientTransfer, Direction};
 use crate::host::panics::contain;
 
@@ -117,6 +117,7 @@ async fn read_whole(
         bytes.extend_from_slice(&chunk);
     }
     drop(transfer);
+    let mut held_bytes = charge.bytes().min(EXPANSION * bytes.len());
     if is_own_grpc {
         // The decoder would go on to a second message, whose fields have not been counted.
         if grpc_length(&bytes).is_some_and(|length| length < bytes.len()) {
@@ -129,13 +130,13 @@ async fn read_whole(
         limits::fields(message)?;
         // The decoder's copy replaces the body, and the vectors are then made from that.
         let is_upsert = ["/Upsert", "/Merge"].iter().any(|call| head.uri.path().ends_with(call));
-        if is_upsert {
-            limits::vectors_of_points(message)?;
-        }
+        let map_bytes = if is_upsert { limits::vectors_of_points(message)? } else { 0 };
+        held_bytes += map_bytes;
+        charge.resize_yielding(held_bytes, REPLY_PATIENCE).await?;
         let vector_bytes = if is_upsert { limits::decoded_vector_bytes(message) } else { 0 };
-        call.claim(vector_bytes.max(bytes.len())).await?;
+        call.claim(map_bytes + vector_bytes.max(bytes.len())).await?;
     }
-    charge.resize(charge.bytes().min(EXPANSION * bytes.len()))?;
+    charge.resize(held_bytes)?;
     call.keep(charge);
     Ok(bytes.into())
 }

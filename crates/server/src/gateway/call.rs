@@ -21,6 +21,7 @@ use crate::host::panics::{contain, contained};
 use crate::host::pauses::Arrival;
 use crate::net::transport::Trust;
 use crate::permits::offload_permit;
+use crate::reads::paced_filter::Pace;
 use crate::search_threads::Searcher;
 
 /// The memory that every call is charged apart from its body: for its headers, its task and its
@@ -125,6 +126,7 @@ struct CallState {
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
     claim: Mutex<Option<Claim>>,
+    pace: Pace,
     target: Mutex<Option<(CollectionId, IdType)>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
@@ -149,7 +151,7 @@ impl Call {
         let is_write = terms.side == Side::Writes && terms.shape == CallShape::Unary;
         let arrival = || connection.backlog.lock().timely_arrival(now());
         let write = is_write.then(|| (writes.begin(), arrival()));
-        let (data, claim, target) = Default::default();
+        let (data, claim, pace, target) = Default::default();
         Ok(Self(Arc::new(CallState {
             key,
             searcher,
@@ -157,6 +159,7 @@ impl Call {
             base,
             data,
             claim,
+            pace,
             target,
             _work,
             _call,
@@ -299,6 +302,11 @@ impl Call {
 
     pub fn keep_claim(&self, claim: Claim) {
         *self.0.claim.lock() = Some(claim);
+    }
+
+    /// [Pays](Pace::pay) for work that the call is about to do on its own thread.
+    pub async fn pay(&self, cost: usize) {
+        self.0.pace.pay(cost).await;
     }
 
     /// Runs `work` on another thread.

@@ -272,10 +272,8 @@ impl OwnCalls<'_> {
         selection: &Selection,
     ) -> Result<Vec<StoredPoint>> {
         for point in &mut points {
+            self.call.pay(selection.cost(point.payload().len())).await;
             selection.trim(point);
-            if selection.picks_members() {
-                tokio::task::coop::consume_budget().await;
-            }
         }
         drop(self.call.take_charge());
         self.hold(points.iter().map(|point| (point.numbers(), point.payload()))).map(|()| points)
@@ -354,6 +352,10 @@ impl Backend for OwnCalls<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         self.call.offload(work).await
+    }
+
+    async fn pay(&self, cost: usize) {
+        self.call.pay(cost).await;
     }
 
     async fn search(&self, target: &Target, query: Query) -> Result<Found> {

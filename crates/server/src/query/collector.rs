@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_api::{Hit, Result, SearchReply, Trace, Vectors, vectors};
+use trellis_filter::COST_PER_TURN;
 use trellis_query::{Found, Groups, Query};
 use trellis_search::{Answer, EngineHit};
 use trellis_types::payload::MAX_REPLY_BYTES;
@@ -87,7 +88,9 @@ impl<'a> Collector<'a> {
     pub fn can_take_as_it_is(&self, answer: &Answer) -> bool {
         let mut wanted = answer.hits.iter().filter(|hit| self.wants(hit)).take(self.query.k);
         let target = &self.plan.target;
+        let payload_bytes = answer.payloads.iter().map(|(.., stored)| stored.len()).sum();
         (self.query.may_be_partial || !answer.partial)
+            && self.query.selection.cost(payload_bytes) <= COST_PER_TURN
             && (target.graph == target.id || !answer.hits.iter().any(is_doubted))
             && (self.needs_only_keys() || wanted.all(|hit| self.at_hand(hit, answer).is_some()))
     }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use tokio::task::coop::consume_budget;
 use tokio::time::timeout_at;
 use trellis_api::{Error, Id, Result};
 use trellis_filter::Filter;
@@ -59,6 +58,7 @@ impl Finder<'_> {
                     return Ok(Offered::Some);
                 }
                 candidates.pop_front();
+                self.pay_to_trim(stored).await;
                 self.collector.offer(&hit, stored, Vec::new())?;
             } else {
                 if !fetched.contains_key(&hit.id) {
@@ -74,6 +74,7 @@ impl Finder<'_> {
                 match now {
                     Some((distance, point)) if distance <= hit.distance => {
                         let hit = EngineHit { distance, ..hit };
+                        self.pay_to_trim(&point.payload).await;
                         self.collector.offer(&hit, &point.payload, point.vector)?;
                     }
                     // It has moved away, but is still among the candidates, so it takes its new place.
@@ -89,11 +90,12 @@ impl Finder<'_> {
                 }
             }
             memory.hold(self.collector.memory_bytes(), 0)?;
-            if self.query.selection.picks_members() {
-                consume_budget().await;
-            }
         }
         Ok(offered)
+    }
+
+    async fn pay_to_trim(&self, stored: &[u8]) {
+        self.searches.call.pay(self.query.selection.cost(stored.len())).await;
     }
 
     /// Reads the next few of the candidates that are not at hand.

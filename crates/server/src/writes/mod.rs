@@ -96,8 +96,9 @@ impl Service {
             .iter()
             .map(|point| point.string_id().len() + point.payload().len() + point.stamps().len())
             .sum();
-        let batch =
-            self.admit(call, name, points, [vector_bytes, text_bytes], validator, write).await?;
+        let map_bytes = points.iter().map(|it| limits::vector_map_bytes(it.vectors.len())).sum();
+        let sizes = [vector_bytes, text_bytes, map_bytes];
+        let batch = self.admit(call, name, points, sizes, validator, write).await?;
         self.write(call, name, batch).await
     }
 
@@ -116,7 +117,7 @@ impl Service {
             true => changes::validate::<true>,
             false => changes::validate::<false>,
         };
-        let batch = self.admit(call, name, changes, [0, text_bytes], validate, write).await?;
+        let batch = self.admit(call, name, changes, [0, text_bytes, 0], validate, write).await?;
         if batch.writes.iter().any(|(write, _)| matches!(write, Write::Edit { .. })) {
             self.handle.require_format(FormatVersion::EVIDENCE, "a path can be changed")?;
         }
@@ -175,14 +176,14 @@ impl Service {
         call: &Call,
         name: &str,
         items: Vec<T>,
-        [vector_bytes, text_bytes]: [usize; 2],
+        [vector_bytes, text_bytes, map_bytes]: [usize; 3],
         validator: Validator<T>,
         write: impl Fn(T, PointKey, Bytes, usize) -> (Write, Id),
     ) -> Result<Batch> {
         limits::batch("points", items.len())?;
         // Each vector and payload is copied into its stored form.
         let copy_bytes = items.len() * BYTES_PER_ID + vector_bytes + text_bytes;
-        call.reserve(copy_bytes + vector_bytes + text_bytes).await?;
+        call.reserve(copy_bytes + vector_bytes + text_bytes + map_bytes).await?;
         let items = Arc::new(items);
         let check = |stored: &CollectionMetadata| {
             let (items, schema, points) =

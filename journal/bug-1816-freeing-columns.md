@@ -1,4 +1,4 @@
-# Bug 1816: large columns were freed on the control thread (fixed in part)
+# Bug 1816: declaring a field that did not fit stalled and filled a server
 
 **Found by** an independent test of the limits.
 
@@ -13,14 +13,25 @@ A job in one of the node's lanes was the other way. But the room would then come
 
 **Cost.** The room counts as free while the memory is still being freed.
 
-**What is left.** The case ran twice on a busy host, and passed once, narrowly. The bug stays open.
+## The field made the server full
 
-| Run | Other searches that failed | Other writes that failed | Peak, of 1,536 MiB |
+With only that fix, two runs of the case failed 0 and 179 of another collection's writes, and both peaked at 1,610 MiB of 1,536.
+
+**Cause.** Columns may grow a little beyond the size at which upserts are refused, so that the last upserts still get theirs. A build that did not fit went on to that limit too. So it made the server full
+by itself, and left no room for the work. The collection was also rebalancing, and every moved point whose keys had been left out took any room that appeared.
+
+**Fix.** After each slab, a build estimates what all builds of its fields still need. While any replica's columns will not fit, all columns keep to seven eighths of what upserts could take (`store/src/columns/room.rs`).
+
+**Rejected.** A lower limit for every build would cost a full server its columns at each restart. Lowering it after any refused key would let overwrites wear a full server's columns away.
+
+| One run each, on a busy host | Other searches that failed | Other writes that failed | Peak, of 1,536 MiB |
 |---|---|---|---|
-| 1 | 43 of 2,177 | 0 of 1,412 | 1,610 MiB |
-| 2 | 73 of 2,176 | 179 of 1,207; the longest took 0.74 s | 1,610 MiB |
+| Before | 13 of 2,210 | 45 of 1,301 | 1,542 MiB |
+| Before, again | 3 of 2,202 | 85 of 1,541 | 1,539 MiB |
+| After | 2 of 2,271 | 0 of 1,825 | 1,489 MiB |
 
-The last write that failed was refused for memory, and the last search had missed its deadline before it began. Neither cause has been traced. Columns may grow a little beyond the size at which upserts are
-refused (`columns_stop_at_bytes`), so a build that does not fit can by itself make a server full. Freeing and trimming also lock the allocator's arenas, which searches share.
+The failed searches had waited at the gate while entries were applied. How much of that was the host's load was not traced.
 
-**Test** of what is left, expected to fail: `test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls`. It takes minutes, so it runs only if `IDLE_HOST` is set.
+**Cost.** A field that does not fit has an eighth fewer of its points in RAM. At a start, a build knows only of the replicas that are loading with it, so the first can take more than the lower limit.
+
+**Tests.** `columns_take_all_the_room_only_if_they_then_fit`. `test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls` takes minutes, so it runs only if `IDLE_HOST` is set.

@@ -42,7 +42,6 @@ def test_searches_for_single_words_among_millions_of_texts_are_full(lab: Lab, k:
 
 
 @pytest.mark.skipif("IDLE_HOST" not in os.environ, reason="it needs an idle host for minutes")
-@known_issue(1816)
 def test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls(lab: Lab) -> None:
     lab.up(1, memory="1536MiB")
     lab.create(dim=8)
@@ -63,7 +62,7 @@ def test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls(lab: Lab)
         lab.ok("PATCH", "/v1/collections/texts", {"fields": {"text": "text"}})
         time.sleep(50)
     seen = f"{ends.count(False)} of {len(ends)} calls failed; the peak was {lab.peak_mib()} MiB"
-    promised(ends.count(False) <= len(ends) / 1000 and lab.peak_mib() <= 1536, seen)
+    assert ends.count(False) <= len(ends) / 1000 and lab.peak_mib() <= 1536, seen
 
 
 @known_issue(3901)

@@ -24,6 +24,8 @@ use crate::job::JobResult;
 const MIN_LOG_RESERVE_BYTES: usize = 64 << 10;
 /// A server that is down to its last room still gives that room divided by this to new entries.
 const ALLOWANCE_DIVISOR: u64 = 8;
+/// Columns that will not fit anyway take this much of what upserts could.
+const MODEST_EIGHTHS: u64 = 7;
 /// This is much longer than a leader takes to notice that it has no majority.
 const KEEP_OLD_LOGS_ON_FULL_DISK: Duration = Duration::from_secs(5);
 
@@ -145,7 +147,10 @@ impl ResourceMonitor {
         let column_bytes: u64 = usage.replicas.keys().filter_map(of_columns).sum();
         let other_bytes = replica_bytes.saturating_sub(column_bytes) + replicas.unloaded_bytes();
         let limit_bytes = columns_stop_at_bytes(cx.config.server.memory_bytes);
-        cx.partitions.column_room().set_limit(limit_bytes.saturating_sub(other_bytes));
+        let modest_bytes = most_bytes.saturating_sub(other_bytes) / 8 * MODEST_EIGHTHS;
+        cx.partitions
+            .column_room()
+            .set_limits(limit_bytes.saturating_sub(other_bytes), modest_bytes);
     }
 
     /// Sets room aside for the log, and looks for blobs that belong to no replica.

@@ -9,7 +9,7 @@ use trellis_types::{Address, Fields};
 
 use super::column::Column;
 use super::grades::Grades;
-use super::room::KEY_BYTES;
+use super::room::{KEY_BYTES, Unread};
 use super::{ColumnRoom, Columns};
 use crate::records::RecordCursor;
 use crate::{Records, VectorIndex};
@@ -19,6 +19,7 @@ pub struct ColumnBuild {
     columns: Columns,
     graph: Graph,
     records: Records,
+    unread: Unread,
 }
 
 /// The vertices whose payloads have changed since a build began. Only their keys are kept, in columns
@@ -65,7 +66,8 @@ impl VectorIndex {
         let columns = Columns::new(fields, self.columns.share.room.clone());
         let changes = ColumnChanges { columns: columns.clone(), addresses: BTreeSet::new() };
         self.changes_since_build = Some(Arc::new(changes));
-        ColumnBuild { columns, graph: self.graph.clone(), records: self.records.clone() }
+        let unread = Unread::new(&columns.share.room, fields, self.graph.counts().live());
+        ColumnBuild { columns, graph: self.graph.clone(), records: self.records.clone(), unread }
     }
 
     /// Returns the former columns, which are best dropped once the index is unlocked.
@@ -89,17 +91,20 @@ impl ColumnBuild {
     /// Reads every live payload, blocking. One that cannot be read leaves its slot odd, so that the
     /// search which needs it meets the damage, and has it repaired.
     pub fn run(self) -> Columns {
-        let Self { mut columns, graph, records } = self;
+        let Self { mut columns, graph, records, mut unread } = self;
         let has_work = records.are_extended() && !columns.fields.is_empty();
         // A slab that changes is copied for as long as it is shared, so each is let go once it is read.
         let slabs = Vec::from_iter(graph.all_slabs().filter(|_| has_work).cloned());
         drop(graph);
         let (mut cursor, mut keys) = (RecordCursor::new(&records), Vec::new());
+        let (mut read, mut held_keys) = (0, 0);
         for slab in slabs {
+            let read_before = read;
             let number = columns.number(slab.id());
             let other_bytes = columns.share.bytes() - columns.bytes_with(number);
             let mut found = vec![(Vec::new(), Vec::new()); columns.fields.len()];
             for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
+                read += 1;
                 let document = cursor.payload(slab.place(slot)).ok().map(Document::parse);
                 for (field, (entries, odd)) in columns.fields.iter_mut().zip(&mut found) {
                     document.iter().for_each(|it| it.add_shape(&field.path, &mut field.shapes));
@@ -117,6 +122,7 @@ impl ColumnBuild {
                 }
             }
             for (field, (mut entries, odd)) in columns.fields.iter_mut().zip(found) {
+                held_keys += entries.len();
                 entries.sort_unstable();
                 let coarse = entries.iter().filter_map(|&(key, _)| coarse_key(field.kind, key));
                 let mut last = None;
@@ -128,6 +134,13 @@ impl ColumnBuild {
                 field.columns[number as usize] = column;
             }
             columns.share.resize(other_bytes + columns.bytes_with(number));
+            let (share, left) = (&mut columns.share, unread.note_read(read - read_before));
+            let unread_keys = (held_keys + share.refused_keys) * left / read.max(1);
+            let key_bytes = share.bytes().checked_div(held_keys).unwrap_or(KEY_BYTES);
+            share.expect((unread_keys + share.refused_keys) * key_bytes.min(KEY_BYTES));
+        }
+        if columns.share.refused_keys == 0 {
+            columns.share.expect(0);
         }
         for field in &mut columns.fields {
             field.grades = Grades::of(&field.columns);

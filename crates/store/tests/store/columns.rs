@@ -321,7 +321,7 @@ fn deletes_give_back_the_memory_of_lists() {
 fn keys_that_find_no_room_are_left_to_their_payloads_until_there_is_some() {
     const LIMIT_BYTES: usize = 100_000;
     let room = ColumnRoom::default();
-    room.set_limit(LIMIT_BYTES as u64);
+    room.set_limits(LIMIT_BYTES as u64, LIMIT_BYTES as u64);
     let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
     index.reset_columns(&room);
     let mut index = index.with_columns(&tags());
@@ -335,7 +335,7 @@ fn keys_that_find_no_room_are_left_to_their_payloads_until_there_is_some() {
         index.reset_columns(&room);
         index = index.with_columns(&tags());
     }
-    room.set_limit((2 * LIMIT_BYTES + index.columns.lacking_bytes()) as u64);
+    room.set_limits((2 * LIMIT_BYTES + index.columns.lacking_bytes()) as u64, LIMIT_BYTES as u64);
     index.reset_columns(&room);
     assert_eq!(verdicts(&index.with_columns(&tags())), [Verdict::Yes; 2]);
 }
@@ -343,7 +343,7 @@ fn keys_that_find_no_room_are_left_to_their_payloads_until_there_is_some() {
 #[test]
 fn what_changes_during_a_build_is_kept_within_the_room() {
     let room = ColumnRoom::default();
-    room.set_limit(100_000);
+    room.set_limits(100_000, 100_000);
     let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
     index.reset_columns(&room);
     let build = index.begin_columns(&tags());
@@ -356,6 +356,30 @@ fn what_changes_during_a_build_is_kept_within_the_room() {
     assert_eq!(verdicts, [Verdict::Yes, Verdict::Maybe]);
     assert!(index.columns.lacking_bytes() > 0);
     assert_eq!(index.columns.memory_bytes() + room.free_bytes(), 100_000);
+}
+
+#[test]
+fn columns_take_all_the_room_only_if_they_then_fit() {
+    let mut replica = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    let stored = json!({"tags": Vec::from_iter(0..100)}).to_string();
+    let stored = Payload { id_text: "", json: &stored }.encode();
+    for n in 0..2000 {
+        let place = replica.records.push(Record::new(1.into(), 1, &VECTOR, &stored));
+        replica.graph.insert(CellId(n % 100), &[0.0; 2], place);
+    }
+    let whole_bytes = 4 * replica.clone().with_columns(&tags()).columns.memory_bytes() as u64;
+    let built_within = |limit_bytes: u64| {
+        let (room, mut replicas) = (ColumnRoom::default(), [(); 4].map(|()| replica.clone()));
+        room.set_limits(limit_bytes, limit_bytes / 2);
+        let builds = replicas.each_mut().map(|replica| {
+            replica.reset_columns(&room);
+            replica.begin_columns(&tags())
+        });
+        builds.map(|build| build.run()).iter().map(|it| it.memory_bytes() as u64).sum::<u64>()
+    };
+    assert_eq!(built_within(whole_bytes * 11 / 10), whole_bytes);
+    let share = built_within(whole_bytes * 9 / 10) as f64 / whole_bytes as f64;
+    assert!((0.4..0.5).contains(&share), "{share}");
 }
 
 /// Values that rise with time are the hardest for a scale, which was made before any of them.

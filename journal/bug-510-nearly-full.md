@@ -73,3 +73,25 @@ Two tests of imports peaked at 195 MiB of 192 and 132 of 128, on a busy host. Th
 In the first, an import's trials of recall scanned equal rows, on every thread at once, and each scan listed up to 6 MiB of codes that tied.
 
 The cache now leaves another 32 MiB, or half of what is spare. A scan's list takes a third as much, and is withheld from the cache beforehand. **Cost:** that much cache, which matters only to the smallest servers.
+
+## Deletes of large points with several vectors
+
+**Found by** an independent test, whose deletes of points with four vectors took a server of 256 MiB to 316.
+
+**Cause.** Before a delete, each sibling writes its whole record again, as doubted. Those writes were exempt from waiting for checkpoints, since deletes must make room. So 1,000 deletes of 50 KB left up to 50 MB unsaved for each sibling.
+
+**Fix.** A mark of over 1 KiB waits while its partition is congested, as a change of payload does. A full disk still takes deletes, since those have no large marks there.
+
+| 1,000 deletes of 50 KB, 256 MiB, one run each on a busy host | Peak before | After | Time before | After |
+|---|---|---|---|---|
+| 4 vectors | 218 MiB | 213 | 2.8 s | 3.9 |
+| 16 vectors, repeated until all are saved | 445 | 212 | 22 | 81 |
+
+**Cost.** The time in the table. Marks that were deleted before any checkpoint are now saved first.
+
+**Test.** `deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint`, in virtual time.
+
+## What a full server of 128 MiB still takes
+
+A development build, under six callers' batches of 350 long vectors, peaked at 178 MiB. The program's pages were 39 of that, slabs 55, glibc's heap 22, and most of the rest was buffers of 3 to 6 MiB. Three seconds
+after the last call it still had 153, and before the first 122. So no rule for admitting requests can keep it within 128: it would have to refuse every such batch. Only holding fewer replicas would, and that was not done.

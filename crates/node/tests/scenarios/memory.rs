@@ -10,9 +10,11 @@ use trellis_node::{
     WritePathReply,
 };
 use trellis_replica::ReplicaFigures;
+use trellis_types::payload::{self, Payload};
 use trellis_types::{CollectionId, PartitionId, PointKey, Schema, ServerId};
 
 use crate::cluster::{Cluster, config, settings};
+use crate::families;
 
 const MIB: u64 = 1 << 20;
 
@@ -105,6 +107,34 @@ fn upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile() {
     assert_eq!(cluster.hung_jobs.len(), 1, "only the checkpoint waits");
     cluster.resume_disks();
     assert_eq!(insert(&mut cluster, collection, tried..tried + 200), 200);
+}
+
+/// Each delete first has the sibling write its record again, as doubted.
+#[test]
+fn deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint() {
+    let mut cluster = Cluster::default();
+    start(&mut cluster, "a", Config { log_bytes: MIB, ..sized("a", 64 * MIB) });
+    let [head, _] = families::create(&mut cluster, families::DIM);
+    let json = format!(r#"{{"text":"{}"}}"#, "x".repeat(50_000));
+    let large = |id| {
+        let Write::Upsert { id, vector, payload } = families::upsert(id, families::DIM) else {
+            unreachable!()
+        };
+        let own = Payload { id_text: "", json: &json }.encode();
+        let payload = payload::with_vectors_of(&payload, own).unwrap().into();
+        Write::Upsert { id, vector, payload }
+    };
+    for first in (0..1000).step_by(50) {
+        assert_eq!(write(&mut cluster, head, (first..first + 50).map(large)), 50);
+    }
+    cluster.run_for(2);
+    cluster.hung_background = Some("a");
+    let deleted = write(&mut cluster, head, (0..1000).map(families::delete));
+    assert!((100..800).contains(&deleted), "{deleted} marks of 50 KB are unsaved");
+    cluster.resume_disks();
+    for first in (0..1000).step_by(200) {
+        assert_eq!(write(&mut cluster, head, (first..first + 200).map(families::delete)), 200);
+    }
 }
 
 /// Its empty collections leave the server 9 MiB, and each vector takes 2.1 KiB once it is saved.

@@ -80,6 +80,8 @@ struct IdQueue {
     hung: Option<PartitionId>,
     /// Whether the first request is a change of payload that waits for congestion to end.
     is_throttled: bool,
+    /// Whether a record that was fetched for a mark was too large to write again during congestion.
+    has_large_record: bool,
     /// How many gets were at the front when the present lookup began. It serves them all, or a flood
     /// of gets for one id would hold up its other requests for a lookup each.
     gets_looked_up: usize,

@@ -60,7 +60,7 @@ impl Doubts {
 
     /// Whether the disks can take the marks for a delete of the point that has this stored payload.
     pub fn fit_before_deleting(&mut self, turn: &LeaderTurn, stored: &[u8]) -> bool {
-        stored.len() <= MAX_SCARCE_MARK_BYTES || !self.is_short_of_disk(turn)
+        is_small_mark(stored) || !self.is_short_of_disk(turn)
     }
 
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
@@ -152,6 +152,10 @@ impl DirectoryOwner {
             None => self.respond_if_leading(ticket, ItemResponse::Saved(turn.state.partition)),
         }
     }
+}
+
+pub(super) fn is_small_mark(stored: &[u8]) -> bool {
+    stored.len() <= MAX_SCARCE_MARK_BYTES
 }
 
 fn failure_of(outcome: WriteOutcome) -> Option<ItemResponse> {

@@ -11,6 +11,7 @@ use trellis_types::stamps::{self, Form};
 use trellis_types::{PointKey, payload, vectors};
 
 use super::admission::{doubts_siblings, siblings_have_room};
+use super::doubts::is_small_mark;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::Places;
 use crate::edit::overlaid;
@@ -50,8 +51,11 @@ impl DirectoryOwner {
         let record = queue.record.as_ref().filter(|record| record.revision == old.version);
         let bytes = record.map(|record| record.vector.len() + record.payload.len() + change.len());
         let is_congested = |&partition: &_| turn.cx.topology.is_congested(partition, turn.cx.now);
-        // An unmatched sibling is not searched, so its linking waits for these very writes. A doubt may be for a delete.
-        let may_throttle = record.is_none() && !turn.state.is_unmatched() && !is_doubt;
+        // A doubt may be for a delete, so it waits only if marks of its size could outrun the checkpoints.
+        queue.has_large_record |= is_doubt && record.is_some_and(|it| !is_small_mark(&it.payload));
+        let may_wait = if is_doubt { queue.has_large_record } else { record.is_none() };
+        // An unmatched sibling is not searched, so its linking waits for these very writes.
+        let may_throttle = may_wait && !turn.state.is_unmatched();
         queue.is_throttled = may_throttle && needed.iter().any(is_congested);
         let is_first_to_wait = !queue.is_throttled && !self.rewrites.has_waiting();
         if !queue.is_throttled && self.rewrites.admit(id, bytes) {

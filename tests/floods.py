@@ -15,6 +15,7 @@ import http.client
 import json
 import multiprocessing
 import pathlib
+import posixpath
 import re
 import shutil
 import ssl
@@ -41,7 +42,7 @@ def trusting(authority: str) -> ssl.SSLContext:
     return ssl.create_default_context(cadata=authority)
 
 
-def call(caller: Caller, request: Request) -> int | str:
+def call(caller: Caller, request: Request, patience_s: float = PATIENCE_S) -> int | str:
     """Makes a call on a new connection, reads all of its reply, and returns its status."""
     (address, authority, key), (method, path, body) = caller, request
     if method == "GRPC":
@@ -49,13 +50,13 @@ def call(caller: Caller, request: Request) -> int | str:
         options += [("grpc.enable_http_proxy", 0), ("grpc.enable_retries", 0)]
         credentials = grpc.ssl_channel_credentials(authority.encode())
         with grpc.secure_channel(address, credentials, options) as channel:
-            stub = channel.unary_stream(f"/trellis.v1.Trellis/{path}")
+            stub = channel.unary_stream(posixpath.join("/trellis.v1.Trellis", path))
             try:
-                collections.deque(stub(body, PATIENCE_S, [("authorization", f"Bearer {key}")]), 0)
+                collections.deque(stub(body, patience_s, [("authorization", f"Bearer {key}")]), 0)
             except grpc.RpcError as error:
                 return error.code().name
         return 200
-    link = http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=trusting(authority))
+    link = http.client.HTTPSConnection(address, timeout=patience_s, context=trusting(authority))
     with contextlib.closing(link):
         try:
             link.request(method, path, body, {"Authorization": f"Bearer {key}"})
@@ -66,6 +67,11 @@ def call(caller: Caller, request: Request) -> int | str:
         except (OSError, http.client.HTTPException) as error:
             return type(error).__name__
     return reply.status if is_saved or method == "GET" else "unsaved"
+
+
+def peak_mib(pid: int) -> int:
+    status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
 
 
 def trellis(*words: object) -> str:
@@ -131,12 +137,11 @@ class Server:
             other.join()
             if process.poll() is not None:
                 return False, "it died: " + (self.directory / "log").read_text()[-1000:]
-            status = pathlib.Path(f"/proc/{process.pid}/status").read_text()
-        peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+            peak = peak_mib(process.pid)
         search_s, health_s, failures = waits
-        is_kept = peak_mib <= self.memory_mib and max(search_s, health_s) < 1 and not failures
+        is_kept = peak <= self.memory_mib and max(search_s, health_s) < 1 and not failures
         waited = f"search {search_s:.2f} s, healthz {health_s:.2f} s, {failures:.0f} failed"
-        return is_kept, f"{peak_mib:4} MiB, {waited}, {dict(seen)}"
+        return is_kept, f"{peak:4} MiB, {waited}, {dict(seen)}"
 
 
 def watch(caller: Caller, waits: SynchronizedArray, is_over: Event) -> None:

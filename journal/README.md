@@ -140,6 +140,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [zones.md](zones.md): keeping searches in their client's zone.
 - [security.md](security.md): TLS on one port, how servers authenticate each other, and what that costs.
 - [hostile-requests.md](hostile-requests.md): bounding the memory, sockets and time that a client can take, and refusing other sites' web pages.
+- [limits-in-pairs.md](limits-in-pairs.md): a seeded test of calls with two sizes at their limits, through every protocol.
 - [attacks-on-the-limits.md](attacks-on-the-limits.md): floods with no key and with a read-only one, and what they broke.
 - [python-and-page.md](python-and-page.md): a Python client whose failures cannot be overlooked, and a status page that uses only the public API.
 - [upgrades.md](upgrades.md): one format version for the cluster, golden files, and stopping at data that cannot be decoded.
@@ -575,7 +576,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-902-1312-1313-revived-graphs-differ.md](bug-902-1312-1313-revived-graphs-differ.md): a revival left a point's graphs different.
 - [bug-902-searches-of-different-graphs.md](bug-902-searches-of-different-graphs.md): searches by different vectors disagreed until a write was saved.
 - [bug-904-a-limited-key-could-tell-what-exists.md](bug-904-a-limited-key-could-tell-what-exists.md): a limited key could tell which collections exist.
-- [bug-905-revoking-takes-a-restart.md](bug-905-revoking-takes-a-restart.md): revoking a certificate takes a restart (open).
+- [bug-905-revoking-takes-a-restart.md](bug-905-revoking-takes-a-restart.md): revoking a certificate took a restart.
 - [bug-906-no-long-hold.md](bug-906-no-long-hold.md): no load has been shown to hold for 15 minutes (open).
 - [bug-907-busy-host.md](bug-907-busy-host.md): searches fail during faults and upgrades on a busy host (open).
 - [bug-908-cold-caches.md](bug-908-cold-caches.md): servers with cold caches fail searches of a heavy load (open).
@@ -619,9 +620,9 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1807-filters-of-writes.md](bug-1807-filters-of-writes.md): a write's filter held the control thread.
 - [bug-1808-late-changes-froze-a-server.md](bug-1808-late-changes-froze-a-server.md): one call of late versioned changes stopped the control thread.
 - [bug-1809-words-of-a-text.md](bug-1809-words-of-a-text.md): Qdrant's text conditions each cut the text into words.
-- [bug-1811-trimming-groups-holds-a-thread.md](bug-1811-trimming-groups-holds-a-thread.md): trimming the payloads of groups holds a search thread (open).
-- [bug-1812-bulk-change-refuses-others.md](bug-1812-bulk-change-refuses-others.md): one bulk change gets the writes of other keys refused (open).
-- [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): large columns were freed on the control thread (fixed in part).
+- [bug-1811-trimming-groups-holds-a-thread.md](bug-1811-trimming-groups-holds-a-thread.md): trimming the payloads of groups held a search thread.
+- [bug-1812-bulk-change-refuses-others.md](bug-1812-bulk-change-refuses-others.md): one bulk change got the writes of other keys refused.
+- [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): declaring a field that did not fit stalled and filled a server.
 - [bug-1901-1902-editing-a-key.md](bug-1901-1902-editing-a-key.md): editing a key broke its calls.
 - [bug-1903-removed-key-keeps-its-import.md](bug-1903-removed-key-keeps-its-import.md): a removed key's import went on.
 - [bug-1905-1906-1907-1908-logs-counters-and-status.md](bug-1905-1906-1907-1908-logs-counters-and-status.md): the logs, counters and `status` misled.

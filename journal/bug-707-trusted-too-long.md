@@ -19,7 +19,13 @@ With the value `certificates`, which the guide now sets, each pod has its own, a
 taken at its word, since one that would lie has a server's rights already. Servers on one host may share a key, and a member that has lost its disk is always taken back, so that a cluster which shares one can still heal.
 Stopping members that share a key was not chosen: an upgrade would then take such a cluster down. The test is `a_joiner_on_another_host_is_refused_until_it_has_a_key_of_its_own`.
 
-*Left:* keys that members shared before, or were given later, or with which two joined at once; those of servers drained before format 8; and a server's earlier ones. A server that was drained while it was down cannot be told so.
+*Left:* keys that members shared before, or were given later, or with which two joined at once; and those of servers drained before format 8. A server that was drained while it was down cannot be told so.
+
+**A server's former certificates** stayed trusted after its drain, though its machine may still have their keys, and a renewal leaves them valid for a while. From format 10 the metadata keeps each server's last eight, and a drain revokes
+those too, unless a member may share them. Revoking one at its renewal was not chosen, since a renewal could then not be undone. *Cost:* about 0.5 KB of metadata for each.
+The test is `the_keys_that_a_drained_server_had_before_are_revoked_unless_a_member_has_them`.
+
+**Floods of handshakes** were not tried again. [Their page](bug-S1-callers-with-no-key.md) shows why no order of serving can help a client at the flood's own address.
 
 **`LocalClient`** now starts its servers with `--tls`, which makes a private key and certificates in their directory. A key alone would not do: without TLS, anyone may speak as a server.
 A directory from before is secured at its next start, and each start renews the certificate. *Cost:* other programs need the key and `ca.pem`.

@@ -11,5 +11,16 @@ targets, and backups.
 
 **Cost.** A key that reaches its collection by an alias that is not in its list gets 403, and not 404, once that alias is removed.
 
-**Still open under this id.** A key can tell that an alias within its own list stands for someone else's collection, and sees the cluster's totals. Key files that differ between servers go unreported, and
-batons' connections have no limit.
+## The rest
+
+- **An alias in the key's own list** that stood for another's collection was a 403, and a free name a 404. Both now get the free name's reply, word for word.
+- **The servers' counters** in `status` counted every collection. A limited key now gets a list of chosen fields, so a new counter is hidden by default. `stored_vectors` counts its own partitions.
+- **Files of keys that differed** went unreported, so a key that was removed on two servers of three still worked. Servers now give each other a hash of their keys and rights, and `status` warns.
+  No API key can read that hash, since guesses at a weak key could be tried against it.
+
+**Tests,** in `tests/test_keys.py`: `test_a_limited_key_takes_the_alias_of_another_collection_for_a_free_name`, which replaces the expected failure,
+`test_a_limited_key_sees_no_total_that_counts_another_collection` and `test_status_warns_while_servers_have_different_keys`.
+
+**Cost.** `trellis bench` and the status page show no CPU, memory or rates to a limited key.
+
+**Still open.** Names are one space, so a key that may write learns that one is taken when it tries to take it. Connections with a server's certificate have no limit. That was not tried, since such a caller may do anything.

@@ -1,6 +1,8 @@
 """Keys with a right and some collections, which change while the server runs."""
 
 import json
+import shutil
+import signal
 import ssl
 import subprocess
 import urllib.error
@@ -92,7 +94,7 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
     key = shop.add_key("admin", "--collections=own,own-*")
     for call in calls_on("own"):
         assert shop.call(key, *call)[0] == 200, call
-    for name in ("other", "own-live", f"@{shop.other_id}", f"other@{shop.other_id}", *ABSENT):
+    for name in ("other", f"@{shop.other_id}", f"other@{shop.other_id}", *ABSENT):
         for call in calls_on(name):
             assert "not for this collection" in shop.call(key, *call)[1], call
     for call in [
@@ -102,7 +104,6 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
         ("PUT", "/v1/aliases/own-next", {"collection": "other"}),
         ("PUT", "/v1/aliases/own-live", {"collection": "own"}),
         ("PUT", "/v1/aliases/next", {"collection": "own"}),
-        ("GET", "/v1/aliases/own-live"),
         ("GET", "/v1/aliases/absent"),
         ("GET", "/collections/absent/exists"),
         ("DELETE", "/v1/collections/absent"),
@@ -120,8 +121,8 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
     np.save(tmp_path / "rows.npy", np.eye(2))
     for words, allowed, refused in [
         (["import", tmp_path / "rows.npy"], "own-2", "new"),
-        (["export", tmp_path / "rows.parquet"], "own", "own-live"),
-        (["backup", "create"], "own", "own-live"),
+        (["export", tmp_path / "rows.parquet"], "own", "other"),
+        (["backup", "create"], "own", "other"),
         (["backup", "create"], "own", "absent"),
     ]:
         assert shop.run(key, *words, "--collection", allowed).returncode == 0, words
@@ -129,6 +130,79 @@ def test_no_name_leads_a_key_beyond_its_collections(shop: Shop, tmp_path: Path) 
     assert shop.call(key, "DELETE", "/v1/collections/own-2")[0] == 200
     assert shop.call(key, "GET", "/v1/collections/own-2")[0] == 404
     assert shop.run(key, "slow-log").returncode == 1
+
+
+def test_a_limited_key_takes_the_alias_of_another_collection_for_a_free_name(
+    shop: Shop, tmp_path: Path
+) -> None:
+    key = shop.add_key("write", "--collections=own,own-*")
+
+    def seen(name: str) -> list[tuple[int, str]]:
+        calls = [*calls_on(name), ("GET", f"/v1/aliases/{name}")]
+        replies = [shop.call(key, *call) for call in calls]
+        assert {status for status, _ in replies} == {404}
+        for words in (["export", tmp_path / "rows.parquet"], ["backup", "create"]):
+            ended = shop.run(key, *words, "--collection", name)
+            replies.append((ended.returncode, ended.stderr))
+        return [(status, text.replace(name, "")) for status, text in replies]
+
+    assert seen("own-live") == seen("own-free")
+
+
+def test_a_limited_key_sees_no_total_that_counts_another_collection(shop: Shop) -> None:
+    key = shop.add_key("read-only", "--collections=own")
+    assert shop.call(shop.admin, "POST", "/v1/collections/other/search", QUERY)[0] == 200
+    counters = ("searches", "saved_writes", "cpu_seconds", "rss_bytes", "index_bytes")
+
+    def server() -> Any:
+        return json.loads(shop.call(key, "GET", "/v1/cluster")[1])["servers"][0]
+
+    assert not any(server()[name] for name in counters)
+    eventually(lambda: server()["stored_vectors"] == 1)
+
+
+def test_status_warns_while_servers_have_different_keys(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 3, "--tls") as cluster:
+        shop = Shop(cluster)
+
+        def warns() -> bool:
+            return "different API keys" in shop.call(shop.admin, "GET", "/v1/cluster")[1]
+
+        assert not warns()
+        # The servers share the file, and keep their keys while it is unusable.
+        cluster.signal(1, signal.SIGSTOP)
+        shop.add_key("read-only")
+        keys = shop.file.read_text()
+        shop.file.write_text("unusable")
+        cluster.signal(1, signal.SIGCONT)
+        eventually(warns)
+        shop.file.write_text(keys)
+        eventually(lambda: not warns())
+
+
+def test_a_certificate_is_revoked_without_a_restart(shop: Shop) -> None:
+    certs, log = shop.cluster.directory / "certs", shop.cluster.directory / "server-0.log"
+    subprocess.run([TRELLIS, "certs", "former", "--dir", certs], check=True)
+    former = ssl.create_default_context(cafile=shop.cluster.ca)
+    former.load_cert_chain(certs / "former/cert.pem", certs / "former/key.pem")
+    address = shop.cluster.urls[0].removeprefix("https://")
+
+    def status(link: HTTPSConnection) -> int:
+        link.request("GET", "/v1/cluster")
+        with link.getresponse() as reply:
+            reply.read()
+            return reply.status
+
+    with closing(HTTPSConnection(address, context=former)) as lasting:
+        (certs / "127.0.0.1/revoked.pem").write_text("unusable")
+        eventually(lambda: "no further certificate is revoked" in log.read_text())
+        assert status(lasting) == 200
+        shutil.copy(certs / "former/cert.pem", certs / "127.0.0.1/revoked.pem")
+        eventually(lambda: "the listed certificates are revoked" in log.read_text())
+        with pytest.raises(OSError):
+            eventually(lambda: status(lasting) != 200)
+    with closing(HTTPSConnection(address, context=former)) as link:
+        assert status(link) == 401
 
 
 def test_only_an_admin_drops_or_drains_and_keys_follow_their_file(shop: Shop) -> None:

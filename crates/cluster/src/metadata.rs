@@ -111,6 +111,20 @@ pub struct ServerMetadata {
     /// Its TLS certificate, in DER.
     #[serde(with = "Since::<8>")]
     pub certificate: Option<Arc<[u8]>>,
+    /// The last few that it had before, oldest first. Its machine may still have their keys.
+    #[serde(with = "Since::<10>")]
+    pub former_certificates: Vec<Arc<[u8]>>,
+}
+
+impl ServerMetadata {
+    /// This description, with the certificates that the server has had by its `former` one.
+    pub fn succeeding(self, former: &Self) -> Self {
+        const MOST: usize = 8;
+        let had = former.former_certificates.iter().chain(&former.certificate);
+        let mut had =
+            Vec::from_iter(had.filter(|&it| self.certificate.as_ref() != Some(it)).cloned());
+        Self { former_certificates: had.split_off(had.len().saturating_sub(MOST)), ..self }
+    }
 }
 
 /// What a collection's owner chooses.

@@ -74,6 +74,7 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
         memory_bytes: 0,
         threads: 1,
         certificate: None,
+        former_certificates: Vec::new(),
     };
     let mut registry = Registry::new(Arc::new(Metadata::found(ClusterId(0), server(0)).0));
     let mut numbers = 0..;

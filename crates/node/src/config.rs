@@ -90,6 +90,7 @@ impl Config {
                 threads: 1,
                 build: Build::current(env!("CARGO_PKG_VERSION")),
                 certificate: None,
+                former_certificates: Vec::new(),
             },
             volume: 0,
             volume_in_format_8: None,

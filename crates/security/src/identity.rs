@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,7 @@ pub struct Identity {
     /// The same as `dialing`, in the form that gRPC channels need.
     dialing_grpc: ClientTlsConfig,
     peers: Arc<Verifier<Peers>>,
+    dir: PathBuf,
     /// This server's own, in DER.
     pub certificate: Arc<[u8]>,
     /// The Unix time at which the certificate expires, or one of its issuers' if that is sooner.
@@ -54,7 +55,7 @@ impl Identity {
         let crypto = crypto();
         let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), crypto.clone());
         let usual = callees.build().context("ca.pem holds no certificate")?;
-        let revoked = revoked_keys(dir).with_context(|| format!("cannot use {REVOKED_FILE}"))?;
+        let revoked = listed_in(dir)?;
         let peers = Arc::new(Verifier(Peers { usual, revoked: revoked.into() }));
         let callers = WebPkiClientVerifier::builder_with_provider(roots, crypto.clone());
         let callers = callers.allow_unauthenticated().build()?;
@@ -91,6 +92,7 @@ impl Identity {
             dialing: dialing.into(),
             dialing_grpc,
             peers,
+            dir: dir.into(),
             certificate,
             expires_at_s,
         })
@@ -119,10 +121,19 @@ impl Identity {
         self.peers.0.check(certificate).is_ok()
     }
 
+    /// The keys that `revoked.pem` lists now. It blocks.
+    pub fn listed_as_revoked(&self) -> Result<Vec<PublicKey>> {
+        listed_in(&self.dir)
+    }
+
     /// Takes no certificate with this key for a server's in any later handshake.
     pub fn revoke(&self, key: &PublicKey) {
         self.peers.0.revoked.write().push(key.clone());
     }
+}
+
+fn listed_in(dir: &Path) -> Result<Vec<PublicKey>> {
+    revoked_keys(dir).with_context(|| format!("cannot use {REVOKED_FILE}"))
 }
 
 fn revoked_keys(dir: &Path) -> Result<Vec<PublicKey>> {

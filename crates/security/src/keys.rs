@@ -244,6 +244,18 @@ impl Keys {
         self.keys.iter()
     }
 
+    /// The same for all files that give the same keys the same grants, in whatever order.
+    pub fn digest(&self) -> u64 {
+        let of_key = |(key, _): &(Arc<Key>, u16)| {
+            let mut grant = Grant::clone(&key.grant());
+            grant.collections.sort_unstable();
+            let line = format!("{} {}{}", grant.right.name(), key.standing.secret, grant.options());
+            let hash = digest(&SHA256, line.as_bytes());
+            u64::from_be_bytes(*hash.as_ref().first_chunk().expect("it is longer"))
+        };
+        self.keys.iter().map(of_key).fold(0, u64::wrapping_add)
+    }
+
     /// The keys of a file that takes the place of this one's. If it is sound, it applies at once to all who hold a key.
     pub fn followed_by(&self, text: &str) -> Result<Self> {
         let lines = parse_file(text)?;

@@ -237,6 +237,7 @@ impl Config {
                 threads: threads as u32,
                 build: Build::current(build),
                 certificate: None,
+                former_certificates: Vec::new(),
             },
             join,
             alone: self.alone,

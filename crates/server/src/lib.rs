@@ -94,6 +94,8 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     if let Some(expires_at_s) = handle.transport.expires_at_s() {
         tokio::spawn(expiry::keep_warning(expires_at_s));
         tokio::spawn(revocation::keep_revoking(handle.clone()));
+        let (thread, its) = (std::thread::Builder::new().name("revoked".into()), handle.clone());
+        thread.spawn(move || revocation::follow_list(&its.transport))?;
     }
 
     let connections = Connections::new(permits, config.tls.is_some(), budget);

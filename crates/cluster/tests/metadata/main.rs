@@ -169,6 +169,7 @@ fn server(number: usize, zone: char) -> ServerMetadata {
         memory_bytes: 1 << 30,
         threads: 1,
         certificate: None,
+        former_certificates: Vec::new(),
     }
 }
 

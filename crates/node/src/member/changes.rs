@@ -10,6 +10,7 @@ use trellis_cluster::{
     ServerMetadata, Settings, planner,
 };
 use trellis_store::Manifest;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -207,8 +208,12 @@ impl MetadataChanges {
             id != cx.me && cx.groups.peer(id).is_none() && is_awaited
         });
         let certificate = cx.config.certificate.clone();
-        let own = ServerMetadata { certificate, ..cx.config.server.clone() };
-        if !has_displaced && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != own) {
+        let mut own = ServerMetadata { certificate, ..cx.config.server.clone() };
+        let Some(recorded) = cx.metadata.servers.get(&cx.me) else { return };
+        if cx.metadata.format() >= FormatVersion::WHOLE_WRITES {
+            own = own.succeeding(recorded);
+        }
+        if !has_displaced && *recorded != own {
             self.propose_unasked(cx, MetadataCommand::Describe(cx.me, own));
         }
     }

@@ -56,8 +56,8 @@ impl Service {
     pub async fn alias(&self, alias: &str) -> Result<Alias> {
         validate_name(alias)?;
         let found = describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias);
-        let found = found.map_err(|error| absent(Call::current_key().as_deref(), alias, error))?;
-        check_scope(&found.collection).map(|()| found)
+        let own = found.ok().filter(|found| check_scope(&found.collection).is_ok());
+        own.ok_or_else(|| absent(Call::current_key().as_deref(), alias, no_such_alias(alias)))
     }
 
     /// Gives each alias its collection, or with `None` removes it, all at once.
@@ -98,9 +98,13 @@ impl Service {
     }
 }
 
+fn no_such_alias(alias: &str) -> Error {
+    let message = format!("there is no alias `{alias}`; create it with PUT /v1/aliases/{alias}");
+    Error::new(ErrorCode::NotFound, message)
+}
+
 fn describe(metadata: &Metadata, alias: &str) -> Result<Alias> {
     let found = metadata.meaning_of(alias).filter(|(_, stored)| stored.name != alias);
-    let absent = || format!("there is no alias `{alias}`; create it with PUT /v1/aliases/{alias}");
-    let (_, stored) = found.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
+    let (_, stored) = found.ok_or_else(|| no_such_alias(alias))?;
     Ok(Alias { alias: alias.to_owned(), collection: stored.name.clone() })
 }

@@ -19,7 +19,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, IdType};
 
 use crate::gateway::Call;
-use crate::gateway::access::{check_scope, listable, no_such_collection};
+use crate::gateway::access::{check_meaning, check_scope, listable, no_such_collection};
 use crate::gateway::target::note_target;
 use crate::handle::from_node;
 use crate::service::{Service, about};
@@ -301,7 +301,7 @@ impl Service {
         };
         let found = metadata.meaning_of(name).map(|(id, stored)| (id, stored.clone()));
         let (id, stored) = found.ok_or_else(|| no_such_collection(name))?;
-        check_scope(&stored.name)?;
+        check_meaning(Call::current_key().as_deref(), name, &stored.name)?;
         note_target(id, stored.point_schema.id_type);
         Ok((id, stored))
     }

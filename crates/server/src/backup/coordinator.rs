@@ -30,7 +30,7 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 use super::{Events, while_wanted};
 use crate::Handle;
 use crate::admin::collections::settings_of;
-use crate::gateway::access::{check_key, revocation};
+use crate::gateway::access::{check_key, check_meaning, revocation};
 
 /// How many rounds may fail once they have begun to copy.
 const MAX_FAILED_COPIES: usize = 3;
@@ -56,7 +56,7 @@ pub async fn run(
     check_key(key.as_deref(), name)?;
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
     let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
-    check_key(key.as_deref(), &stored.name)?;
+    check_meaning(key.as_deref(), name, &stored.name)?;
     let (repository, began_s) = (place.open(name)?, UNIX_EPOCH.elapsed()?.as_secs());
     reach(&repository).await?;
     // Until it hears this, the caller may turn to another server.

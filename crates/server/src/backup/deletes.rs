@@ -28,7 +28,8 @@ pub async fn restore(
     });
     let found = reserved.or_else(|| metadata.meaning_of(&name));
     let (id, stored) = found.ok_or_else(|| crate::gateway::access::no_such_collection(&name))?;
-    crate::gateway::access::check_scope(&stored.name)?;
+    let key = crate::gateway::Call::current_key();
+    crate::gateway::access::check_meaning(key.as_deref(), &name, &stored.name)?;
     let has_strings = stored.point_schema.id_type == IdType::String;
     let fits = |key: PointKey| key.is_integer() || has_strings && key <= PointKey::LAST;
     if keys.len() != size_of::<u128>() * versions.len() || !unpack_keys(&keys).all(fits) {

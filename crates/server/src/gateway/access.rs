@@ -100,7 +100,13 @@ pub fn absent(key: Option<&Key>, name: &str, error: Error) -> Error {
     check_key(key, name.split('@').next().unwrap_or_default()).err().unwrap_or(error)
 }
 
-/// The same for a collection that the current call names.
+/// Fails unless the key is for the collection `own_name`, which `name` stands for. The error is that of a name
+/// which stands for nothing, so that a key cannot tell that one of its names is the alias of another's collection.
+pub fn check_meaning(key: Option<&Key>, name: &str, own_name: &str) -> Result<()> {
+    check_key(key, own_name).map_err(|_| absent(key, name, Error::no_such_collection(name)))
+}
+
+/// The error for a collection that the current call names, and that is [`absent`].
 pub fn no_such_collection(name: &str) -> Error {
     absent(Call::current_key().as_deref(), name, Error::no_such_collection(name))
 }

@@ -272,8 +272,8 @@ impl Trellis for Grpc {
         reply(self.0.waive(named(server)?, &without, true).await)
     }
 
-    async fn get_usage(&self, _: Request<Empty>) -> GrpcResult<Usage> {
-        Ok(Response::new(self.0.usage()))
+    async fn get_usage(&self, request: Request<Empty>) -> GrpcResult<Usage> {
+        Ok(Response::new(self.0.usage_for(&open(request).0)))
     }
 
     async fn get_slow_log(&self, request: Request<SlowLogRequest>) -> GrpcResult<SlowLog> {

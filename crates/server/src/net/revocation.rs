@@ -1,4 +1,5 @@
-//! Revokes the certificate of a server that the cluster has removed, unless others need it too.
+//! Revokes the certificates that an operator lists, and those of a server that the cluster has removed, unless
+//! others need them too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,11 +7,31 @@ use std::time::Duration;
 use trellis_cluster::{Metadata, ServerMetadata};
 use trellis_security::{Certificate, PublicKey};
 
+use super::transport::Transport;
 use crate::Handle;
 use crate::config::host_of;
 
 /// A removed server is left this long to hear that it may exit.
 const FAREWELL: Duration = Duration::from_secs(5);
+const READ_LIST_EVERY: Duration = Duration::from_secs(1);
+
+/// Follows `revoked.pem` for ever, blocking. No key is trusted again before a restart, so a file that is
+/// half written or gone does no harm.
+pub fn follow_list(transport: &Transport) {
+    let mut last_complaint = None;
+    loop {
+        let outcome = transport.revoke_listed().map_err(|error| format!("{error:#}"));
+        match &outcome {
+            Ok(count @ 1..) => tracing::info!(count, "the listed certificates are revoked"),
+            Err(why) if last_complaint.as_ref() != Some(why) => {
+                tracing::error!("no further certificate is revoked: {why}")
+            }
+            _ => {}
+        }
+        last_complaint = outcome.err();
+        std::thread::sleep(READ_LIST_EVERY);
+    }
+}
 
 /// Runs for ever.
 pub async fn keep_revoking(handle: Arc<Handle>) {
@@ -45,8 +66,8 @@ async fn keys_to_revoke(
         tokio::time::sleep(FAREWELL).await;
     }
     let members = &latest.await.servers;
-    let unshared_key = |removed: &ServerMetadata| {
-        let certificate = certificate_of(removed)?;
+    let unshared_key = |(removed, der): (&ServerMetadata, &Arc<[u8]>)| {
+        let certificate = Certificate::parse(der)?;
         if own.is_some_and(|own| own.key() == certificate.key())
             || members.values().any(|other| may_share(other, removed, &certificate))
         {
@@ -56,7 +77,10 @@ async fn keys_to_revoke(
         }
         Some(certificate.key().clone())
     };
-    metadata.removed.iter().filter_map(unshared_key).collect()
+    let all = metadata.removed.iter().flat_map(|removed| {
+        removed.certificate.iter().chain(&removed.former_certificates).map(move |it| (removed, it))
+    });
+    all.filter_map(unshared_key).collect()
 }
 
 /// Whether a joiner must be refused for having a member's key. Whoever has a host has all of its keys anyway.
@@ -91,6 +115,7 @@ mod tests {
         ServerMetadata {
             endpoint: format!("{host}:7700").into(),
             certificate: key.map(|key| params.self_signed(key).unwrap().der().as_ref().into()),
+            former_certificates: Vec::new(),
             zone: Default::default(),
             memory_bytes: 0,
             threads: 1,
@@ -142,6 +167,19 @@ mod tests {
             };
             assert_eq!(keys_to_revoke(Some(&former), &metadata, latest, None).await.len(), revoked);
         }
+    }
+
+    #[tokio::test]
+    async fn the_keys_that_a_drained_server_had_before_are_revoked_unless_a_member_has_them() {
+        let (_, mut metadata, first) = drain();
+        let member = metadata.servers.values().next().unwrap().certificate.clone();
+        let shared = ServerMetadata { certificate: member, ..first.clone() }.succeeding(&first);
+        let last = server("b", Some(&KeyPair::generate().unwrap())).succeeding(&shared);
+        assert_eq!(last.clone().succeeding(&last), last);
+        let keys = [&last, &first].map(|it| certificate_of(it).unwrap().key().clone());
+        metadata.removed = vec![last];
+        let latest = async { Arc::new(metadata.clone()) };
+        assert_eq!(keys_to_revoke(None, &metadata, latest, None).await, keys);
     }
 
     #[tokio::test]

@@ -106,14 +106,21 @@ impl Transport {
         self.identity.as_ref().map(|identity| identity.certificate.clone())
     }
 
-    /// Stops trusting a server's key, also on the connections that it has open.
-    pub fn revoke(&self, key: &PublicKey) {
+    /// Stops trusting a server's key, also on the connections that it has open. Returns whether that is news.
+    pub fn revoke(&self, key: &PublicKey) -> bool {
         let revocation = self.revocation_of(key);
-        if let Some(identity) = self.identity.as_ref().filter(|_| !revocation.is_cancelled()) {
-            identity.revoke(key);
-            revocation.cancel();
-            std::mem::take(&mut *self.next_revocation.lock()).cancel();
-        }
+        let identity = self.identity.as_ref().filter(|_| !revocation.is_cancelled());
+        let Some(identity) = identity else { return false };
+        identity.revoke(key);
+        revocation.cancel();
+        std::mem::take(&mut *self.next_revocation.lock()).cancel();
+        true
+    }
+
+    /// Revokes what `revoked.pem` lists now, blocking. Returns how many keys that adds.
+    pub fn revoke_listed(&self) -> anyhow::Result<usize> {
+        let Some(identity) = &self.identity else { return Ok(0) };
+        Ok(identity.listed_as_revoked()?.iter().filter(|key| self.revoke(key)).count())
     }
 
     /// For a connection with another server: what is cancelled when it must end.

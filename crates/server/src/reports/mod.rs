@@ -1,6 +1,7 @@
 //! What a server tells operators and clients about itself and its cluster.
 
 pub mod counts;
+mod keys;
 mod latencies;
 mod metrics;
 pub mod slow_log;
@@ -51,6 +52,7 @@ impl Service {
             let warning = usage.certificate_expires_at_s.and_then(|expires_at_s| {
                 expiry::warning(&format!("server {}", server.id), expires_at_s)
             });
+            let warning = warning.into_iter().chain(self.other_keys_warning(server.id, &usage));
             let server = ServerStatus {
                 cpu_seconds: usage.cpu_seconds,
                 rss_bytes: usage.rss_bytes,
@@ -74,14 +76,7 @@ impl Service {
         cluster.servers = servers;
         cluster.warnings.extend(warnings.into_iter().flatten());
         if let Some(key) = crate::gateway::Call::current_key().filter(|key| !key.is_for_all()) {
-            let is_own = |name: &str| key.is_for(trellis_cluster::head_name(name));
-            cluster.warnings.clear();
-            cluster.partitions.retain(|partition| is_own(&partition.collection));
-            for server in &mut cluster.servers {
-                server.measured_recall.retain(|name, _| is_own(name));
-                server.measured_recall_error.retain(|name, _| is_own(name));
-                server.no_marker = None;
-            }
+            keys::confine(&mut cluster, &key);
         }
         Ok(cluster)
     }

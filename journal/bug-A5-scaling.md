@@ -92,3 +92,21 @@ The second round gives 1.26 and the third **1.50**, with recalls 0.006 apart. On
 [many-peers.md](many-peers.md) has a later profile of a hand-off, and what fewer partitions would gain.
 
 **Since then,** f41e4b8a replaced `scripts/known-issue-scaling` by `scripts/scaling`.
+
+## At 6d25ddbd
+**On one host the medians give 2.01, so the aim is met there.** One round of three is under it, and the twenty's median is 1.72 times the best round of the tens.
+This stays open, since neither separate machines nor `--reach 0` were measured again, and 200 small servers are as they were.
+
+The sizes took turns on an idle EPYC without AVX-512, with 10M vectors and holds of 60 s. Each was imported once, and restarted for each round.
+
+    scripts/scaling --seed 930117 --seconds 60 --probe-seconds 3 --warm-up 1
+
+| Round | Two tens, rated | p99, ms | µs a search | Twenty, rated | p99, ms | µs a search | Ratio | Steal, tens; twenty |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 10,978, 12,160 | 9.7, 14.3 | 655, 666 | 25,873 | 14.8 | 653 | 2.24 | 0.23%; 0.02% |
+| 2 | 15,576, 14,486 | 14.5, 11.1 | 574, 552 | 23,801 | 11.9 | 661 | 1.58 | 0.05%; 0.05% |
+| 3 | 12,472, 13,225 | 10.8, 11.5 | 606, 593 | 26,603 | 14.2 | 632 | 2.07 | 0.02%; 0.02% |
+
+Recall was 0.984 to 0.985, except for the twenty's first round, with 0.990. The busiest server took at most 1.02 times the mean CPU.
+**The tens' rating is the unsteady part.** In rounds 1 and 3 they stepped down several times, and three of those four holds ended with a p99 under 12 ms. So 2.0 probably flatters the twenty.
+Since 9f0e2d4f the twenty's median has gone from 17,253 to 25,873, on another day's host. [One exchange a beat](one-exchange.md) and [probes by datagram](probes-by-datagram.md) came between, and were not timed apart here.

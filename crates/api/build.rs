@@ -75,6 +75,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .field_attribute("SearchReply.trace", omit_if_none)
         .field_attribute("CheckReport.awaiting_adoption", omit_if_none)
         .field_attribute("CheckReport.mismatched", omit_if_none)
+        .field_attribute("CheckReport.uncompared_replicas", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)

@@ -1,9 +1,11 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
+use serde::{Deserialize, Serialize};
 use trellis_search::LinkScratch;
 use trellis_store::{Columns, Error, Result, WholeRecord};
 use trellis_types::{PartitionId, ServerId};
 
+use crate::CheckSummary;
 use crate::check::CheckResponse;
 use crate::fetch::Fetch;
 use crate::leader::{Holdings, LeaderEvent};
@@ -36,7 +38,7 @@ pub enum Lane {
 }
 
 /// The check that an audit is for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Asker {
     pub server: ServerId,
     pub attempt: u64,
@@ -59,6 +61,8 @@ pub(crate) enum Product {
     Columns(u64, Columns),
     /// Linking searches whose visits are over. They are for no replica in particular.
     Visited(Vec<LinkSearch>, Box<LinkScratch>),
+    /// The report of a check's attempt. It is for no replica in particular.
+    Reported(u64, CheckSummary),
     /// The results of small jobs that were run as one.
     Several(Vec<Done>),
     /// An answer to send.

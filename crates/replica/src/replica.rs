@@ -315,7 +315,9 @@ impl Replica {
                     cx.gate.open();
                 }
             }
-            Product::Visited(..) | Product::Several(_) => unreachable!("it is for no one replica"),
+            Product::Visited(..) | Product::Reported(..) | Product::Several(_) => {
+                unreachable!("it is for no one replica")
+            }
             Product::Message(to, message) => cx.send(to, message),
             Product::Holdings(job, holdings) => {
                 if let Some(custodian) = &mut self.custodian {

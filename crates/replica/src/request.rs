@@ -319,6 +319,8 @@ pub struct CheckSummary {
     pub unlisted: u64,
     /// Set, in place of `unreachable`, if clients kept writing. Leaders adopt such vertices in time.
     pub awaiting_adoption: Option<u64>,
+    /// Replicas that were up, but too slow to be compared with their leaders.
+    pub uncompared_replicas: u64,
 }
 
 /// The reply to a request that has not failed.

@@ -76,6 +76,8 @@ fn describe(report: &CheckReport) -> String {
     let lines = lines.into_iter().chain(report.awaiting_adoption.map(|count| (count, awaiting)));
     let mismatched = "points that differ between the graphs of their vectors";
     let lines = lines.chain(report.mismatched.map(|count| (count, mismatched)));
+    let uncompared = "replicas were too slow to be compared";
+    let lines = lines.chain(report.uncompared_replicas.map(|count| (count, uncompared)));
     let line = |(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string());
     Vec::from_iter(lines.map(line)).join("\n")
 }

@@ -14,13 +14,14 @@
 //!
 //! If clients keep writing, nothing drains. Leaders then **watch** in place of step 1, and after step 3
 //! say what has changed meanwhile. A partition's replicas are compared at an entry that is yet to come.
-//! A watch outlives its leader's term, since followers apply the same entries.
+//! A watch is replicated, so elections, moves and deaths do not start the check again. Before format 10
+//! it is in the memory of the leader that began it, which keeps it up as a follower.
 
 mod audit;
 mod auditor;
+mod comparison;
 mod subject;
 mod targets;
-mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,19 +32,23 @@ use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{Address, LayoutVersion, Moment, PartitionId, ServerId};
 
 use self::audit::{Census, EdgeTally, Occupancy};
-pub(crate) use self::auditor::Auditor;
+pub(crate) use self::auditor::{Auditor, WATCH_LEASE};
+use self::comparison::{Comparison, Laggards};
 use self::subject::{Findings, Subject};
 use self::targets::{Gaps, TallyDraft};
-use self::watch::Changes;
 use crate::context::WriteContext;
+use crate::job::{Lane, Product};
 use crate::message::ReplicaMessage;
 use crate::request::AcceptedRequest;
-use crate::{CheckStep, Error, Refusal, RequestId, WriteLayout, WritePathReply};
+use crate::state::Changes;
+use crate::{CheckStep, CheckSummary, Error, Refusal, RequestId, WriteLayout, WritePathReply};
 
 /// Requests that have no response yet are repeated this often.
 const REPEAT: Duration = Duration::from_millis(100);
 /// A request for a tally is large, so it is seldom repeated, and a server has only one outstanding.
 const REPEAT_TALLY: Duration = Duration::from_secs(5);
+/// A watch's changes can be large too.
+const REPEAT_CHANGES: Duration = Duration::from_secs(1);
 /// Draining is given up once clients' writes have been seen in this many different seconds.
 const WRITING_SECONDS: u32 = 5;
 const RENEW_WATCHES: Duration = Duration::from_secs(5);
@@ -136,6 +141,11 @@ pub(crate) struct Check {
     /// The counts of faults with which a disturbed attempt has ended.
     suspected: [u64; 4],
     draft: Option<TallyDraft>,
+    laggards: Laggards,
+    /// Whether a job has taken the subjects, to make the report of them. With millions of changes, that
+    /// would keep the control thread from its heartbeats.
+    is_reporting: bool,
+    report: Option<CheckSummary>,
 }
 
 impl Check {
@@ -159,18 +169,27 @@ impl Check {
             is_disturbed: false,
             suspected: [0; 4],
             draft: None,
+            laggards: Laggards::default(),
+            is_reporting: false,
+            report: None,
         }
     }
 
     pub fn step(&self, partition: PartitionId) -> Option<CheckStep> {
-        let unstarted =
-            || self.layout.partitions.contains(&partition).then_some(CheckStep::Draining);
-        self.subjects.get(&partition).map(Subject::step).or_else(unstarted)
+        let otherwise = if self.is_reporting { CheckStep::Done } else { CheckStep::Draining };
+        let step = self.subjects.get(&partition).map_or(otherwise, Subject::step);
+        self.layout.partitions.contains(&partition).then_some(step)
     }
 
+    /// Other fields make no difference to a check, but other cells do.
     pub fn set_layout(&mut self, cx: &mut WriteContext, layout: Arc<WriteLayout>) {
-        self.layout = layout;
-        self.start_again(cx);
+        if std::mem::replace(&mut self.layout, layout).version != self.layout.version {
+            self.start_again(cx);
+        }
+    }
+
+    pub fn handle_report(&mut self, report: CheckSummary) {
+        self.report = Some(report);
     }
 
     pub fn handle_check_response(
@@ -180,6 +199,9 @@ impl Check {
         partition: PartitionId,
         response: CheckResponse,
     ) {
+        if self.is_reporting {
+            return;
+        }
         let CheckResponse { entries, writes, answer } = response;
         let (starting, beside_writes) = (self.is_starting(), self.is_beside_writes());
         if !beside_writes && self.note_writes(cx.now, partition, writes) {
@@ -187,9 +209,8 @@ impl Check {
         }
         let ready = |mark| Subject {
             leader: from,
-            entries,
+            comparison: Comparison::at(entries, cx.now),
             writes,
-            seen: (entries, cx.now),
             mark,
             ..Subject::default()
         };
@@ -199,15 +220,15 @@ impl Check {
                 CheckResult::Interrupted | CheckResult::Changed(_) | CheckResult::Followed(_),
                 Some(subject),
             ) if from != subject.leader => {
-                subject.final_entries.get_or_insert(entries);
+                if subject.final_entries.is_none() && subject.successor == Some(from) {
+                    (subject.final_entries, subject.asked) = (Some(entries), None);
+                }
                 return;
             }
             (CheckResult::Interrupted, _) => return self.start_again(cx),
+            (CheckResult::Busy, Some(_)) if starting && beside_writes => return,
             (CheckResult::Busy, Some(subject))
-                if starting
-                    && !beside_writes
-                    && subject.leader != from
-                    && subject.writes == writes =>
+                if starting && subject.leader != from && subject.writes == writes =>
             {
                 return self.is_disturbed = true;
             }
@@ -229,25 +250,25 @@ impl Check {
             {
                 return self.start_again(cx);
             }
-            (CheckResult::Busy, Some(subject)) if beside_writes => {
-                return subject.follow(from, entries, cx.now);
-            }
             (_, Some(subject)) if subject.writes < writes && !beside_writes => {
                 return self.start_again(cx);
             }
-            (CheckResult::Busy, Some(subject)) if subject.entries < entries => {
-                (subject.entries, self.is_disturbed) = (entries, true);
-                return subject.digests.clear();
+            (CheckResult::Busy, Some(subject)) => {
+                self.is_disturbed |= subject.comparison.entries < entries && !beside_writes;
+                return subject.comparison.handle_busy(from, entries);
             }
             (CheckResult::Inventoried { digest, census }, Some(subject))
-                if subject.entries == entries =>
+                if subject.comparison.entries == entries =>
             {
-                subject.digests.insert(from, digest);
+                self.laggards.note_delivery(from, cx.now);
+                subject.comparison.handle_digest(from, digest);
                 subject.census = subject.census.take().or(census);
             }
-            (CheckResult::Tallied(tally), Some(subject)) if subject.entries <= entries => {
-                self.is_disturbed |= subject.entries < entries && !beside_writes;
-                subject.tally.get_or_insert(tally);
+            (CheckResult::Tallied(tally), Some(subject))
+                if subject.comparison.entries <= entries && subject.tally.is_none() =>
+            {
+                self.is_disturbed |= subject.comparison.entries < entries && !beside_writes;
+                (subject.tally, subject.asked) = (Some(tally), None);
                 self.next_poll = cx.now;
             }
             (CheckResult::Aligned, Some(subject)) => subject.is_aligned = true,
@@ -273,18 +294,19 @@ impl Check {
 
     /// Sends the requests that are due. Returns the reply once the check has finished or failed.
     pub fn poll(&mut self, cx: &mut WriteContext) -> Option<Result<WritePathReply, Error>> {
+        if self.is_reporting {
+            return self.conclude(cx);
+        }
         self.advance_draft(cx);
         if !cx.due(self.next_poll) {
             return None;
         }
         self.next_poll = cx.now + REPEAT;
         cx.wake_at(self.next_poll);
-        let beside_writes = self.is_beside_writes();
-        let is_lost = |(&partition, it): (&PartitionId, &Subject)| {
-            (beside_writes || it.tally.is_none() || !it.digests.contains_key(&it.leader))
-                && !cx.topology.live_replicas(partition).any(|server| server == it.leader)
+        let is_watch_lost = |(&partition, it): (&PartitionId, &Subject)| {
+            !cx.topology.live_replicas(partition).any(|server| server == it.leader)
         };
-        if self.subjects.iter().any(is_lost) {
+        if self.has_local_watches(cx) && self.subjects.iter().any(is_watch_lost) {
             self.start_again(cx);
         }
         if self.is_sealed {
@@ -302,19 +324,35 @@ impl Check {
                 "the check made no progress in {seconds} s; see `trellis status`"
             ));
         }
-        if self.ask_to_start(cx) || self.ask_to_align(cx) {
+        if self.ask_to_start(cx) {
             return None;
         }
-        if beside_writes {
-            self.follow_leaders(cx);
+        self.follow_leaders(cx);
+        let is_audited =
+            !self.ask_to_align(cx) && !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
+        if !self.ask_watches(cx, is_audited) && is_audited {
+            self.begin_report(cx);
         }
-        let is_audited = !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
-        let done = !self.ask_watches(cx, is_audited) && is_audited;
-        let report = done.then(|| self.findings().report(self.is_beside_writes()))?;
+        None
+    }
+
+    fn begin_report(&mut self, cx: &mut WriteContext) {
+        let (layout, subjects) = (self.layout.clone(), std::mem::take(&mut self.subjects));
+        let (attempt, beside_writes) = (self.attempt, self.is_beside_writes());
+        self.is_reporting = true;
+        cx.spawn(layout.partitions[0], Lane::Slow, move || {
+            let findings = Findings { layout: &layout, subjects: &subjects };
+            Product::Reported(attempt, findings.report(beside_writes))
+        });
+    }
+
+    fn conclude(&mut self, cx: &mut WriteContext) -> Option<Result<WritePathReply, Error>> {
+        let report = self.report.take()?;
         let faults =
             [report.dangling, report.unreachable, report.diverged_replicas, report.unlisted];
         if self.is_disturbed && faults != [0; 4] && faults != self.suspected {
             self.suspected = faults;
+            self.deadline = cx.now + self.patience;
             self.start_again(cx);
             return None;
         }
@@ -322,13 +360,22 @@ impl Check {
     }
 
     fn follow_leaders(&mut self, cx: &WriteContext) {
+        let (beside_writes, is_local) = (self.is_beside_writes(), self.has_local_watches(cx));
         for (&partition, subject) in &mut self.subjects {
-            let leader = cx.topology.reported_leader(partition);
-            if let Some(leader) = leader.filter(|&leader| leader != subject.surveyor()) {
-                subject.successor = Some(leader).filter(|&leader| leader != subject.leader);
+            let Some(leader) = cx.topology.reported_leader(partition) else { continue };
+            if leader != subject.surveyor() && (beside_writes || subject.tally.is_none()) {
                 (subject.asked, self.is_disturbed) = (None, true);
             }
+            if !is_local {
+                subject.leader = leader;
+            }
+            subject.successor = Some(leader).filter(|&leader| leader != subject.leader);
         }
+    }
+
+    /// Whether each watch is only in the memory of the leader that began it.
+    fn has_local_watches(&self, cx: &WriteContext) -> bool {
+        self.is_beside_writes() && cx.format < FormatVersion::WHOLE_WRITES
     }
 
     fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {
@@ -354,7 +401,8 @@ impl Check {
         self.attempt = cx.number();
         self.subjects.clear();
         self.draft = None;
-        self.is_disturbed = false;
+        (self.is_disturbed, self.is_reporting, self.report) = (false, false, None);
+        cx.resume_soon();
     }
 
     /// Sends the requests of step 1. Like the other `ask_` methods, returns whether its step is
@@ -373,7 +421,7 @@ impl Check {
     }
 
     fn ask_to_align(&self, cx: &mut WriteContext) -> bool {
-        let is_too_late = || self.subjects.values().any(|subject| subject.is_open);
+        let is_too_late = || self.subjects.values().any(|it| it.comparison.has_begun());
         if !self.is_beside_writes() || cx.format < FormatVersion::EVIDENCE || is_too_late() {
             return false;
         }
@@ -389,22 +437,25 @@ impl Check {
         let directories = self.layout.directory_owners().iter().filter(|_| beside_writes);
         let marks = Vec::from_iter(directories.filter_map(|id| Some(self.subjects.get(id)?.mark)));
         let mut subjects = Vec::from_iter(&mut self.subjects);
-        subjects.sort_by_key(|(_, subject)| !subject.is_open);
+        subjects.sort_by_key(|(_, subject)| !subject.comparison.has_begun());
         let (mut asked, mut requests) = (BTreeSet::new(), Vec::new());
         for (&partition, subject) in subjects {
             let surveyor = subject.surveyor();
+            let comparison = &mut subject.comparison;
             if subject.census.is_none() {
-                subject.digests.remove(&surveyor);
+                comparison.forget_digest(surveyor);
             }
-            let followers = cx.topology.live_replicas(partition).filter(|&s| s != surveyor);
-            let replicas = followers.chain([surveyor]);
-            let silent: Vec<_> = replicas.filter(|s| !subject.digests.contains_key(s)).collect();
+            let followers = cx.topology.live_replicas(partition).filter(|&it| it != surveyor);
+            let replicas = (surveyor, &Vec::from_iter(followers)[..]);
+            let silent = comparison.advance(replicas, &mut self.laggards, cx.now);
             // Beside writes a graph's clone takes memory, so a server has one at a time.
-            subject.is_open |= !beside_writes || !silent.iter().any(|s| asked.contains(s));
-            for server in silent.into_iter().filter(|_| subject.is_open) {
+            if !beside_writes || !silent.iter().any(|server| asked.contains(server)) {
+                comparison.begin(cx.now);
+            }
+            for server in silent.into_iter().filter(|_| comparison.has_begun()) {
                 let census =
                     (server == surveyor && subject.census.is_none()).then(|| marks.clone());
-                let request = CheckRequest::Inventory { entries: subject.entries, census };
+                let request = CheckRequest::Inventory { entries: comparison.entries, census };
                 requests.push((server, partition, request));
                 asked.insert(server);
             }
@@ -440,22 +491,26 @@ impl Check {
         if !self.is_beside_writes() {
             return false;
         }
-        let mut open = self.subjects.iter().filter(|(_, subject)| subject.changes.is_none());
-        if wants_changes || cx.now >= self.next_renewal {
+        let renews = cx.now >= self.next_renewal;
+        if renews {
             self.next_renewal = cx.now + RENEW_WATCHES;
-            for (&partition, subject) in open.clone() {
+        }
+        let mut requests = Vec::new();
+        for (&partition, subject) in self.subjects.iter_mut().filter(|(_, it)| it.changes.is_none())
+        {
+            if !wants_changes {
+                requests.extend(renews.then_some((subject.leader, partition)));
+            } else if subject.asked.is_none_or(|asked| cx.now >= asked + REPEAT_CHANGES) {
+                subject.asked = Some(cx.now);
                 // Whatever a successor answers, it says how far the log has got.
-                let successor =
-                    subject.successor.filter(|_| wants_changes && subject.final_entries.is_none());
-                let to = successor.unwrap_or(subject.leader);
-                self.ask(cx, to, partition, CheckRequest::KeepWatching { wants_changes });
+                let successor = subject.successor.filter(|_| subject.final_entries.is_none());
+                requests.push((successor.unwrap_or(subject.leader), partition));
             }
         }
-        open.next().is_some()
-    }
-
-    fn findings(&self) -> Findings<'_> {
-        Findings { layout: &self.layout, subjects: &self.subjects }
+        for (to, partition) in requests {
+            self.ask(cx, to, partition, CheckRequest::KeepWatching { wants_changes });
+        }
+        self.subjects.values().any(|subject| subject.changes.is_none())
     }
 
     fn ask(&self, cx: &mut WriteContext, to: ServerId, partition: PartitionId, what: CheckRequest) {

@@ -1,47 +1,36 @@
 //! What a check has gathered about each partition, and the report that it makes of that.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use trellis_graph::SlabId;
 use trellis_types::{Address, Moment, PartitionId, ServerId};
 
 use super::audit::{Census, EdgeTally, SlabCensus, Slots};
-use super::watch::Changes;
+use super::comparison::Comparison;
+use crate::state::Changes;
 use crate::{CheckStep, CheckSummary, WriteLayout};
-
-/// A log that has not grown for this long is audited where it stands.
-const STANDSTILL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Subject {
-    /// The leader that drained it, or that began its watch. It may have been deposed since.
+    /// Its leader, or before format 10 the one that began its watch.
     pub leader: ServerId,
-    /// The entry after which its replicas are compared.
-    pub entries: u64,
+    pub comparison: Comparison,
     /// How many clients' writes its directory had begun when it drained.
     pub writes: u64,
-    pub digests: BTreeMap<ServerId, u64>,
     pub census: Option<Census>,
     pub tally: Option<EdgeTally>,
-    /// When its tally was last asked for.
+    /// When its tally, or after that its changes, were last asked for.
     pub asked: Option<Moment>,
 
     // The rest is for a check beside writes.
     pub mark: u64,
     pub is_aligned: bool,
     pub changes: Option<Changes>,
-    /// A later leader, which takes the census and the tally, since a follower's might be out of date.
+    /// Before format 10: a later leader, which takes the census and the tally, since a follower's might be out of date.
     pub successor: Option<ServerId>,
     /// How many entries that had once all partitions were audited. The watch must have seen them.
     pub final_entries: Option<u64>,
-    /// Whether its turn for an inventory has come.
-    pub is_open: bool,
-    /// The most entries that a replica has reported, and when.
-    pub seen: (u64, Moment),
-    /// How far beyond that `entries` was last set.
-    pub lead: u64,
 }
 
 impl Subject {
@@ -60,23 +49,6 @@ impl Subject {
             Self { tally: Some(_), .. } => CheckStep::Done,
             Self { census: Some(_), .. } => CheckStep::Counting,
             _ => CheckStep::Reading,
-        }
-    }
-
-    /// Aims at a later entry if a replica has passed the present one without an inventory.
-    pub fn follow(&mut self, replica: ServerId, entries: u64, now: Moment) {
-        if entries > self.seen.0 {
-            self.seen = (entries, now);
-        }
-        if self.digests.contains_key(&replica) {
-            return;
-        }
-        if entries > self.entries {
-            self.lead = self.lead.saturating_mul(2).max(16);
-            self.entries = self.seen.0.saturating_add(self.lead);
-            self.digests.clear();
-        } else if self.digests.is_empty() && now >= self.seen.1 + STANDSTILL {
-            self.entries = self.entries.min(self.seen.0);
         }
     }
 }
@@ -98,9 +70,11 @@ impl Findings<'_> {
         let changes = || self.subjects.values().filter_map(|subject| subject.changes.as_ref());
         let filled = FxHashSet::from_iter(changes().flat_map(|changes| &changes.filled));
         let (mut report, mut listed, mut imbalance) = (CheckSummary::default(), 0, 0);
-        for Subject { leader, digests, census, tally, changes, .. } in self.subjects.values() {
-            let diverged = digests.values().filter(|&digest| *digest != digests[leader]);
-            report.diverged_replicas += diverged.count() as u64;
+        for Subject { comparison, census, tally, changes, .. } in self.subjects.values() {
+            if let Some(verdict) = comparison.verdict {
+                report.diverged_replicas += verdict.diverged;
+                report.uncompared_replicas += verdict.uncompared;
+            }
             if let (Some(census), Some(tally)) = (census, tally) {
                 listed += census.directory.count;
                 imbalance ^= census.checksum;

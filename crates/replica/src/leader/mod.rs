@@ -11,6 +11,7 @@
 //!   `anchor_eraser` replaces the anchors that were made from their points.
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
 //!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
+//! - **Checks.** The `watch_keeper` begins and ends their watches.
 //!
 //! After a revival, a `custodian` takes the leader's place for as long as no write is safe. If the
 //! partition resumes, the `matcher` makes the graphs of its points' vectors agree. After an upgrade, the
@@ -41,6 +42,7 @@ mod relisting;
 mod renewer;
 mod siblings;
 mod table_cache;
+mod watch_keeper;
 
 use std::time::Duration;
 
@@ -67,12 +69,14 @@ use self::reclaim_scheduler::ReclaimScheduler;
 pub(crate) use self::relisting::Holdings;
 use self::renewer::Renewer;
 use self::siblings::{MAX_UNSYNCED, Siblings};
+use self::watch_keeper::WatchKeeper;
 use crate::context::{OwnRequest, WriteContext};
-use crate::job::{Lane, Product};
+use crate::job::{Asker, Lane, Product};
 use crate::linker::LinkingTicket;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Unfetched};
 use crate::state::{
     BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
+    WatchStep,
 };
 use crate::{Operation, Output, Refusal, RequestId, WritePathReply};
 
@@ -100,6 +104,7 @@ pub(crate) struct Leader {
     siblings: Siblings,
     matcher: Matcher,
     renewer: Renewer,
+    watch_keeper: WatchKeeper,
 }
 
 /// A message for a leader, or the result of something that it began.
@@ -186,6 +191,7 @@ impl Leader {
             siblings: Siblings::new(state),
             matcher: Matcher::new(),
             renewer: Renewer::default(),
+            watch_keeper: WatchKeeper::default(),
         };
         leader.handle_layout(state);
         leader
@@ -354,6 +360,11 @@ impl Leader {
         self.linking.backlog()
     }
 
+    /// Notes that a check still wants its watch, and proposes the step that it lacks.
+    pub fn keep_watching(&mut self, asker: Asker, step: Option<WatchStep>, now: Moment) {
+        self.watch_keeper.renew(&mut self.proposals, asker, step, now);
+    }
+
     /// Speeds up all background work for a check, and returns whether none is left.
     pub fn drain(&mut self, state: &PartitionState, now: Moment) -> bool {
         self.reclaim_scheduler.hurry(now);
@@ -380,6 +391,7 @@ impl Leader {
         self.siblings.poll(turn);
         self.matcher.poll(turn);
         self.renewer.poll(turn);
+        self.watch_keeper.poll(turn);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
         self.outbox_sender.poll(turn.cx, groups, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {

@@ -35,6 +35,8 @@ const MAX_SLABS_PER_SWEEP: usize = 12;
 /// How many slots one command frees, and what that costs three replicas. It holds up searches.
 const SLOTS_PER_FREE: u32 = 256;
 const FREE_COST: Duration = Duration::from_micros(500);
+/// A check has rounds begin however few the tombstones are, so each slot may be on another slab.
+const SCATTERED_FREE_COST: Duration = Duration::from_millis(2);
 /// Tombstones that are too few to begin a round are reclaimed anyway after about this long, plus a
 /// time for each vertex, since larger partitions cost more to sweep.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
@@ -179,7 +181,7 @@ impl ReclaimScheduler {
             proposals.push(PartitionCommand::BeginRound);
         }
         let (slice, cost) = if reclaim.is_freeing() {
-            (PartitionCommand::FreeSlots(4 * SLOTS_PER_FREE), 4 * FREE_COST)
+            (PartitionCommand::FreeSlots(SLOTS_PER_FREE), SCATTERED_FREE_COST)
         } else if reclaim.is_sweeping() {
             let slots = MAX_SLABS_PER_SWEEP * self.slots_per_slab(state);
             let slabs = MAX_SLABS_PER_SWEEP as u32;

@@ -247,7 +247,7 @@ impl Partitions {
 
     /// The part of a replica's state that its index does not hold, for comparing replicas.
     pub fn state_beside_index(&self, partition: PartitionId) -> Option<Vec<u8>> {
-        self.replicas.get(&partition).map(|replica| replica.state.beside_index())
+        self.replicas.get(&partition).map(|replica| replica.state.beside_index()())
     }
 
     /// The partition's progress with its collection's growth. `None` unless the replica leads.
@@ -456,6 +456,10 @@ impl Partitions {
         self.cx.note_event(now);
         if let Product::Visited(searches, scratch) = done.product {
             self.linker.handle_visited(&mut self.cx, searches, scratch);
+        } else if let Product::Reported(attempt, report) = done.product {
+            if let Some(check) = self.checks.iter_mut().find(|check| check.attempt == attempt) {
+                check.handle_report(report);
+            }
         } else if let Product::Several(all) = done.product {
             all.into_iter().for_each(|done| self.handle_done(done, now));
         } else if let Some(replica) = self.replicas.get_mut(&done.partition) {

@@ -11,7 +11,8 @@ use trellis_types::format::{self, Format, FormatVersion, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
-use super::{Advance, BackEdge, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
+use super::{Advance, BackEdge, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal, WatchStep};
+use crate::job::Asker;
 use crate::message::{ItemTicket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +158,8 @@ pub(crate) enum PartitionCommand {
     EndFill(u64),
     /// Record that no stored point has the stamps of format 9 any more. Since format 10.
     Renewed,
+    /// Take a check's [watch](super::Watch) a step further. Since format 10.
+    Watch(Asker, WatchStep),
 }
 
 impl Format for PartitionCommand {
@@ -199,7 +202,7 @@ impl PartitionCommand {
             Self::Reanchor { .. } | Self::Recode(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Misplaced { .. } | Self::Placed | Self::AwaitFrame(_) => "growth",
-            Self::SetUnmatched(_) | Self::Renewed => "write",
+            Self::SetUnmatched(_) | Self::Renewed | Self::Watch(..) => "write",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
             Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }

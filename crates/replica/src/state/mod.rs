@@ -19,6 +19,7 @@ mod prepare;
 mod reanchoring;
 mod reclaim;
 mod revival;
+mod watches;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -56,8 +57,10 @@ pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
 use self::reclaim::{Reclaim, SweptSlab};
 use self::revival::Revivals;
 pub(crate) use self::revival::{Position, Seal};
+pub(crate) use self::watches::{Changes, Watch, WatchStep};
 pub(crate) use self::writes::{Intent, Unsynced};
 use crate::WriteLayout;
+use crate::job::Asker;
 use crate::message::ItemTicket;
 
 pub(crate) struct PartitionState {
@@ -120,6 +123,9 @@ pub(crate) struct ProtocolState {
     /// Whether a leader has been through all payloads, for the stamps of format 9.
     #[serde(with = "Since::<10>")]
     pub is_renewed: bool,
+    /// One for each check that runs beside writes.
+    #[serde(with = "Since::<10>")]
+    pub watches: BTreeMap<Asker, Watch>,
 }
 
 impl Format for ProtocolState {
@@ -186,7 +192,9 @@ impl PartitionState {
         self.protocol.totals.entry_bytes += entry.len() as u64;
         for command in commands {
             self.index.begin_activity(command.name());
+            let first_event = self.events.len();
             self.apply_command(command, swept.take());
+            self.feed_watches(first_event);
         }
         self.protocol.epochs.extend_to(index);
         self.index.set_applied(self.log_position().index);
@@ -194,9 +202,11 @@ impl PartitionState {
         Ok(())
     }
 
-    /// The protocol state and a summary of the directory, as bytes that are equal on all replicas.
-    pub fn beside_index(&self) -> Vec<u8> {
-        [format::encode(&self.protocol), format::encode(&self.directory.summary())].concat()
+    /// Captures the protocol state and a summary of the directory. The result encodes them, which can take
+    /// long, as bytes that are equal on all replicas.
+    pub fn beside_index(&self) -> impl FnOnce() -> Vec<u8> + use<> {
+        let (protocol, directory) = (self.protocol.clone(), self.directory.summary());
+        move || [format::encode(&protocol), format::encode(&directory)].concat()
     }
 
     /// Whether the partition has no unfinished background work.
@@ -304,6 +314,7 @@ impl PartitionState {
                 self.protocol.awaits_frame = awaits && self.may_be_framed()
             }
             PartitionCommand::Renewed => self.protocol.is_renewed = true,
+            PartitionCommand::Watch(asker, step) => self.step_watch(asker, step),
             PartitionCommand::Placed => self.finish_placing(),
             PartitionCommand::Reanchor { slab, anchors } => self.begin_reanchoring(slab, anchors),
             PartitionCommand::Recode(codes) => self.recode(codes),

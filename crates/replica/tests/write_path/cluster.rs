@@ -54,6 +54,8 @@ pub struct Cluster {
     pub disk_hung: BTreeSet<ServerId>,
     /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
+    /// These servers' audits take up to so long.
+    pub audit_times: BTreeMap<ServerId, Duration>,
     /// While this is set, no linking search is walked.
     pub searches_stall: bool,
     stalled: Vec<(ServerId, ReplicaJob)>,
@@ -133,6 +135,7 @@ impl Cluster {
             disk_full: BTreeSet::new(),
             disk_hung: BTreeSet::new(),
             search_time: STEP,
+            audit_times: BTreeMap::new(),
             searches_stall: false,
             stalled: Vec::new(),
             search_cost: None,
@@ -263,7 +266,12 @@ impl Cluster {
     }
 
     pub fn begin_check(&mut self) -> RequestId {
-        let (request, via) = (self.request(), self.any_server());
+        let via = self.any_server();
+        self.begin_check_at(via)
+    }
+
+    pub fn begin_check_at(&mut self, via: ServerId) -> RequestId {
+        let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
         partitions.handle_request(request, COLLECTION, Operation::Check, 20 * TIMEOUT, self.now);
         request
@@ -365,7 +373,8 @@ impl Cluster {
             }
             Item::Other(Output::Job(job)) if job.lane == Lane::Link => self.run_link_job(id, job),
             Item::Other(Output::Job(job)) => {
-                self.schedule(id, 3 * STEP, Arrival::Done(job.run().into()))
+                let slow = self.audit_times.get(&id).filter(|_| job.lane == Lane::Slow);
+                self.schedule(id, *slow.unwrap_or(&(3 * STEP)), Arrival::Done(job.run().into()))
             }
             Item::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");

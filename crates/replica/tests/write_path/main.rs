@@ -2,6 +2,7 @@
 
 mod checks_beside_elections;
 mod checks_beside_writes;
+mod checks_of_slow_replicas;
 mod cluster;
 mod edits;
 mod faults;

@@ -7,7 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use trellis_api::{CheckReport, Error, Result};
 use trellis_node::{Operation, WritePathReply};
-use trellis_replica::StoredVector;
+use trellis_replica::{StoredVector, Wanted};
+use trellis_types::payload::MAX_STORED_BYTES;
 use trellis_types::timing::{LONGEST_ELECTION, LOOKUP_TIMEOUT};
 use trellis_types::{CollectionId, PointKey, vectors};
 
@@ -50,6 +51,9 @@ async fn check_family(handle: &Handle, head: CollectionId) -> Result<CheckReport
         all.unlisted += report.unlisted;
         if let Some(count) = report.awaiting_adoption {
             *all.awaiting_adoption.get_or_insert(0) += count;
+        }
+        if report.uncompared_replicas > 0 {
+            *all.uncompared_replicas.get_or_insert(0) += report.uncompared_replicas;
         }
     }
     let siblings = Vec::from_iter(metadata.siblings(head));
@@ -153,7 +157,10 @@ impl Graphs<'_> {
         of: CollectionId,
         ids: &[PointKey],
     ) -> Result<BTreeMap<PointKey, StoredVector>> {
-        let got = self.handle.operate(of, Operation::Get(ids.into())).await?;
+        // With their stamps, the points of one read can pass the limit of a reply.
+        let (wanted, most_payload_bytes) =
+            (Wanted::Points(ids.into()), ids.len() * MAX_STORED_BYTES);
+        let got = self.handle.operate(of, Operation::Read { wanted, most_payload_bytes }).await?;
         let WritePathReply::Found(points) = got else { unreachable!() };
         Ok(points.into_iter().map(|point| (point.id, point)).collect())
     }

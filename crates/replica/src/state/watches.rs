@@ -1,25 +1,36 @@
-//! What a leader notes during a check, so that partitions can be compared although each is audited
+//! What a partition notes during a check, so that partitions can be compared although each is audited
 //! at another moment.
 //!
 //! The directory's last version at the start is its *mark*. Entries and records up to the mark can
 //! only disappear afterwards, and the watch lists those that may have.
+//!
+//! Since format 10 a watch is part of the replicated state, so it outlives any replica.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, PointKey};
 
-use crate::state::{DirectoryEntry, DirectorySummary, PartitionState, StateEvent};
+use super::{DirectoryEntry, DirectorySummary, PartitionState, StateEvent};
+use crate::job::Asker;
 
-pub(super) struct Watch {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum WatchStep {
+    Begin,
+    Align,
+    End,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Watch {
     mark: u64,
     /// The writes that were under way at the start, and still are.
     unfinished: BTreeSet<PointKey>,
     changes: Changes,
-    is_aligned: bool,
+    pub is_aligned: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Changes {
     /// The checksum of the directory's entries up to the mark, without those in `removed`.
     pub checksum: u64,
@@ -27,6 +38,24 @@ pub(crate) struct Changes {
     pub removed: Vec<(Address, u64)>,
     /// The partition's slots that have been given a vertex.
     pub filled: Vec<Address>,
+}
+
+impl PartitionState {
+    pub(super) fn step_watch(&mut self, asker: Asker, step: WatchStep) {
+        match (step, self.protocol.watches.get_mut(&asker)) {
+            (WatchStep::Begin, None) => _ = self.protocol.watches.insert(asker, Watch::new(self)),
+            (WatchStep::Align, Some(watch)) => watch.align(),
+            (WatchStep::End, _) => _ = self.protocol.watches.remove(&asker),
+            (WatchStep::Begin, Some(_)) | (WatchStep::Align, None) => {}
+        }
+    }
+
+    /// Shows the watches the events from this one on.
+    pub(super) fn feed_watches(&mut self, first: usize) {
+        for watch in self.protocol.watches.values_mut() {
+            self.events[first..].iter().for_each(|event| watch.handle(event));
+        }
+    }
 }
 
 impl Watch {

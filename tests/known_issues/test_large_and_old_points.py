@@ -93,3 +93,15 @@ def test_a_search_for_three_of_some_large_points_with_versions_is_answered(lab: 
     query = {"vector": [0, 0], "k": 3, "filter": {"must": [{"has_id": ids}]}, "deadline_ms": 5000}
     status, reply = lab.post("search", query)
     assert status == 200 and len(reply["hits"]) == 3, reply
+
+
+def test_check_compares_the_graphs_of_large_points_with_versions(lab: Lab) -> None:
+    lab.up(1, memory="1GiB")
+    lab.ok("PUT", "/v1/collections/c", {"vectors": {name: {"dim": 2} for name in "ab"}})
+    ids, prices = range(120), {f"s{shop}": 1 for shop in range(600)}
+    payload = {"text": "x" * 57_000}
+    rows = [{"id": id, "vectors": dict.fromkeys("ab", (id, 1)), "payload": payload} for id in ids]
+    lab.save("upsert", rows)
+    lab.save("payload", [{"id": id, "set": prices, "version": 2} for id in ids])
+    status, report = lab.post("check", {})
+    assert status == 200 and report["mismatched"] == 0, report

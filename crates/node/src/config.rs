@@ -61,6 +61,8 @@ pub struct Config {
     pub growth: Option<Growth>,
     /// Keeps walks out while replicas change. A host that searches on other threads must set it.
     pub gate: Arc<dyn Gate>,
+    /// Whether the host has a cache of records, and will answer [`ApiView::is_warming`](crate::ApiView::is_warming).
+    pub has_cache: bool,
 }
 
 /// When and how fast a collection's cells and partitions change.
@@ -114,6 +116,7 @@ impl Config {
             log_bytes: 256 << 20,
             tail_bytes: 16 << 20,
             growth: Some(Growth::default()),
+            has_cache: false,
             gate: Arc::new(NoGate),
         }
     }

@@ -31,6 +31,8 @@ pub enum Input {
     /// The part of that load which is for clients' searches, and not for the recall monitor.
     SearchLoad(f32),
     Vitals(Vitals),
+    /// The host has filled its cache, as [`ApiView::is_warming`] asked.
+    Warm,
     /// The beat on which to propose log entries, so that writes share them. There is none at first.
     Beat(Option<Beat>),
     /// Move the ticks a little towards this beat, so that many servers' heartbeats arrive together.
@@ -91,6 +93,8 @@ pub struct ApiView {
     pub layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     /// Whether the server should be sent requests. See `member/readiness.rs`.
     pub ready: bool,
+    /// Whether the server has just started, has loaded its replicas, and waits for its host to fill the cache.
+    pub is_warming: bool,
     /// The servers that are about to stop, and that clients should turn away from.
     pub leaving: Vec<ServerId>,
     /// The servers that are much slower than the rest, perhaps including this one. Clients should turn away from those too.

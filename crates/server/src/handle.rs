@@ -141,7 +141,7 @@ impl Handle {
         }
     }
 
-    /// Whether this server has joined, and every replica placed on it may answer searches.
+    /// Whether this server has joined, every replica placed on it may answer searches, and its cache is warm.
     pub fn is_ready(&self) -> bool {
         self.api_view().is_ok_and(|api_view| api_view.ready)
     }

@@ -138,6 +138,7 @@ fn start(
     let volume = trellis_store::VolumeIdentity::of(data_dir, &disk, seed)?;
     let node_config = trellis_node::Config {
         gate: nodes_gate.clone(),
+        has_cache: true,
         marker: config.marker(data_dir, volume.whole),
         volume: volume.whole,
         volume_in_format_8: Some(volume.root),

@@ -10,6 +10,7 @@ use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Moment, ServerId};
 
 use super::changes::Creation;
+use super::warming::Warming;
 use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::old_envelope::take_envelope;
@@ -36,6 +37,7 @@ impl Member {
                 cx.groups.set_withheld(vitals.withheld);
                 cx.liveness.set_vitals(vitals)
             }
+            Input::Warm => self.readiness.warming = Warming::Over,
             Input::DateJumped => cx.groups.renew_leases(),
             Input::RenewLeases(partitions) => {
                 partitions.into_iter().for_each(|id| cx.groups.renew_lease(id))

@@ -15,7 +15,7 @@
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `eraser`, `unreadable` |
 //! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `standing`, `growth` |
-//! | what others see | `publish`, `readiness`, `summaries`, `status_poll`, `status` |
+//! | what others see | `publish`, `readiness`, `warming`, `summaries`, `status_poll`, `status` |
 
 mod addresses;
 mod admission;
@@ -66,6 +66,7 @@ mod unreadable;
 mod upgrade;
 mod upkeep;
 mod waivers;
+mod warming;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -197,7 +198,7 @@ impl Member {
             usage: Default::default(),
             grower: Default::default(),
             published: Default::default(),
-            readiness: Default::default(),
+            readiness: readiness::Readiness::new(cx.config.has_cache),
             summaries: summaries::Summaries::new(hints),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
@@ -345,7 +346,8 @@ impl Member {
 
     fn update_api_view(&mut self) {
         let ready = self.revise_readiness();
-        self.published.update_api_view(&mut self.cx, ready);
+        let is_warming = self.readiness.warming.is_under_way();
+        self.published.update_api_view(&mut self.cx, ready, is_warming);
     }
 
     fn tick(&mut self, reviews: bool) {

@@ -60,7 +60,7 @@ impl Published {
         self.set_view(cx, view);
     }
 
-    pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
+    pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool, is_warming: bool) {
         let versions = || cx.collections.iter().map(|(&id, open)| (id, open.layout.version));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
         let slow = Vec::from_iter(cx.slow_servers());
@@ -69,7 +69,8 @@ impl Published {
             (*heard != listed.endpoint && cx.liveness.is_up(id)).then(|| (id, heard.clone()))
         }));
         let is_current = |last: &Arc<ApiView>| {
-            (last.ready, last.metadata.version) == (ready, cx.metadata.version)
+            (last.ready, last.is_warming, last.metadata.version)
+                == (ready, is_warming, cx.metadata.version)
                 && (&last.leaving, &last.slow, &last.moved) == (&leaving, &slow, &moved)
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.version)).eq(versions())
         };
@@ -77,8 +78,16 @@ impl Published {
             let layouts =
                 cx.collections.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
             let (server, metadata) = (cx.me, cx.metadata.clone());
-            self.api_view =
-                Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving, slow, moved }));
+            self.api_view = Some(Arc::new(ApiView {
+                server,
+                metadata,
+                layouts,
+                ready,
+                is_warming,
+                leaving,
+                slow,
+                moved,
+            }));
             cx.outputs.push(Output::ApiView(self.api_view.clone()));
         }
     }

@@ -1,8 +1,8 @@
 //! Whether a server is ready. That tells a rolling restart when to go on, and a load balancer where
 //! to send requests.
 //!
-//! A server first becomes ready when all of its replicas serve, so that the next may be stopped. From
-//! then on it is unready only if another server would do better. What all servers go through together,
+//! A server first becomes ready when all of its replicas serve and its cache is warm, so that the next may be
+//! stopped. From then on it is unready only if another server would do better. What all servers go through together,
 //! such as a rebuild, a new collection or a lost partition, must not leave a load balancer with none.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,7 @@ use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
+use super::warming::Warming;
 
 /// How long trouble lasts before it makes a server unready. On a starved host every server keeps
 /// losing some lease.
@@ -23,6 +24,7 @@ const AWAIT_PEERS_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Readiness {
     was_ever_ready: bool,
+    pub warming: Warming,
     /// The partitions that this server should serve, and has served.
     served: BTreeSet<PartitionId>,
     /// Since when each trouble has lasted.
@@ -40,6 +42,11 @@ enum Trouble {
 }
 
 impl Readiness {
+    pub fn new(has_cache: bool) -> Self {
+        let warming = if has_cache { Warming::Awaited } else { Warming::Over };
+        Self { warming, ..Self::default() }
+    }
+
     pub fn was_ever_ready(&self) -> bool {
         self.was_ever_ready
     }
@@ -51,6 +58,7 @@ impl Readiness {
         cx: &MemberContext,
         takes_part: bool,
         has_settled_in: bool,
+        is_loading: impl Fn() -> bool,
         keeps_up: impl Fn(PartitionId) -> bool,
         lacks_router: impl Fn(CollectionId) -> bool,
     ) -> bool {
@@ -89,7 +97,10 @@ impl Readiness {
         });
         self.troubles = troubles.collect();
 
+        let has_replicas_up = !self.was_ever_ready && !self.served.is_empty() && !is_loading();
+        self.warming.revise(has_replicas_up, self.was_ever_ready, cx.now);
         self.was_ever_ready |= takes_part
+            && (self.warming == Warming::Over || self.served.is_empty())
             && has_settled_in
             && self.troubles.is_empty()
             && unopened.is_empty()

@@ -11,6 +11,7 @@ use trellis_types::{ClockReading, Grantors, Metric, PartitionId};
 
 use super::Member;
 use super::collections::Open;
+use super::warming::Warming;
 use crate::wire::{Condition, ReplicaSummary, ServerSummary};
 
 impl Member {
@@ -27,7 +28,10 @@ impl Member {
             damaged: self
                 .replicas
                 .those(|replica| replica.damage.is_known() || unsavable.contains(&replica.id)),
-            cold: self.cx.liveness.cold.clone(),
+            cold: match self.readiness.warming {
+                Warming::Over => self.cx.liveness.cold.clone(),
+                _ => self.replicas.those(|_| true),
+            },
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
             awaited_witnesses: self.cx.groups.awaited_witnesses(),
@@ -55,7 +59,8 @@ impl Member {
                 || is_only_suspected && cx.groups.is_up_to_date(id)
         };
         let lacks_router = |id| self.routers.missing(&cx.metadata, id).is_some();
-        self.readiness.revise(cx, takes_part, has_settled_in, keeps_up, lacks_router)
+        let is_loading = || self.replicas.is_loading(cx);
+        self.readiness.revise(cx, takes_part, has_settled_in, is_loading, keeps_up, lacks_router)
     }
 
     pub(super) fn summary(&self) -> ServerSummary {

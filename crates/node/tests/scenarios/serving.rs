@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::MetadataCommand;
-use trellis_node::{Config, Operation, Request, WriteOutcome};
+use trellis_node::{Config, Input, Operation, Request, WriteOutcome};
 use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert, without};
@@ -58,6 +58,46 @@ pub fn restarted_during_a_drain() -> (Cluster, CollectionId) {
     }
     assert_eq!(cluster.metadata("d").replicas_on(ServerId(0)), 0);
     (cluster, collection)
+}
+
+/// Restarts `c` on a host that has a cache to fill. Also returns how many servers `a` sends searches to.
+fn with_a_cold_server() -> (Cluster, impl Fn(&Cluster) -> usize) {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    cluster.run_for(3);
+    let disk = cluster.kill("c");
+    cluster.run_for(3);
+    cluster.start("c", Config { has_cache: true, ..config("c") }, disk);
+    cluster.run_for(20);
+    let searched = move |cluster: &Cluster| {
+        cluster.hosts["a"].view.collections[&collection].layout.partitions[0].servers.len()
+    };
+    assert!(cluster.hosts["c"].api_view.as_ref().unwrap().is_warming);
+    assert_eq!((is_ready(&cluster, "c"), searched(&cluster)), (false, 2));
+    (cluster, searched)
+}
+
+#[test]
+fn a_restarted_server_is_neither_ready_nor_searched_until_its_cache_is_warm() {
+    let (mut cluster, searched) = with_a_cold_server();
+    cluster.give("c", Input::Warm);
+    cluster.run_for(1);
+    assert_eq!((is_ready(&cluster, "c"), searched(&cluster)), (true, 3));
+}
+
+#[test]
+fn a_cold_server_is_searched_if_another_dies() {
+    let (mut cluster, searched) = with_a_cold_server();
+    cluster.kill("b");
+    cluster.run_for(5);
+    assert_eq!(searched(&cluster), 2);
+}
+
+#[test]
+fn a_server_whose_cache_never_fills_is_ready_after_two_minutes() {
+    let (mut cluster, searched) = with_a_cold_server();
+    cluster.run_for(110);
+    assert_eq!((is_ready(&cluster, "c"), searched(&cluster)), (true, 3));
 }
 
 /// To replace the next disk too would leave one replica.

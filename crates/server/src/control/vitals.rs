@@ -1,8 +1,8 @@
 //! The thread that tells the node what only its host can see: how strained the server is, and which
 //! replicas' records have yet to reach the cache.
 //!
-//! It also tells the cache of new segments, so that they are preloaded before any search asks. The
-//! memory thread cannot, since it must not wait for a replica.
+//! It also tells the cache of new segments, so that they are preloaded before any search asks, and has
+//! it filled when the server starts. The memory thread cannot, since it must not wait for a replica.
 
 use std::f64::consts::GOLDEN_RATIO;
 use std::time::{Duration, Instant};
@@ -30,11 +30,16 @@ pub fn keep_watch(handle: &Handle) {
     for look in 1u64.. {
         lateness += (f32::from(sleeps_late(look)) - lateness) / LOOKS_AVERAGED;
         crowding += (measured.crowding - crowding) / LOOKS_AVERAGED;
+        // This comes first, so that the view has all the replicas that are to be warmed.
+        let is_asked_to_warm = handle.api_view().is_ok_and(|api_view| api_view.is_warming);
         let view = handle.view();
         let replicas = view.collections.values().flat_map(|collection| &collection.local);
         let (partitions, records): (Vec<_>, Vec<_>) =
             replicas.map(|(&id, replica)| (id, replica.read().records.clone())).unzip();
         cache.expect(&records, EXPECTED_SHARE);
+        if is_asked_to_warm && !cache.fill_with(&records) {
+            handle.inbox.input(Input::Warm);
+        }
 
         let warming = partitions.into_iter().zip(&records).filter(|(_, of)| cache.is_warming(of));
         let cold = Vec::from_iter(warming.map(|(id, _)| id));

@@ -99,6 +99,15 @@ impl CacheState {
         }
     }
 
+    /// Whether there are enough for a chunk of a segment.
+    fn has_free_frames(&self) -> bool {
+        self.frames.free() >= CHUNK_BYTES / PAGE_BYTES
+    }
+
+    fn may_grow(&self) -> bool {
+        self.frames.len() + CHUNK_FRAMES <= self.budget_frames
+    }
+
     fn known_pages(&self) -> usize {
         self.known.iter().map(|known| known.slots.record_pages).sum()
     }
@@ -252,6 +261,15 @@ impl BlockCache {
             && state.known_pages() <= PRELOAD_IF_ONE_IN * state.budget_frames
     }
 
+    /// Has as many of these records preloaded as would be after searches had missed them all. Returns
+    /// whether some are still to come.
+    pub fn fill_with(&self, records: &[Records]) -> bool {
+        self.expect(records, PRELOAD_IF_ONE_IN as f64);
+        let mut state = self.state.lock();
+        let has_room = state.has_free_frames() || state.may_grow();
+        has_room && state.unloaded().is_some() || self.preloading.is_locked()
+    }
+
     /// The memory that the cache takes now, all of which is resident.
     pub fn used_bytes(&self) -> usize {
         self.state.lock().frames.len() * PAGE_BYTES
@@ -294,14 +312,12 @@ impl BlockCache {
     }
 
     fn grow(&self) -> bool {
-        let has_room =
-            |state: &CacheState| state.frames.len() + CHUNK_FRAMES <= state.budget_frames;
-        if !has_room(&self.state.lock()) {
+        if !self.state.lock().may_grow() {
             return false;
         }
         let Ok(chunk) = map_chunk() else { return false };
         let mut state = self.state.lock();
-        let still_has_room = has_room(&state);
+        let still_has_room = state.may_grow();
         if still_has_room {
             self.arena.replace(state.frames.len(), Some(chunk));
             state.frames.add_chunk();
@@ -332,7 +348,7 @@ impl BlockCache {
     fn next_to_preload(&self) -> Option<(Arc<Segment>, Range<usize>)> {
         let mut state = self.state.lock();
         let is_due = state.unloaded().is_some();
-        let has_room = state.frames.free() >= CHUNK_BYTES / PAGE_BYTES;
+        let has_room = state.has_free_frames();
         drop(state);
         if !(is_due && (has_room || self.grow())) {
             return None;

@@ -52,17 +52,14 @@ fn a_rolling_restart_under_load_fails_no_search_and_no_write() {
 }
 
 #[test]
-fn a_restarted_server_preloads_its_records_unasked() {
+fn a_restarted_server_has_cached_its_records_when_it_is_ready() {
     let (mut cluster, vectors) = (Cluster::up(1), Vectors::base(ROWS, 96));
     cluster.import("c", &vectors, &[]);
-    // Only a search can tell, and it would start the preloading. So each try restarts, and waits longer.
-    let mut wait = Duration::from_millis(250);
-    eventually("a first search finds the cache warm", || {
+    // Only a search can tell, and it would start the preloading. So each try restarts.
+    for row in 0..3 {
         cluster.stop(0).unwrap();
         cluster.start().unwrap();
-        wait *= 2;
-        std::thread::sleep(wait);
-        let trace = &cluster.http(0).search("c", vectors.row(0), 10)["trace"];
-        trace["reads"] == 0 && trace["cache_hits"] != 0
-    });
+        let trace = &cluster.http(0).search("c", vectors.row(row), 10)["trace"];
+        assert!(trace["reads"] == 0 && trace["cache_hits"] != 0, "{trace}");
+    }
 }

@@ -37,7 +37,7 @@ impl Replicas {
     }
 
     /// Whether any replica is on its way into memory.
-    pub(super) fn is_loading(&self, cx: &MemberContext) -> bool {
+    pub fn is_loading(&self, cx: &MemberContext) -> bool {
         self.doing(FileTask::Load) > 0 || self.all.values().any(|r| self.will_be_current(cx, r))
     }
 

@@ -54,6 +54,13 @@ pub fn reserve_arena(bytes: usize) {
 
 pub(super) fn use_on_this_thread() {
     SKIPS.set(Some(0));
+    // mimalloc puts a thread's own bookkeeping in the arena at its first allocation, and prints an error
+    // if the arena is full by then.
+    let layout = Layout::new::<usize>();
+    if let Some(object) = alloc(layout) {
+        // SAFETY: it has just come from the arena, with this layout.
+        unsafe { MiMalloc.dealloc(object, layout) };
+    }
 }
 
 #[inline]
@@ -98,7 +105,16 @@ pub(super) fn fault_in(most_bytes: usize) {
 
 #[cfg(test)]
 mod tests {
+    use std::ffi::{c_int, c_void};
+    use std::sync::Barrier;
+
     use super::*;
+
+    static FAULTS: AtomicUsize = AtomicUsize::new(0);
+
+    extern "C" fn count_fault(error: c_int, _: *mut c_void) {
+        FAULTS.fetch_add((error == libc::EFAULT).into(), Ordering::Relaxed);
+    }
 
     #[test]
     #[cfg_attr(miri, ignore = "Miri cannot call mimalloc")]
@@ -108,9 +124,25 @@ mod tests {
         reserve_arena(32 << 20);
         assert!(!is_inside(&filled(1)));
 
+        // SAFETY: the handler only counts, and needs no argument.
+        unsafe { libmimalloc_sys::mi_register_error(Some(count_fault), std::ptr::null_mut()) };
+        static TURN: Barrier = Barrier::new(2);
+        let latecomer = std::thread::spawn(|| {
+            use_on_this_thread();
+            TURN.wait();
+            TURN.wait();
+            std::hint::black_box(vec![1u8; 3000]);
+        });
+        TURN.wait();
+
         use_on_this_thread();
         let mut objects = Vec::from_iter((0..8000).map(filled));
         assert!(is_inside(&objects[1]) && !is_inside(&objects[7999]));
+        let crumbs = Vec::from_iter((0..200_000).map(|_| vec![1u8; 100]));
+        TURN.wait();
+        latecomer.join().unwrap();
+        assert_eq!(FAULTS.load(Ordering::Relaxed), 0);
+        drop(crumbs);
         (0..20).for_each(|_| fault_in(usize::MAX));
         objects.iter_mut().step_by(7).for_each(|object| object.reserve(MAX_BYTES));
         assert!(objects.iter().enumerate().all(|(number, object)| *object == filled(number)));

@@ -65,7 +65,6 @@ def test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls(lab: Lab)
     assert ends.count(False) <= len(ends) / 1000 and lab.peak_mib() <= 1536, seen
 
 
-@known_issue(3901)
 def test_bench_scores_a_reply_that_has_every_match_in_full(lab: Lab) -> None:
     def bench(*words: str) -> str:
         return run(TRELLIS, "bench", *words, "--url", lab.url(), "--json", cwd=lab.directory)

@@ -5,5 +5,5 @@ mod score;
 mod write_history;
 
 pub use check::{AnswerBreach, AnswerBreaches, check, check_order};
-pub use score::{Grade, RecallScorer, Sample, verify_distance};
+pub use score::{Grade, Radius, RecallScorer, Sample, verify_distance};
 pub use write_history::{FIRST_PROBE_ID, SavedHistory, SearchSpan, WriteHistory};

@@ -38,6 +38,14 @@ fn with_integer_ids<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<Hit>, D::E
     Ok(hits)
 }
 
+/// The ball round a query that holds its true neighbours.
+#[derive(Clone, Copy, Debug)]
+pub struct Radius {
+    /// That of the k-th neighbour. It is infinite if there are fewer.
+    pub distance: f32,
+    pub neighbours: usize,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Grade {
     pub recall: f64,
@@ -55,12 +63,12 @@ pub struct RecallScorer<'a> {
 
 impl RecallScorer<'_> {
     /// For each sample, the distance of the k-th nearest id that was live throughout its search.
-    pub fn radii(&self, samples: &[Sample], history: &WriteHistory) -> Vec<f32> {
+    pub fn radii(&self, samples: &[Sample], history: &WriteHistory) -> Vec<Radius> {
         Self::radii_of_runs(&[(*self, samples, history)]).concat()
     }
 
     /// As [`Self::radii`], in one pass for several runs on the same vectors and under one metric.
-    pub fn radii_of_runs(runs: &[(Self, &[Sample], &WriteHistory)]) -> Vec<Vec<f32>> {
+    pub fn radii_of_runs(runs: &[(Self, &[Sample], &WriteHistory)]) -> Vec<Vec<Radius>> {
         let searches = Vec::from_iter(runs.iter().flat_map(|(scorer, samples, history)| {
             samples.iter().map(move |sample| (scorer, sample, history, scorer.wanted(sample)))
         }));
@@ -82,18 +90,21 @@ impl RecallScorer<'_> {
         );
         let mut truth = truth.iter();
         let radii = |(scorer, samples, _): &(Self, &[Sample], _)| {
-            let kth = truth.by_ref().take(samples.len()).map(|nearest| nearest.get(scorer.k - 1));
-            kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
+            let radii = truth.by_ref().take(samples.len()).map(|nearest| Radius {
+                distance: nearest.get(scorer.k - 1).map_or(f32::INFINITY, |kth| kth.distance),
+                neighbours: nearest.len().min(scorer.k),
+            });
+            radii.collect()
         };
         runs.iter().map(radii).collect()
     }
 
-    pub fn grade_all(&self, samples: &[Sample], radii: &[f32]) -> Vec<Grade> {
+    pub fn grade_all(&self, samples: &[Sample], radii: &[Radius]) -> Vec<Grade> {
         assert_eq!(samples.len(), radii.len());
         samples.par_iter().zip(radii).map(|(sample, &radius)| self.grade(sample, radius)).collect()
     }
 
-    fn grade(&self, sample: &Sample, radius: f32) -> Grade {
+    fn grade(&self, sample: &Sample, radius: Radius) -> Grade {
         let query = self.query(sample);
         let mut found = 0;
         for hit in &sample.hits {
@@ -105,11 +116,16 @@ impl RecallScorer<'_> {
                 verify_distance(self.schema, &query, &self.vectors.of(hit.id), hit)
             };
             match actual {
-                Ok(actual) => found += u32::from(actual <= radius),
+                Ok(actual) => found += usize::from(actual <= radius.distance),
                 Err(breach) => return Grade { recall: 0.0, breach: Some(breach) },
             }
         }
-        Grade { recall: f64::from(found) / self.k as f64, breach: None }
+        // Where nothing matches, nothing can be missed. Failed searches have a limit of their own.
+        let recall = match radius.neighbours {
+            0 => 1.0,
+            neighbours => found.min(neighbours) as f64 / neighbours as f64,
+        };
+        Grade { recall, breach: None }
     }
 
     fn wanted(&self, sample: &Sample) -> Option<Wanted> {

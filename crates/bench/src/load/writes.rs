@@ -102,11 +102,7 @@ impl Writer<'_> {
     /// Makes the writes that are owed, repeating those that are refused.
     pub async fn insist(&self) -> Result<()> {
         let owed = &self.target.population.progress(self.write).owed;
-        let batches = owed.iter().flat_map(|range| {
-            let starts = range.clone().step_by(BULK_BATCH as usize);
-            starts.map(|start| start..range.end.min(start + BULK_BATCH))
-        });
-        futures::stream::iter(batches)
+        futures::stream::iter(full_batches(owed))
             .map(Ok)
             .try_for_each_concurrent(BULK_CALLS, |numbers| self.insist_on(self.ids(numbers)))
             .await
@@ -118,8 +114,8 @@ impl Writer<'_> {
         bail!("cannot write id {id}: {}", reason.as_deref().unwrap_or("no reason given"))
     }
 
-    fn ids(&self, numbers: Range<u64>) -> Vec<u64> {
-        numbers.map(|number| self.target.population.id_of(self.write, number)).collect()
+    fn ids(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        numbers.into_iter().map(|number| self.target.population.id_of(self.write, number)).collect()
     }
 
     async fn send(&self, ids: Vec<u64>) -> Result<Vec<WriteResult>> {
@@ -138,5 +134,25 @@ impl Writer<'_> {
         };
         ensure!(results.iter().map(|result| result.id).eq(ids), "results do not match the request");
         Ok(results)
+    }
+}
+
+/// The writes that an overload has left unsaved are scattered, so a batch takes from many ranges.
+fn full_batches(owed: &[Range<u64>]) -> impl Iterator<Item = Vec<u64>> {
+    let mut numbers = owed.iter().cloned().flatten();
+    let next = move || Vec::from_iter(numbers.by_ref().take(BULK_BATCH as usize));
+    std::iter::repeat_with(next).take_while(|batch| !batch.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scattered_writes_are_repeated_in_full_batches() {
+        let owed = Vec::from_iter((0..450).map(|nth| 7 * nth..7 * nth + 1));
+        let batches = Vec::from_iter(full_batches(&owed));
+        assert_eq!(Vec::from_iter(batches.iter().map(Vec::len)), [200, 200, 50]);
+        assert!(batches.concat().into_iter().eq((0..450).map(|nth| 7 * nth)));
     }
 }

@@ -16,7 +16,7 @@ use super::tally::{IntervalTally, MOMENT, WINDOW};
 use super::thread_states::ServerStates;
 use super::times::{Minute, TimesPerSearch};
 use super::{Latency, Monitor, SearchTally, WriteTally};
-use crate::answers::{AnswerBreaches, Grade, RecallScorer, WriteHistory};
+use crate::answers::{AnswerBreaches, Grade, Radius, RecallScorer, WriteHistory};
 use crate::data::Queries;
 use crate::load::{Pace, Trial};
 use crate::target::Target;
@@ -162,9 +162,9 @@ impl RecallFigures {
         (samples > 0).then_some(Self { mean, standard_error, samples })
     }
 
-    pub fn of_sparsest_tenth(grades: &[Grade], radii: &[f32]) -> Option<Self> {
+    pub fn of_sparsest_tenth(grades: &[Grade], radii: &[Radius]) -> Option<Self> {
         let mut graded = Vec::from_iter(radii.iter().zip(grades));
-        graded.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        graded.sort_by(|(a, _), (b, _)| b.distance.total_cmp(&a.distance));
         Self::of(graded[..graded.len() / 10].iter().map(|&(_, grade)| grade))
     }
 }
@@ -206,7 +206,7 @@ impl Observed {
     }
 
     /// Makes the report, given the distance of each sample's true k-th neighbour.
-    pub fn score_within(&self, scorer: &RecallScorer, radii: &[f32]) -> TrialReport {
+    pub fn score_within(&self, scorer: &RecallScorer, radii: &[Radius]) -> TrialReport {
         let Self { trial, searches, monitor, .. } = self;
         let grades = scorer.grade_all(&searches.samples, radii);
         let seconds = self.measured.as_secs_f64();

@@ -8,6 +8,7 @@ use serde::Serialize;
 use trellis_standin::{Fbin, RowStream, distance, read_truth};
 
 use super::WorkloadReport;
+use crate::answers::Radius;
 use crate::args::RecallArgs;
 use crate::data::Queries;
 use crate::load::Trial;
@@ -45,7 +46,8 @@ pub fn run(options: &RecallArgs) -> Result<Recalled> {
     let report = match known {
         Some(radii) => {
             let samples = observed.searches.samples.iter();
-            let radii: Vec<f32> = samples.map(|sample| radii[sample.number as usize]).collect();
+            let radius = |number| Radius { distance: radii[number as usize], neighbours: k };
+            let radii = Vec::from_iter(samples.map(|sample| radius(sample.number)));
             observed.score_within(&observed.scorer(&target, &queries), &radii)
         }
         None => observed.score(&target, &queries),

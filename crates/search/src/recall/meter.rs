@@ -59,6 +59,8 @@ pub struct RecallMeter(VecDeque<(Moment, RecallSums)>);
 
 impl RecallMeter {
     pub const ENOUGH: usize = 200;
+    /// A sample that waits for its turn should stand for the searches of about this long.
+    pub const SAMPLED_SPAN: Duration = WINDOW.checked_div(2).unwrap();
 
     /// How many more searches must be checked before it has enough.
     pub fn lacking(&self) -> usize {
@@ -86,10 +88,19 @@ impl RecallMeter {
         self.0.iter().for_each(|(_, sums)| all.merge(sums));
         let (mean, size) = (all.recalls / all.weights, all.weights.powi(2) / all.squared_weights);
         let variance = (all.squared_recalls / all.weights - mean * mean).max(0.0);
+        let spread = (variance / size).max(self.variance_between_batches(mean, all.weights));
         // The second term allows for searches that miss everything, and are too rare to be in the sample.
-        let error = (2.0 * (variance / size).sqrt()).hypot(3.0 / size).min(1.0);
+        let error = (2.0 * spread.sqrt()).hypot(3.0 / size).min(1.0);
         (all.searches >= FEWEST)
             .then_some(MeasuredRecall { recall: mean as f32, error: error as f32 })
+    }
+
+    /// The variance of the `mean`, if each batch counts as one draw. A batch is of one server and one span
+    /// of time, so a stall there spoils many of its searches together, and says little about the rest.
+    fn variance_between_batches(&self, mean: f64, weights: f64) -> f64 {
+        let deviations = self.0.iter().map(|(_, it)| (it.recalls - mean * it.weights) / weights);
+        let batches = self.0.len() as f64;
+        deviations.map(|it| it * it).sum::<f64>() * batches / (batches - 1.0).max(1.0)
     }
 }
 
@@ -144,6 +155,20 @@ mod tests {
         let (few, many) = (read_after(100), read_after(9900));
         assert!((few.recall - 0.9).abs() < 0.002, "{few:?}");
         assert!((0.02..0.04).contains(&few.error) && (0.002..0.003).contains(&many.error));
+    }
+
+    #[test]
+    fn one_servers_stall_widens_the_margin_and_a_loss_on_all_servers_does_not() {
+        let upper_bound = |failures: [usize; 4]| {
+            let mut meter = RecallMeter::default();
+            for (turn, failures) in (0..).zip(failures) {
+                let sums = sums(64, 15_000.0, |nth| if nth < failures { 0.0 } else { 0.975 });
+                meter.add(sums, Moment::ZERO + Duration::from_secs(30 * turn));
+            }
+            meter.read().map(|it| it.recall + it.error).unwrap()
+        };
+        assert!(upper_bound([0, 20, 0, 0]) > 0.975);
+        assert!(upper_bound([6, 5, 6, 5]) < 0.95);
     }
 
     #[test]

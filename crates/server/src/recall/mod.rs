@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::runtime::{self, Builder, Runtime};
 use trellis_search::recall::{MeasuredRecall, RecallMeter, Sampler, TrialBudget};
 use trellis_search::{Answer, EngineRequest, SearchError, View};
-use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
+use trellis_types::{CollectionId, Moment};
 
 pub use self::calls::service;
 use self::keeper::Keeper;
@@ -59,6 +59,17 @@ struct Samples {
     by_collection: BTreeMap<CollectionId, Sampler<LiveSearch>>,
     hasher: RandomState,
     draws: u64,
+    refreshed: Moment,
+}
+
+impl Samples {
+    /// If this came every few seconds, one stall could fill a sample that stands for minutes of searches.
+    fn refresh_if_old(&mut self, now: Moment) {
+        if now >= self.refreshed + RecallMeter::SAMPLED_SPAN {
+            self.refreshed = now;
+            self.by_collection.values_mut().for_each(Sampler::refresh);
+        }
+    }
 }
 
 impl RecallMonitor {
@@ -99,7 +110,7 @@ impl RecallMonitor {
             .min(RecallMeter::ENOUGH)
             .max((bytes <= SAMPLE_BYTES).into());
         let place = {
-            let Samples { by_collection, hasher, draws } = &mut *handle.recall.samples.lock();
+            let Samples { by_collection, hasher, draws, .. } = &mut *handle.recall.samples.lock();
             *draws += 1;
             by_collection.entry(id).or_default().choose(size, hasher.hash_one(*draws))
         };

@@ -112,9 +112,14 @@ impl Graph {
 
     /// Offers one more edge to the vertex at `from`, if that vertex is live. If its list is full, the
     /// least useful edge is dropped, which may be the new one. A `planned` splice is followed, unless
-    /// the vertex is full and lacks the edge that was to make room.
-    pub fn place_back_edge(&mut self, from: Address, to: Neighbour, planned: Option<Splice>) {
-        let Some((slab, index)) = self.slab_for_back_edge(from, to.address) else { return };
+    /// the vertex is full and lacks the edge that was to make room. Returns the evicted edge's target.
+    pub fn place_back_edge(
+        &mut self,
+        from: Address,
+        to: Neighbour,
+        planned: Option<Splice>,
+    ) -> Option<Address> {
+        let (slab, index) = self.slab_for_back_edge(from, to.address)?;
         let fitted = |splice: Splice| match slab.each_edge(index).len() == self.max_degree() {
             true => Some((splice, Some(slab.position_of_edge(index, splice.evicted?)?))),
             false => Some((splice, None)),
@@ -123,9 +128,9 @@ impl Graph {
             let new = Newcomer { neighbour: to, given: None };
             fitted(Splice::plan((slab, index), new, |_, at| self.slot(at), &mut Points::default())?)
         };
-        if let Some((splice, evicted)) = planned.and_then(fitted).or_else(plan) {
-            self.add_edge(from, to.address, evicted, splice.position.into(), splice.radius);
-        }
+        let (splice, evicted) = planned.and_then(fitted).or_else(plan)?;
+        self.add_edge(from, to.address, evicted, splice.position.into(), splice.radius);
+        evicted.and(splice.evicted)
     }
 
     /// Follows a plan as formats 3 to 6 did: if the edge that was to make room is gone, the last goes.

@@ -81,7 +81,7 @@ impl OrphanSearch {
         // orphan if a reached neighbour has a back-edge to it.
         let leads_back = |from| self.reached.contains(from) && lasting(from).any(|to| to == orphan);
         let is_cut_off = !graph.neighbours(orphan).any(leads_back);
-        let parent = is_cut_off.then(|| graph.parent_for(orphan, &self.reached));
+        let parent = is_cut_off.then(|| graph.parent_for(orphan, |it| self.reached.contains(it)));
         self.reached.mark(orphan);
         lasting(orphan).for_each(|target| self.reached.reach(target));
         Some(Adoption { parent: parent?, orphan })
@@ -101,6 +101,31 @@ impl Graph {
         let plan = OrphanSearch::new(self).advance(self, usize::MAX);
         plan.iter().for_each(|&adoption| self.adopt(adoption));
         plan
+    }
+
+    /// The adoption that a linked vertex needs if no live vertex within two steps has an edge to it. Most
+    /// have one from their nearest neighbour, so this seldom reads more than a few lists.
+    pub fn adoption_for(&self, orphan: Address) -> Option<Adoption> {
+        let is_led_to = |from| self.has_lasting_edge(from, orphan);
+        let near = || self.neighbours(orphan);
+        if self.state(orphan) != SlotState::Linked
+            || near().any(is_led_to)
+            || near().any(|neighbour| self.neighbours(neighbour).any(is_led_to))
+        {
+            return None;
+        }
+        let seems_reached = |parent| {
+            let leads_back = |from| from != orphan && self.has_lasting_edge(from, parent);
+            parent != orphan && self.neighbours(parent).any(leads_back)
+        };
+        let parent = self.parent_for(orphan, seems_reached);
+        (parent != orphan && !is_led_to(parent)).then_some(Adoption { parent, orphan })
+    }
+
+    fn has_lasting_edge(&self, from: Address, to: Address) -> bool {
+        self.find(from).is_some_and(|(slab, index)| {
+            slab.position_of_edge(index, to).is_some() && slab.state(index).is_live()
+        })
     }
 
     /// Adds the edge from parent to orphan, unless either has been deleted since it was planned.
@@ -127,9 +152,8 @@ impl Graph {
     }
 
     /// A reached vertex near the orphan: one of its neighbours, or else the nearest in its cell.
-    fn parent_for(&self, orphan: Address, reached: &Reached) -> Address {
-        let eligible =
-            |address| reached.contains(address) && self.state(address) == SlotState::Linked;
+    fn parent_for(&self, orphan: Address, is_reached: impl Fn(Address) -> bool) -> Address {
+        let eligible = |address| self.state(address) == SlotState::Linked && is_reached(address);
         let has_room = |&address: &Address| self.neighbours(address).count() < self.max_degree();
         let in_cell = |address: &Address| address.cell == orphan.cell;
         let near = || self.neighbours(orphan).filter(in_cell).filter(|&address| eligible(address));

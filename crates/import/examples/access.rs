@@ -238,7 +238,7 @@ impl Collection {
         for (graph, offers) in self.graphs.iter_mut().zip(&offers) {
             for batch in offers.chunks(OFFERS_AT_ONCE) {
                 graph.prefetch_to_change(&Vec::from_iter(batch.iter().map(|offer| offer.0)), &[]);
-                batch.iter().for_each(|&(from, to)| graph.place_back_edge(from, to, None));
+                batch.iter().for_each(|&(from, to)| _ = graph.place_back_edge(from, to, None));
             }
         }
         report("plan and splice back-edges", began.elapsed());

@@ -17,7 +17,7 @@ use crate::column_refill::ColumnRefill;
 use crate::context::WriteContext;
 use crate::fetch::Fetch;
 use crate::job::{Asker, Lane, Product};
-use crate::leader::{Custodian, Leader, RevivalMessage};
+use crate::leader::{Custodian, Leader, Orphans, RevivalMessage};
 use crate::long_vectors::LongVectorTracker;
 use crate::memory_gauge::MemoryGauge;
 use crate::message::{ItemResponse, ItemTicket};
@@ -35,6 +35,8 @@ pub(crate) struct Replica {
     pub leader: Option<Leader>,
     /// Present instead of `leader` while the replica leads its group, but no write is safe.
     pub custodian: Option<Custodian>,
+    /// The leader has this while there is one.
+    orphans: Orphans,
     pub saver: Saver,
     pub salvage: Option<Salvage>,
     memory_gauge: MemoryGauge,
@@ -97,6 +99,7 @@ impl Replica {
         let saver = Saver::new(cx.number(), &state);
         Self {
             long_vectors: LongVectorTracker::new(&state),
+            orphans: Orphans::new(&state, cx.now),
             state,
             leader: None,
             custodian: None,
@@ -157,7 +160,7 @@ impl Replica {
         self.state.events.clear();
         self.long_vectors.handle_applied(cx, &self.state);
         if self.custodian.take_if(|custodian| custodian.handle_applied(&self.state)).is_some() {
-            self.leader = Some(Leader::new(cx, &self.state));
+            self.appoint_leader(cx);
         }
         self.hand_back(cx, ..=index);
         Ok(())
@@ -181,10 +184,14 @@ impl Replica {
         self.step_down(cx);
         match Custodian::is_needed(&self.state, revivals) {
             true => self.custodian = Some(Custodian::new(cx, revivals)),
-            false => self.leader = Some(Leader::new(cx, &self.state)),
+            false => self.appoint_leader(cx),
         }
         self.state.index.set_leads(true);
         cx.has_summary_news = true;
+    }
+
+    fn appoint_leader(&mut self, cx: &mut WriteContext) {
+        self.leader = Some(Leader::new(cx, &self.state, std::mem::take(&mut self.orphans)));
     }
 
     pub fn step_down(&mut self, cx: &mut WriteContext) {
@@ -193,7 +200,7 @@ impl Replica {
             custodian.abdicate(cx);
         }
         if let Some(leader) = self.leader.take() {
-            leader.abdicate(cx);
+            self.orphans = leader.abdicate(cx);
         }
     }
 
@@ -207,7 +214,7 @@ impl Replica {
         if let Some(leader) =
             self.leader.take_if(|_| matches!(message, RevivalMessage::WantRecords(_)))
         {
-            leader.abdicate(cx);
+            self.orphans = leader.abdicate(cx);
             self.custodian = Some(Custodian::new(cx, self.state.protocol.revivals.harmless));
         }
         match (&mut self.leader, &mut self.custodian, message) {

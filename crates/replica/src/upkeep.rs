@@ -41,6 +41,8 @@ pub enum Chore {
     /// Sweeps for tombstones that are too few to matter.
     MopUp,
     Orphans,
+    /// Looking at the vertices that writes may have cut off.
+    Adopt,
     /// Surveys of far groups, and of memory.
     Survey,
     /// Switching replicas to their checkpoints' files.
@@ -56,12 +58,13 @@ pub enum Chore {
     Backup,
 }
 
-/// Each chore's floor and ceiling, in cores. The first six run on the control thread, and their
+/// Each chore's floor and ceiling, in cores. The first seven run on the control thread, and their
 /// ceilings leave most of that to writes.
-const LIMITS: [(Chore, f32, f32); 11] = [
+const LIMITS: [(Chore, f32, f32); 12] = [
     (Chore::Sweep, 0.1, 0.3),
     (Chore::MopUp, 0.002, 0.02),
     (Chore::Orphans, 0.01, 0.05),
+    (Chore::Adopt, 0.04, 0.1),
     (Chore::Survey, 0.02, 0.1),
     (Chore::Install, 0.05, 0.1),
     (Chore::Check, 0.2, 0.4),

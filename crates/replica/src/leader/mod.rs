@@ -6,7 +6,7 @@
 //! - **Writes.** The `directory_owner` takes the requests for its ids, and the `outbox_sender`
 //!   sends the outbox messages. `siblings` passes a write on to the graphs of the point's other vectors.
 //! - **Edges.** `linking` finds a new vertex's edges, `back_edges` passes on the edges that lead back
-//!   to it, and `orphans` looks for vertices that nothing leads to.
+//!   to it, and `prompt_adoption` and `orphans` look for vertices that nothing leads to.
 //! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones, and
 //!   `anchor_eraser` replaces the anchors that were made from their points.
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
@@ -34,6 +34,7 @@ mod orphans;
 mod outbox_flow;
 mod outbox_sender;
 mod peeks;
+mod prompt_adoption;
 mod proposals;
 mod reassign_throttle;
 mod reassigner;
@@ -58,9 +59,10 @@ use self::donor::Donor;
 use self::filling::Filling;
 use self::linking::Linking;
 use self::matcher::Matcher;
-use self::orphans::Orphans;
+pub(crate) use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
 use self::peeks::{Peeked, Peeks};
+use self::prompt_adoption::PromptAdoption;
 use self::proposals::Proposals;
 use self::reassign_throttle::ReassignThrottle;
 use self::reassigner::Reassigner;
@@ -99,6 +101,7 @@ pub(crate) struct Leader {
     reclaim_scheduler: ReclaimScheduler,
     anchor_eraser: AnchorEraser,
     orphans: Orphans,
+    prompt_adoption: PromptAdoption,
     reassigner: Reassigner,
     donor: Donor,
     siblings: Siblings,
@@ -171,7 +174,7 @@ impl LeaderTurn<'_> {
 
 impl Leader {
     /// `state` must hold everything that earlier leaders committed.
-    pub fn new(cx: &mut WriteContext, state: &PartitionState) -> Self {
+    pub fn new(cx: &mut WriteContext, state: &PartitionState, orphans: Orphans) -> Self {
         let mut leader = Self {
             epoch: cx.number(),
             settled: 0,
@@ -185,7 +188,8 @@ impl Leader {
             linking: Linking::new(state),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
             anchor_eraser: AnchorEraser::new(cx.now),
-            orphans: Orphans::new(state, cx.now),
+            orphans,
+            prompt_adoption: PromptAdoption::default(),
             reassigner: Reassigner::new(state),
             donor: Donor::new(),
             siblings: Siblings::new(state),
@@ -198,12 +202,13 @@ impl Leader {
     }
 
     /// Steps down, answering `NotTaken` to every request that is certain not to be in the log.
-    pub fn abdicate(self, cx: &mut WriteContext) {
+    pub fn abdicate(self, cx: &mut WriteContext) -> Orphans {
         let requests = self.directory_owner.tickets().chain(self.peeks.tickets());
         for ticket in requests.chain(self.proposals.tickets()) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
         self.outbox_sender.abdicate(cx);
+        self.orphans
     }
 
     /// Follows up the entry that has just been applied, whose events are in `state`.
@@ -233,7 +238,12 @@ impl Leader {
                 StateEvent::Delivered { from } => self.outbox_sender.owe_ack(state, from),
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
-                StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
+                StateEvent::Linked(vertex) => {
+                    self.linking.handle_linked(vertex);
+                    self.prompt_adoption.suspect(vertex);
+                }
+                StateEvent::LostEdge(vertex) => self.prompt_adoption.suspect(vertex),
+                StateEvent::Removed(vertex) => self.prompt_adoption.handle_removed(state, vertex),
                 StateEvent::Reanchoring => self.anchor_eraser.handle_applied(),
                 StateEvent::Compared { .. } | StateEvent::Relisted { .. } => {}
                 StateEvent::Reanchored(slab) => self.linking.handle_reanchored(slab),
@@ -370,6 +380,7 @@ impl Leader {
         self.reclaim_scheduler.hurry(now);
         self.proposals.is_idle()
             && state.is_at_rest()
+            && self.prompt_adoption.is_at_rest()
             && self.orphans.are_none(state)
             && self.anchor_eraser.is_at_rest()
     }
@@ -402,6 +413,7 @@ impl Leader {
         self.reclaim_scheduler.poll(turn);
         let is_hurried = self.reclaim_scheduler.is_hurried(turn.cx.now);
         self.anchor_eraser.poll(turn, is_hurried);
+        self.prompt_adoption.poll(turn);
         self.orphans.poll(turn, is_hurried);
         self.reassigner.poll(turn);
         self.proposals.flush(cx, groups, state.partition)

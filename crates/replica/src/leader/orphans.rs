@@ -26,7 +26,9 @@ const SLICE_COST: Duration = Duration::from_micros(250);
 const HURRIED_SLICES: u32 = 4;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Orphans {
+/// A replica keeps this between its terms, since a search can take longer than a leader lasts.
+#[derive(Default)]
+pub(crate) struct Orphans {
     search: Option<OrphanSearch>,
     booking: Booking,
     hurried_booking: Booking,
@@ -41,15 +43,7 @@ pub(super) struct Orphans {
 impl Orphans {
     pub fn new(state: &PartitionState, now: Moment) -> Self {
         let edits = state.protocol.totals.edits;
-        Self {
-            search: None,
-            booking: Booking::default(),
-            hurried_booking: Booking::default(),
-            next_visit: now,
-            began: now,
-            edits,
-            found_none: false,
-        }
+        Self { next_visit: now, began: now, edits, ..Self::default() }
     }
 
     /// Whether the last search finished without finding an orphan, and the graph has not changed
@@ -58,7 +52,7 @@ impl Orphans {
         self.search.is_none() && self.found_none && self.edits == state.protocol.totals.edits
     }
 
-    pub fn poll(&mut self, turn: &mut LeaderTurn, is_hurried: bool) {
+    pub(super) fn poll(&mut self, turn: &mut LeaderTurn, is_hurried: bool) {
         let LeaderTurn { cx, state, proposals, .. } = turn;
         let is_ready = || proposals.is_idle() && state.is_at_rest() && !self.are_none(state);
         let is_awaited =

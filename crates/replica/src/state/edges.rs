@@ -26,6 +26,11 @@ impl BackEdge {
         let planned = edge.back_edge.flatten();
         (edge.back_edge != Some(None)).then_some(Self { from, to, epoch, planned })
     }
+
+    fn place(self, graph: &mut Graph) -> Option<StateEvent> {
+        let evicted = graph.place_back_edge(self.from, self.to, self.planned)?;
+        graph.holds(evicted.cell).then_some(StateEvent::LostEdge(evicted))
+    }
 }
 
 impl PartitionState {
@@ -38,7 +43,7 @@ impl PartitionState {
             let graph = &mut self.index.write().graph;
             edges.retain(|edge| graph.holds(edge.neighbour.address.cell));
             for back in edges.iter().filter_map(|edge| BackEdge::along(edge, vertex, 0)) {
-                graph.place_back_edge(back.from, back.to, back.planned);
+                self.events.extend(back.place(graph));
                 self.protocol.totals.edits += 1;
             }
         }
@@ -51,7 +56,7 @@ impl PartitionState {
         drop(index);
         self.protocol.totals.edits += edges.len() as u64;
         let graph = &mut self.index.write().graph;
-        edges.iter().for_each(|back| graph.place_back_edge(back.from, back.to, back.planned));
+        self.events.extend(edges.iter().filter_map(|back| back.place(graph)));
     }
 
     /// Drops the edges that are not admitted, and gives the vertex the rest. Returns whether it did.
@@ -64,6 +69,8 @@ impl PartitionState {
         self.events.push(StateEvent::Linked(vertex));
         let (index, is_alone) = (self.index.read(), edges.is_empty());
         edges.retain(|edge| self.admits(&index.graph, edge.neighbour.address, edge.epoch));
+        let former = index.graph.neighbours(vertex).filter(|it| index.graph.holds(it.cell));
+        self.events.extend(former.map(StateEvent::LostEdge));
         drop(index);
         if edges.is_empty() && !is_alone {
             // Every neighbour may have gone since the search. The vertex stays fresh or

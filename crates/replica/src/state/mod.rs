@@ -171,6 +171,10 @@ pub(crate) enum StateEvent {
     UnderLinked(Address),
     /// A `Connect` command was applied, whether or not the vertex was still there.
     Linked(Address),
+    /// A vertex may have lost an edge that led to it from within the partition.
+    LostEdge(Address),
+    /// A vertex became a tombstone.
+    Removed(Address),
     /// A `Compare` command was applied, and is owed an answer.
     Compared { with: PartitionId, revivals: u32 },
     /// A `Reanchor` or a `Recode` command was applied.

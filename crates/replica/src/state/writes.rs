@@ -343,6 +343,7 @@ impl PartitionState {
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
         index.note_payload(address, &[]);
         index.last_removal = self.applied;
+        self.events.push(StateEvent::Removed(address));
         self.protocol.under_linked.remove(&address);
         self.protocol.totals.deletes += 1;
         self.protocol.totals.edits += 1;

@@ -14,6 +14,7 @@ mod large_payloads;
 mod linking;
 mod lookups;
 mod lost_partitions;
+mod orphans;
 mod pacing;
 mod peeks;
 mod reclaiming;

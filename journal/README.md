@@ -545,7 +545,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-714-member-with-a-revoked-key.md](bug-714-member-with-a-revoked-key.md): a drained machine that rejoined at once was a member with a revoked key.
 - [bug-730-fallback-at-100m.md](bug-730-fallback-at-100m.md): at 100M, 0.15% of ordinary searches were partial at any rate.
 - [bug-810-one-probe-capped-a-rating.md](bug-810-one-probe-capped-a-rating.md): a stall during a probe capped the rated load.
-- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Partly open.
+- [bug-720-check-at-two-billion.md](bug-720-check-at-two-billion.md): `check` did not finish on 576 large partitions, and caused elections. Then it stalled beside writes, moves and slow servers.
 - [bug-760-delete-between-a-change-and-a-merge.md](bug-760-delete-between-a-change-and-a-merge.md): a late delete left members that a later merge then kept.
 - [bug-761-a-read-cut-short-was-taken-for-proof.md](bug-761-a-read-cut-short-was-taken-for-proof.md): a search at its deadline could return an overwrite too soon.
 - [bug-780-new-fields-in-a-rolling-upgrade.md](bug-780-new-fields-in-a-rolling-upgrade.md): a server of format 8 ignored the new fields of a request.
@@ -579,7 +579,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-905-revoking-takes-a-restart.md](bug-905-revoking-takes-a-restart.md): revoking a certificate took a restart.
 - [bug-906-no-long-hold.md](bug-906-no-long-hold.md): no load has been shown to hold for 15 minutes (open).
 - [bug-907-busy-host.md](bug-907-busy-host.md): searches fail during faults and upgrades on a busy host (open).
-- [bug-908-cold-caches.md](bug-908-cold-caches.md): servers with cold caches fail searches of a heavy load (open).
+- [bug-908-cold-caches.md](bug-908-cold-caches.md): servers with cold caches failed searches of a heavy load.
 - [bug-909-long-tail-of-filtered-searches.md](bug-909-long-tail-of-filtered-searches.md): filtered searches for 100 results have a long tail (open).
 - [bug-1001-1008-1103-writes-that-a-sibling-refuses.md](bug-1001-1008-1103-writes-that-a-sibling-refuses.md): the head committed writes that a sibling refused.
 - [bug-1002-late-delete-left-the-point.md](bug-1002-late-delete-left-the-point.md): a versioned delete that a change had overtaken left its point for good.
@@ -672,7 +672,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write.
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.
-- [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counts hits that do not exist as missed (open).
+- [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counted hits that do not exist as missed.
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
 - [bug-4161-checkpoints-take-the-last-room.md](bug-4161-checkpoints-take-the-last-room.md): a disk that is filled before a checkpoint refuses deletes (open).
@@ -680,3 +680,5 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
 - [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.
+- [bug-5281-orphans-waited-for-minutes.md](bug-5281-orphans-waited-for-minutes.md): vectors that writes had cut off waited many minutes for an edge.
+- [bug-5282-5283-5284-leads-of-the-hold.md](bug-5282-5283-5284-leads-of-the-hold.md): a false alarm of `measured_recall`, mimalloc's error line, and slow repeats in `bench run`.

@@ -8,6 +8,6 @@
 
 **Fix.** A read of up to so many points may bring all that they can hold. It pays for twice as much at each attempt (`server/src/reads/paid_reads.rs`).
 
-**Cost.** Only such reads take more memory. `check` compares the graphs of named vectors by reads that still have the old limit.
+**Cost.** Only such reads take more memory. `check` had kept the old limit, [until later](bug-720-check-at-two-billion.md#the-second-round).
 
 **Test,** which was an expected failure: `test_a_search_for_three_of_some_large_points_with_versions_is_answered`.

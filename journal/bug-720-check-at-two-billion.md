@@ -1,4 +1,4 @@
-# Bug 720: `check` did not finish at 2B, and caused elections (partly open)
+# Bug 720: `check` did not finish at 2B, and caused elections
 
 **Symptom.** On 143 servers with 576 partitions of 3.5M vectors, just after two minutes of writes, `check` had not answered in 7 min 47 s, when the machines had to be given back. It had finished in 11 s on 144 servers with 3M vectors.
 
@@ -32,9 +32,35 @@ Each is one run on [separate machines](hundred-million-and-a-billion.md), just a
 | 1B on 63, at rest, beside a rebuild | 277 | 86 | 90 | 879 | clean |
 | 1B on 63, beside 3,000 writes a second | | over 463 | | not counted | **given up** |
 
-**Two things are still open.**
+**Two things stayed open.**
 - **It still causes elections:** 115 a minute, against 25 under 50,000 searches a second. Half came in one minute, which began just as all partitions freed their tombstones' slots together.
   Our guess is that freeing 1,024 slots, scattered over as many slabs, costs far more than the 2 ms that it is booked at. Try slices of 256, and time them.
 - **Beside writes, one slow machine held it up.** It did not start again, and had read 246 of 256 partitions after 280 s. Two more followed in three minutes, the last 40 s of them without writes, and then the machines were given back.
   All the rest had a replica on one machine, which lost 43% of its time to its host and was elected 40 times. When we looked it was auditing nothing. So suspect `Subject::follow`: each new leader makes it aim twice as far ahead,
   elections keep the log from standing still, and a server's other partitions wait their turn. That was not confirmed.
+
+## The second round
+A tester's hold of 100M on ten machines showed it again. Beside 3,000 writes a second `check` took 701 s, and stood still for 90 s after the writes had stopped, until single inserts made the logs grow. Another, beside moves and a new field, kept starting again.
+
+| Cause | Now |
+|---|---|
+| A replica that was still auditing an earlier aim missed the next, which doubled the lead and sent the others to work again, so that they missed the one after. The lead grew until it outlasted an audit: thousands of entries. A log that slowed to a trickle never got there, and never stood still either. | The check aims again only when every replica is idle. The lead is a time, 8 s at most, which the log's recent pace turns into entries. An aim that is not reached in twice that time is taken afresh (`check/comparison.rs`). |
+| It waited without end for a replica that was up. | A follower has 30 s more than its leader, or three times as long, since its server's last inventory. It is then left out as a dead one is, and counted in `uncompared_replicas`. That server is asked for no more clones. |
+| A watch lived in one server's memory, so a move or a death of that replica started the whole check again. | In format 10 a watch is replicated state, begun and ended by log commands. Any leader answers for it. At rest too the check follows the leader. |
+| Any new layout started it again, even for a field. | Only another version of the cells does. |
+| The report, with its set of every slot filled meanwhile, was made on the control thread. So was the encoding of the protocol state, with all graves. | Both are jobs. |
+| A waiting check freed 1,024 slots in one command, booked as if they lay together. | It frees 256, booked at four times as much each. |
+| The comparison of named vectors' graphs kept [4203](bug-4203-stamps-make-small-reads-too-large.md)'s limit of 8 MiB. | Its reads may bring all that their points can hold. |
+
+The two rows about the control thread are from reading. Elections do not show at the sizes that one host holds, so those rows have no test, and only a run at size can confirm them.
+
+| Option that lost, on paper | Why |
+|---|---|
+| A log entry at which all replicas audit | It needs format 10, so the aim would have stayed for older ones. A replay would also audit for checks long gone. |
+| The leader pads its log up to the aim | It adds entries, and older leaders would not. |
+| Handing a watch's changes to the check as they come | Those since the last report are lost with a server. |
+
+**Cost.** A watch holds 8 B for each insert and 16 B for each removal, now on every replica and in its checkpoints, until a minute after the check. Before format 10 is finalized, losing a watch's replica still starts a check again.
+A change of cells still does in any format, and a slow server that stays a leader still sets the pace.
+
+**Tests.** `replica/tests/write_path/checks_of_slow_replicas.rs`, in virtual time, and `test_check_compares_the_graphs_of_large_points_with_versions`.

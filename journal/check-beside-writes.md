@@ -14,7 +14,7 @@ Each partition can be audited alone, but two findings compare partitions: an edg
 - **Edges.** An edge dangles if its target was free at the census, and has not been filled since.
 - **The directory.** Each directory's last version at the start is its mark. Both checksums cover only versions up to the marks, which can only disappear. The directory
   lists those that it removed meanwhile, and a bit for each slot says whether the census still saw them.
-- **Replicas** are compared at an entry that is yet to come. If one passes it before it hears, the next aim is twice as far ahead.
+- **Replicas** are compared at an entry that is yet to come. If one passes it before it hears, the next aim is twice as far ahead. [Bug 720](bug-720-check-at-two-billion.md) changed that, and the first of the limits below.
 - **Orphans cannot be judged.** Evictions make some, and a leader looks for them only after many edits. They are reported apart.
 
 A check still drains first, and turns to this only when it has seen clients' writes in five different seconds. A server then holds one clone at a time, and drops it before

@@ -111,6 +111,8 @@ impl Graph {
         if self.state(orphan) != SlotState::Linked
             || near().any(is_led_to)
             || near().any(|neighbour| self.neighbours(neighbour).any(is_led_to))
+            // A ring of copies leads to it, however long that is.
+            || self.edges_to_copies(orphan).next().is_some()
         {
             return None;
         }

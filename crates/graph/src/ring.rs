@@ -54,7 +54,10 @@ impl Graph {
     }
 
     /// The positions and targets of a vertex's edges to its own copies.
-    fn edges_to_copies(&self, vertex: Address) -> impl Iterator<Item = (usize, Address)> {
+    pub(crate) fn edges_to_copies(
+        &self,
+        vertex: Address,
+    ) -> impl Iterator<Item = (usize, Address)> {
         let point = self.point(vertex);
         // A tombstone may be condemned, and no new edge may lead to one that is.
         let is_copy = move |target| self.state(target).is_live() && self.point(target) == point;

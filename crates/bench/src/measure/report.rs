@@ -186,7 +186,8 @@ impl Observed {
     }
 
     pub fn without_recall(&self, target: &Target, queries: &Queries) -> TrialReport {
-        let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
+        let anywhere =
+            vec![Radius { distance: f32::INFINITY, neighbours: 0 }; self.searches.samples.len()];
         let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
         (report.figures.recall, report.sparsest_recall) = (None, None);
         report.windows.iter_mut().for_each(|window| window.recall = None);

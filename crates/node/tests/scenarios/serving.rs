@@ -96,7 +96,7 @@ fn a_cold_server_is_searched_if_another_dies() {
 #[test]
 fn a_server_whose_cache_never_fills_is_ready_after_two_minutes() {
     let (mut cluster, searched) = with_a_cold_server();
-    cluster.run_for(110);
+    (0..11).for_each(|_| cluster.run_for(10));
     assert_eq!((is_ready(&cluster, "c"), searched(&cluster)), (true, 3));
 }
 

@@ -1,7 +1,6 @@
 //! A rolling restart, as its clients see it.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::future::join_all;
 use trellis_client::{Client, Outcome, Point, SearchRequest};

@@ -128,13 +128,16 @@ fn deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint() {
         assert_eq!(write(&mut cluster, head, (first..first + 50).map(large)), 50);
     }
     cluster.run_for(2);
+    // Each call is small enough to end in its time.
+    let delete_all = |cluster: &mut Cluster| -> usize {
+        let delete = |first| write(cluster, head, (first..first + 200).map(families::delete));
+        (0..1000).step_by(200).map(delete).sum()
+    };
     cluster.hung_background = Some("a");
-    let deleted = write(&mut cluster, head, (0..1000).map(families::delete));
+    let deleted = delete_all(&mut cluster);
     assert!((100..800).contains(&deleted), "{deleted} marks of 50 KB are unsaved");
     cluster.resume_disks();
-    for first in (0..1000).step_by(200) {
-        assert_eq!(write(&mut cluster, head, (first..first + 200).map(families::delete)), 200);
-    }
+    assert_eq!(delete_all(&mut cluster), 1000);
 }
 
 /// Its empty collections leave the server 9 MiB, and each vector takes 2.1 KiB once it is saved.

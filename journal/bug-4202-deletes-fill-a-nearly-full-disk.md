@@ -12,6 +12,6 @@ A first form left out the marks of all deletes, and the simulator's race of peek
 **Cost.** For such deletes, which include any with a later vector of 256 floats, bugs 902 and 1101 are back: until one is saved, a search by a later vector can return a point that a count, or a repeated delete by filter, has shown to be gone.
 A mark that is kept beside the record, as a provisional one is, would end that. It needs the engine to look it up, and was not built.
 
-**Test,** which was an expected failure: `test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors`. Its filler raced with checkpoints, which often left no byte free before the first delete, also on a build without marks. It now holds 16 MiB free until that is steady.
-An independent review found that gentler than the first form, and the race is itself [bug 4161](bug-4161-checkpoints-take-the-last-room.md). If the deletes fail, and checkpoints were failing before the first, the test ends as an expected failure of that bug. Checkpoints were failing in three runs of four, so it guards this fix only weakly until that bug is mended.
+**Test,** which was an expected failure: `test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors`. Its filler raced with checkpoints, which was itself [bug 4161](bug-4161-checkpoints-take-the-last-room.md).
+Until that was mended, the test had a gentler filler, and could end as an expected failure. It has its first filler again, and also runs with 4 MiB free.
 `test_no_search_returns_a_point_that_another_has_shown_deleted_after_a_full_disk` passes for small points, and is an expected failure for large ones.

@@ -1,14 +1,13 @@
 """Points that an earlier release wrote, or whose size shows where it should not."""
 
-import os
 import shutil
-import subprocess
 import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from lab import Lab, known_issue, old_build, points, promised, within
+from hardships import MIB
+from lab import Lab, old_build, points, run, within
 
 from harness import TRELLIS, eventually
 
@@ -43,45 +42,30 @@ def save_large_points(lab: Lab) -> list[int]:
     return ids
 
 
-@known_issue(4161, needs_a_race=True)
+def leave_free(lab: Lab, mib: int, step: int = 0) -> None:
+    """The server is paused, so that it takes none of the room between measuring and filling."""
+    with lab.paused(0):
+        spare = shutil.disk_usage(lab.volume(0)).free - mib * MIB
+        run("fallocate", f"--length={max(spare, 1)}", lab.volume(0) / f"filler-{step}")
+
+
 def test_a_disk_that_is_filled_before_a_checkpoint_takes_deletes(lab: Lab) -> None:
     ids = save_large_points(lab)
-    spare = shutil.disk_usage(lab.volume(0)).free - (16 << 20)
-    # It fails if the server has taken that room meanwhile.
-    subprocess.run(["fallocate", f"-l{spare}", lab.volume(0) / "filler"], check=False)
+    leave_free(lab, 16)
     time.sleep(4)
-    promised(within(10, lambda: lab.saves("delete", ids)))
+    assert within(10, lambda: lab.saves("delete", ids))
 
 
-def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(lab: Lab) -> None:
-    def failed_checkpoints() -> int:
-        return lab.log(0).read_text().count("a checkpoint failed")
-
+@pytest.mark.parametrize("free_mib", [16, 4])
+def test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors(
+    lab: Lab, free_mib: int
+) -> None:
     ids = save_large_points(lab)
-    # The server frees some of its log once the disk is nearly full, and its checkpoints take some.
-    filler, steady = lab.volume(0) / "filler", list[bool]()
-    filler.touch()
-
-    def has_just_that_much_room() -> bool:
-        spare = shutil.disk_usage(lab.volume(0)).free - (16 << 20)
-        if spare < 0:
-            os.truncate(filler, filler.stat().st_size + spare)
-        else:
-            # It fails if the server has taken that room meanwhile.
-            subprocess.run(["fallocate", f"-l{filler.stat().st_size + spare}", filler], check=False)
-        steady.append(abs(spare) < 1 << 20)
+    # The server frees some of its log once the disk is nearly full.
+    for step in range(12):
+        leave_free(lab, free_mib, step)
         time.sleep(0.5)
-        return steady[-6:] == [True] * 6
-
-    eventually(has_just_that_much_room)
-    # A checkpoint that failed is tried again every three seconds.
-    failures = failed_checkpoints()
-    time.sleep(6)
-    has_stuck_checkpoint = failed_checkpoints() > failures
-    is_saved = within(10, lambda: lab.saves("delete", ids))
-    if has_stuck_checkpoint and not is_saved:
-        pytest.xfail("bug 4161: a checkpoint needs more room than is left")
-    assert is_saved
+    assert within(10, lambda: lab.saves("delete", ids))
 
 
 def test_a_search_for_three_of_some_large_points_with_versions_is_answered(lab: Lab) -> None:

@@ -289,6 +289,11 @@ impl Saver {
         self.is_idle()
     }
 
+    /// Whether the next checkpoint may take less room than the last.
+    pub fn may_shrink(&self, state: &PartitionState) -> bool {
+        self.must_erase || state.protocol.totals.deletes > self.saved.deletes
+    }
+
     pub fn is_erasing(&self) -> bool {
         self.must_erase
     }

@@ -33,8 +33,10 @@ impl Group {
             false => log.step_bytes(),
         };
         let unapplied = self.node.store().after(self.applied()).map(|e| entry_bytes(&e.data));
-        (is_stuck || log.is_long_overdue(batch))
-            && self.bytes_since_checkpoint() + unapplied.sum::<u64>() <= most_bytes
+        (is_stuck || log.is_long_overdue(batch)) && {
+            let bytes = self.bytes_since_checkpoint() + unapplied.sum::<u64>();
+            bytes <= most_bytes && log.has_room_to_repeat(bytes)
+        }
     }
 
     fn is_all_in_tail(&self) -> bool {
@@ -70,6 +72,12 @@ impl Group {
     fn relog(&mut self, mut entries: Vec<LogEntry>, effects: &mut Effects) {
         let index = self.checkpoint().index;
         entries.extend(self.node.store().after(index).cloned());
+        let bytes = entries.iter().map(|entry| entry_bytes(&entry.data)).sum();
+        if !effects.log.has_room_to_repeat(bytes) {
+            return;
+        }
+        effects.log.relogging_room =
+            effects.log.relogging_room.map(|room| room.saturating_sub(bytes));
         let record = LogRecord::Entries { group: self.id, first_index: index + 1, entries };
         self.saved.needs_batch = Some(effects.log.push_again(record));
     }

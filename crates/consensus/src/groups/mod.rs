@@ -533,6 +533,11 @@ impl Groups {
         self.is_disk_full = is_full;
     }
 
+    /// Says how much of the disk may be taken by writing old entries again, to shorten the log.
+    pub fn set_relogging_room(&mut self, bytes: u64) {
+        self.effects.log.relogging_room = Some(bytes);
+    }
+
     /// Makes an idle log sync an empty batch. Peers judge a disk only by how long its log waits, so
     /// call this when there is another sign that the disk has stalled. A nearly full disk is left
     /// alone, since it is already reported as slow.

@@ -18,6 +18,8 @@ const RESTATEMENTS_PER_LOG: u64 = 16;
 /// The most batches that a log should have. This is limited as well as its bytes, because a batch
 /// may take a page of the disk however small it is.
 const BATCHES_PER_LOG: u64 = 1 << 15;
+/// The room that a host sets aside for its log is at least four times this.
+const ALWAYS_FITTING_BYTES: u64 = 16 << 10;
 /// The low bits of a position count batches, and the others count boots. See [`LogBatcher::leap`].
 pub(super) const BATCH_BITS: u32 = 40;
 
@@ -61,6 +63,8 @@ pub(crate) struct LogBatcher {
     /// The open batch repeats old entries. Its bytes do not make other entries overdue, or groups
     /// that are stuck could keep each other writing for ever.
     repeats_entries: bool,
+    /// How many more bytes of old entries the disk has room to repeat, if the host has said.
+    pub relogging_room: Option<u64>,
 }
 
 impl LogBatcher {
@@ -101,6 +105,11 @@ impl LogBatcher {
     pub fn push_again(&mut self, record: LogRecord) -> u64 {
         self.repeats_entries = true;
         self.push(record)
+    }
+
+    /// Whether so many bytes of old entries may be repeated. A batch that did not fit would stop the log.
+    pub fn has_room_to_repeat(&self, bytes: u64) -> bool {
+        bytes <= self.relogging_room.map_or(u64::MAX, |room| room.max(ALWAYS_FITTING_BYTES))
     }
 
     /// Forces the open batch to be written, and returns its number. Once it is synced, every peer's

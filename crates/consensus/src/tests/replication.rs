@@ -149,6 +149,29 @@ fn the_log_stays_short_even_if_one_group_is_idle() {
 }
 
 #[test]
+fn entries_that_pin_the_log_are_written_again_only_if_the_disk_has_the_room() {
+    const ENTRY_BYTES: usize = 24 << 10;
+    for (room_bytes, is_relogged) in [(20 << 10, false), (30 << 10, true)] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let busy = PartitionId(1);
+        cluster.create(busy, &[0]);
+        cluster.try_write(busy, ms(1000)).unwrap();
+        [1, 2].into_iter().for_each(|server| cluster.kill(server));
+        cluster.act(0, |process| {
+            process.groups.set_relogging_room(room_bytes);
+            process.groups.propose(GROUP, vec![7; ENTRY_BYTES].into(), Urgency::Prompt).unwrap()
+        });
+        let last_copy = |cluster: &Cluster| {
+            cluster.servers[0].disk.iter().rfind(|it| it.1.len() > ENTRY_BYTES).map(|it| it.0)
+        };
+        cluster.run_for(ms(50));
+        let first = last_copy(&cluster).unwrap();
+        (0..3000).for_each(|_| _ = cluster.try_write(busy, ms(5000)).unwrap());
+        assert_eq!(last_copy(&cluster) != Some(first), is_relogged);
+    }
+}
+
+#[test]
 fn a_follower_gets_a_snapshot_only_when_the_tail_has_left_it_behind() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     for (missed_writes, snapshots) in [(50, 0), (1000, 1)] {

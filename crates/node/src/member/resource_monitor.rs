@@ -16,7 +16,7 @@ use trellis_types::{Moment, PartitionId};
 
 use super::MemberContext;
 use super::gossip::Gossip;
-use super::replicas::Replicas;
+use super::replicas::{LastRoom, Replicas};
 use crate::Lane;
 use crate::job::JobResult;
 
@@ -78,6 +78,7 @@ impl ResourceMonitor {
                 .set_savable_bytes(usual_bytes + free_bytes.saturating_sub(reserved_bytes) / 4);
             self.has_room_for_deletes = free_bytes >= MIN_FREE_BYTES_FOR_DELETES;
             cx.free_disk_bytes = free_bytes;
+            cx.groups.set_relogging_room(LastRoom::of(cx).relogging_bytes());
         }
     }
 

@@ -349,6 +349,11 @@ impl Partitions {
         self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_erasing())
     }
 
+    /// Whether a replica's next checkpoint may take less room than its last.
+    pub fn may_shrink(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|it| it.saver.may_shrink(&it.state))
+    }
+
     /// A measure of the RAM that a checkpoint would free, and of the replaying that it would save.
     pub fn unsaved_bytes(&self, partition: PartitionId) -> u64 {
         let replica = self.replicas.get(&partition);

@@ -124,16 +124,22 @@ fn owner_of(name: &str) -> Option<PartitionId> {
 pub struct Blobs {
     disk: Arc<dyn Disk>,
     owner: PartitionId,
+    floor_bytes: u64,
 }
 
 impl Blobs {
     pub fn new(disk: Arc<dyn Disk>, owner: PartitionId) -> Self {
-        Self { disk, owner }
+        Self { disk, owner, floor_bytes: 0 }
+    }
+
+    /// Makes any write that would leave less than this free fail with [`Error::Full`].
+    pub fn leaving(self, floor_bytes: u64) -> Self {
+        Self { floor_bytes, ..self }
     }
 
     /// How large a file a checkpoint may write by choice. It leaves some room for the log.
     pub(crate) fn room_bytes(&self) -> u64 {
-        self.disk.free_bytes().unwrap_or(u64::MAX) / 4 * 3
+        self.disk.free_bytes().unwrap_or(u64::MAX).saturating_sub(self.floor_bytes) / 4 * 3
     }
 
     pub fn is_file_name(name: &str) -> bool {
@@ -165,14 +171,14 @@ impl Blobs {
     pub(crate) fn writer_with(&self, block_pages: u8, label: u32) -> Result<BlobWriter> {
         let id =
             BlobId { owner: self.owner, hash: 0, len: 0, salt: label, block_pages, format: FORMAT };
-        BlobWriter::new(&self.disk, id, None)
+        BlobWriter::new(self, id, None)
     }
 
     /// Starts a copy of a peer's blob. Write to it, in order, the bytes that [`Blob::read_range`]
     /// returns on the peer. When finished, it replaces any damaged file of the same name.
     pub fn receiver(&self, id: &BlobId) -> Result<BlobWriter> {
         id.check_format()?;
-        BlobWriter::new(&self.disk, BlobId { len: 0, ..*id }, Some(*id))
+        BlobWriter::new(self, BlobId { len: 0, ..*id }, Some(*id))
     }
 
     /// Hard-links the blob from another server's data directory on this host, instead of copying

@@ -1,16 +1,15 @@
 //! Writing a blob as a stream, in a bounded buffer.
 
-use std::sync::Arc;
-
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::{BlobId, CHUNK_BYTES};
+use super::{BlobId, Blobs, CHUNK_BYTES};
 use crate::disk::TemporaryFile;
-use crate::{Disk, Error, Pages, Result};
+use crate::{Error, Pages, Result};
 
 /// A blob that is being written. If the writer is dropped unfinished, nothing is left on disk. It
 /// must not be used again after an error.
 pub struct BlobWriter {
+    blobs: Blobs,
     draft: TemporaryFile,
     /// The id of what has been written so far. Its hash is filled in only at the end.
     id: BlobId,
@@ -23,9 +22,10 @@ pub struct BlobWriter {
 }
 
 impl BlobWriter {
-    pub(super) fn new(disk: &Arc<dyn Disk>, id: BlobId, expected: Option<BlobId>) -> Result<Self> {
+    pub(super) fn new(blobs: &Blobs, id: BlobId, expected: Option<BlobId>) -> Result<Self> {
         Ok(Self {
-            draft: TemporaryFile::new(disk)?,
+            blobs: blobs.clone(),
+            draft: TemporaryFile::new(&blobs.disk)?,
             id,
             expected,
             hasher: Box::default(),
@@ -75,6 +75,12 @@ impl BlobWriter {
     }
 
     fn flush(&mut self, is_last: bool) -> Result<()> {
+        // The room is measured each time, since another program may be taking it too.
+        let Blobs { disk, floor_bytes, .. } = &self.blobs;
+        let needed_bytes = floor_bytes + self.chunk.len() as u64;
+        if *floor_bytes > 0 && disk.free_bytes().is_ok_and(|bytes| bytes < needed_bytes) {
+            return Err(Error::Full);
+        }
         if self.flushed_blocks == 0 && self.expected.is_none() {
             self.id.salt = self.id.salt_of(self.id.salt, &self.chunk);
             // Blobs that differ must differ in their salts, or a lost write could leave a block of
@@ -100,10 +106,12 @@ impl BlobWriter {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use trellis_types::{Datatype, Metric, PartitionId, Schema};
 
     use super::*;
-    use crate::{BLOCK_PAYLOAD_BYTES, Blobs, Manifest, MemoryDisk, PAGE_BYTES, VectorIndex};
+    use crate::{BLOCK_PAYLOAD_BYTES, Disk, Manifest, MemoryDisk, PAGE_BYTES, VectorIndex};
 
     const STALE_BLOCK: usize = 70;
 
@@ -134,6 +142,17 @@ mod tests {
 
     fn read_stale_block(blobs: &Blobs, id: &BlobId) -> Result<Vec<u8>> {
         blobs.open(id)?.read_range((STALE_BLOCK * BLOCK_PAYLOAD_BYTES) as u64, 1)
+    }
+
+    #[test]
+    fn a_blob_that_would_take_the_last_room_fails_before_it_has() {
+        const MIB: u64 = 1 << 20;
+        let disk = MemoryDisk::new();
+        disk.set_capacity(4 * MIB);
+        let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1)).leaving(MIB);
+        let mut writer = blobs.writer().unwrap();
+        assert_eq!(writer.write(&vec![7; 4 * MIB as usize]), Err(Error::Full));
+        assert_eq!(disk.free_bytes(), Ok(MIB));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use trellis_replica::ReplicaCheckpoint;
 use trellis_store::{BlobId, Error, Manifest};
 use trellis_types::{Moment, PartitionId};
 
-use super::{Done, FileTask, LocalReplica, Replicas};
+use super::{Done, FileTask, LastRoom, LocalReplica, Replicas};
 use crate::Lane;
 use crate::job::JobResult;
 use crate::member::MemberContext;
@@ -121,7 +121,9 @@ impl Replicas {
         {
             self.begin(id, FileTask::Checkpoint);
             self.last_checkpointed = id;
-            let (blobs, started) = (cx.blobs(id), cx.now);
+            let is_merge_due = self.all[&id].checkpoints.merge_at.is_some();
+            let blobs = cx.blobs(id).leaving(LastRoom::floor_for(cx, id, is_merge_due));
+            let started = cx.now;
             cx.spawn(Lane::Slow, move || {
                 let checkpoint = capture.write(&blobs).map(Box::new);
                 let written = WrittenCheckpoint { mark, started, checkpoint };

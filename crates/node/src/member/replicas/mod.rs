@@ -6,6 +6,7 @@
 
 mod arrival;
 mod checkpoints;
+mod last_room;
 mod loading;
 mod repair;
 mod replica;
@@ -26,6 +27,7 @@ use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
 use self::arrival::{Arrival, Arrived, WaitingOffer};
+pub use self::last_room::LastRoom;
 use self::repair::DamagedBlob;
 pub use self::replica::LocalReplica;
 use self::replica::Presence;

@@ -83,6 +83,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [planning-in-levels.md](planning-in-levels.md): doing that faster and better, and evening out the servers' work.
 - [growth.md](growth.md): splitting and merging cells while a collection is in use.
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.
+- [ailing-servers.md](ailing-servers.md): moving replicas beside a server that is slow, hung or full.
 - [standing-replicas.md](standing-replicas.md): read replicas of bordering partitions, so that more servers make no more hand-offs.
 - [fewer-probes.md](fewer-probes.md): placing replicas so that few peers confirm all of a server's leases, and what a hand-off costs.
 - [price-of-distribution.md](price-of-distribution.md): bounds on what cheaper leases, hand-offs and placement could gain, and what was tried for each.
@@ -631,11 +632,11 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-2002-stand-ins-choose-the-frame.md](bug-2002-stand-ins-choose-the-frame.md): points with no vector chose the frame.
 - [bug-2006-qdrants-grpc-behind-nginx.md](bug-2006-qdrants-grpc-behind-nginx.md): Qdrant's gRPC failed behind the shipped nginx settings.
 - [bug-2007-sparse-scans-tied-to-a-drivers-core.md](bug-2007-sparse-scans-tied-to-a-drivers-core.md): sparse scans could be tied to a driver's core.
-- [bug-2101-2103-2108-waits-for-a-lease.md](bug-2101-2103-2108-waits-for-a-lease.md): moves wait for a server that has no lease (open).
-- [bug-2102-2104-servers-that-cannot-receive.md](bug-2102-2104-servers-that-cannot-receive.md): plans count on a server that can take nothing (open).
-- [bug-2105-read-replicas-fill-disks-again.md](bug-2105-read-replicas-fill-disks-again.md): read replicas fill a disk again and again (open).
-- [bug-2106-2107-retired-replicas-stay.md](bug-2106-2107-retired-replicas-stay.md): retired read replicas are not deleted (open).
-- [bug-2109-fourth-collection-never-spreads.md](bug-2109-fourth-collection-never-spreads.md): a fourth collection never spreads (open).
+- [bug-2101-2103-2108-waits-for-a-lease.md](bug-2101-2103-2108-waits-for-a-lease.md): moves wait for a server that has no lease.
+- [bug-2102-2104-servers-that-cannot-receive.md](bug-2102-2104-servers-that-cannot-receive.md): plans count on a server that can take nothing.
+- [bug-2105-read-replicas-fill-disks-again.md](bug-2105-read-replicas-fill-disks-again.md): read replicas fill a disk again and again.
+- [bug-2106-2107-retired-replicas-stay.md](bug-2106-2107-retired-replicas-stay.md): retired read replicas are not deleted.
+- [bug-2109-fourth-collection-never-spreads.md](bug-2109-fourth-collection-never-spreads.md): a fourth collection never spreads.
 - [bug-2201-text-searches-scan-everything.md](bug-2201-text-searches-scan-everything.md): some searches of real text scan the whole collection (open).
 - [bug-2202-long-lists-of-ids.md](bug-2202-long-lists-of-ids.md): a search among a long list of ids is always partial (open).
 - [bug-2203-searches-for-over-300.md](bug-2203-searches-for-over-300.md): a search for 301 results took the fallback.
@@ -675,7 +676,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counted hits that do not exist as missed.
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
-- [bug-4161-checkpoints-take-the-last-room.md](bug-4161-checkpoints-take-the-last-room.md): a disk that is filled before a checkpoint refuses deletes (open).
+- [bug-4161-checkpoints-take-the-last-room.md](bug-4161-checkpoints-take-the-last-room.md): a disk that is filled before a checkpoint refuses deletes.
 - [bug-4162-upsert-refused-on-a-busy-host.md](bug-4162-upsert-refused-on-a-busy-host.md): an upsert of 2,000 points was partly refused on a busy host (untraced).
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.

@@ -10,14 +10,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
-use crate::memory::Room;
-use crate::planner::{ClusterHealth, replica_counts, tally};
-use crate::{Metadata, REPLICAS};
+use crate::planner::{replica_counts, tally};
+use crate::{Metadata, REPLICAS, Sharers};
 
 /// Where replicas are to be once they have all moved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetPlacement {
-    /// The servers that this target was computed for. The target is abandoned if that set changes.
+    /// The [takers](Sharers) that this target was computed for. The target is abandoned if that set changes.
     pub servers: Vec<ServerId>,
     /// The target servers of every partition that was visible to clients when this was computed.
     /// The target is also abandoned if that set of partitions changes.
@@ -26,35 +25,23 @@ pub struct TargetPlacement {
 
 pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
 
-/// The servers that should share the replicas: those that are up, not draining, and large enough.
-/// Returns `None` while a server that has replicas, and is not draining, is down. That server will
-/// either return or be replaced, and moving other replicas meanwhile would only add to the risk.
-pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<ServerId>> {
-    let counts = replica_counts(metadata);
-    let (mut up, down): (Vec<_>, Vec<_>) =
-        metadata.staying_servers().partition(|&server| health.down_for(server).is_none());
-    up.retain(|&server| counts.contains_key(&server) || !health.awaits_witness(server));
-    (!down.iter().any(|server| counts.contains_key(server)))
-        .then(|| Room::of(metadata, health).large_enough(metadata, up))
-}
-
-/// Whether moving some replica to another of `servers` would improve the balance. It is `false`
+/// Whether moving some replica to another of the `sharers` would improve the balance. It is `false`
 /// while any partition has too many replicas (a move is under way) or too few (a repair comes
 /// first).
-pub fn is_uneven(metadata: &Metadata, servers: &[ServerId]) -> bool {
+pub fn is_uneven(metadata: &Metadata, sharers: &Sharers) -> bool {
     let (pools, totals) = (pools(metadata), replica_counts(metadata));
     pools.iter().flat_map(Placements::values).all(|placement| placement.len() == REPLICAS)
-        && pools.iter().any(|pool| best_move(metadata, pool, servers, &totals).is_some())
+        && pools.iter().any(|pool| best_move(metadata, pool, sharers, &totals).is_some())
 }
 
 /// A target placement that gives each server its share of the replicas in the fewest moves. It
 /// ignores which partitions are adjacent, so it is only the starting point for the annealing that
 /// keeps adjacent partitions together.
-pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> TargetPlacement {
+pub fn even_out(metadata: &Metadata, sharers: &Sharers) -> TargetPlacement {
     let (mut totals, mut placements) = (replica_counts(metadata), Placements::new());
     for mut pool in pools(metadata) {
         while let Some(ReplicaMove { partition, from, to }) =
-            best_move(metadata, &pool, servers, &totals)
+            best_move(metadata, &pool, sharers, &totals)
         {
             let placement = pool.get_mut(&partition).expect("the move is of this pool");
             placement.retain(|&server| server != from);
@@ -64,7 +51,7 @@ pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> TargetPlacement {
         }
         placements.append(&mut pool);
     }
-    TargetPlacement { servers: servers.to_vec(), placements }
+    TargetPlacement { servers: sharers.takers.clone(), placements }
 }
 
 /// Groups the partitions into pools, each of which is balanced on its own. Every collection is a
@@ -89,19 +76,19 @@ struct ReplicaMove {
 }
 
 /// The most useful move within `pool`, if there is one. In order of priority, a move must take a
-/// replica off a server that is not in `servers`, spread a partition over more zones, or narrow a
-/// gap of two or more replicas between servers. No move undoes one of higher priority, so a series
-/// of moves always ends.
+/// replica off a server that is no sharer, spread a partition over more zones, or narrow a gap of two
+/// or more replicas between servers. No move undoes one of higher priority, so a series of moves
+/// always ends. A full disk gives replicas away before any other sharer does.
 fn best_move(
     metadata: &Metadata,
     pool: &Placements,
-    servers: &[ServerId],
+    sharers: &Sharers,
     totals: &BTreeMap<ServerId, usize>,
 ) -> Option<ReplicaMove> {
     let counts = tally(pool.values().flatten().copied());
     let count = |server| counts.get(&server).copied().unwrap_or(0);
     let fullness = |server| (count(server), totals.get(&server).copied().unwrap_or(0));
-    let mut emptiest_first = servers.to_vec();
+    let mut emptiest_first = sharers.takers.clone();
     emptiest_first.sort_by_key(|&server| fullness(server));
     // Only the `REPLICAS + 1` emptiest servers of each zone are considered as receivers, since at
     // least one of them is outside any given placement.
@@ -113,12 +100,16 @@ fn best_move(
 
     let worthwhile = |(&partition, placement): (&PartitionId, &Vec<ServerId>), from| {
         let crowding = |server| metadata.crowding(placement, server, from);
-        let free = emptiest_first.iter().copied().filter(|to| !placement.contains(to));
-        let allowed = free.filter(|&to| metadata.may_move(placement, from, to));
-        let to = allowed.min_by_key(|&to| crowding(to))?;
-        let is_leaving = !servers.contains(&from);
+        let is_allowed =
+            |&to: &ServerId| !placement.contains(&to) && metadata.may_move(placement, from, to);
+        let taker =
+            emptiest_first.iter().copied().filter(is_allowed).min_by_key(|&to| crowding(to));
+        let is_draining = metadata.draining.contains(&from);
+        let to = taker
+            .or_else(|| sharers.last_resorts(partition).filter(|_| is_draining).find(is_allowed))?;
+        let (is_leaving, is_full) = (!sharers.all.contains(&from), sharers.full.contains(&from));
         let is_better = (crowding(to), count(to) + 1) < (crowding(from), count(from));
-        let urgency = (is_leaving, crowding(to) < crowding(from), fullness(from));
+        let urgency = (is_leaving, is_full, crowding(to) < crowding(from), fullness(from));
         (is_leaving || is_better)
             .then(|| ((Reverse(fullness(to)), urgency), ReplicaMove { partition, from, to }))
     };

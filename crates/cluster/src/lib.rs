@@ -4,9 +4,11 @@
 //! one Raft group's log. It says where each partition's replicas *should* be. Each partition's own
 //! Raft group decides who actually votes in it, so searches and writes never wait for the metadata.
 
+pub mod ailing;
 mod aliases;
 pub mod balance;
 mod command;
+pub mod disks;
 mod families;
 mod generation;
 pub mod memory;
@@ -16,6 +18,7 @@ pub mod planner;
 pub mod read_replicas;
 mod registry;
 mod revival;
+mod sharers;
 pub mod stale;
 pub mod standing;
 mod upgrade;
@@ -33,4 +36,5 @@ pub use metadata::{
 };
 pub use registry::Registry;
 pub use revival::Resumption;
+pub use sharers::Sharers;
 pub use upgrade::Build;

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::balance::{even_out, sharers};
-use crate::planner::{ClusterHealth, replica_counts};
-use crate::{Metadata, REPLICAS, moves};
+use crate::balance::even_out;
+use crate::planner::{ClusterHealth, can_receive, replica_counts};
+use crate::{Metadata, REPLICAS, Sharers, disks, moves};
 
 /// Replicas must leave the memory divided by this to the rest of the process. The rest hardly grows
 /// with the replicas, so on a large server the headroom is a fixed amount.
@@ -141,6 +141,8 @@ pub struct Room {
     leaving: BTreeSet<ServerId>,
     /// A partition is missing if none of its servers has reported its size yet.
     sizes: BTreeMap<PartitionId, i64>,
+    /// What the median server has for replicas on its disk, if any has reported that.
+    disk_bytes: Option<u64>,
 }
 
 impl Room {
@@ -156,7 +158,17 @@ impl Room {
         }
         let down = metadata.servers.keys().filter(|&&server| health.down_for(server).is_some());
         let leaving = down.chain(&metadata.draining).copied().collect();
-        Self { capacity: capacities(metadata, &sizes), placed, lent, leaving, sizes }
+        let disk_bytes =
+            median(disks::rooms(metadata, health).values().map(|it| it.capacity_bytes()));
+        Self { capacity: capacities(metadata, &sizes), placed, lent, leaving, sizes, disk_bytes }
+    }
+
+    /// The share of a typical server that one copy of a collection takes, going by its memory or by its
+    /// disk, whichever it fills sooner.
+    pub fn share_of_a_server(&self, memory_bytes: u64, disk_bytes: u64) -> f64 {
+        let share = |bytes, of: Option<u64>| of.map_or(0.0, |of| bytes as f64 / of.max(1) as f64);
+        let capacity = median(self.capacity.values().map(|&bytes| bytes.max(0) as u64));
+        share(memory_bytes, capacity).max(share(disk_bytes, self.disk_bytes))
     }
 
     /// The room that there would be if these partitions of an import had these sizes.
@@ -229,11 +241,13 @@ impl Room {
     pub fn large_enough(&self, metadata: &Metadata, servers: Vec<ServerId>) -> Vec<ServerId> {
         let all: i64 = self.sizes.values().fold(0, |sum, &size| sum.saturating_add(size));
         let largest = self.sizes.values().copied().max().unwrap_or(0);
-        let counts = replica_counts(metadata);
-        let is_joining = |server| match &metadata.target_placement {
-            Some(target) => !target.servers.contains(&server),
-            None => !counts.contains_key(&server),
+        let sharing: BTreeSet<ServerId> = match &metadata.target_placement {
+            Some(target) => {
+                target.placements.values().flatten().chain(&target.servers).copied().collect()
+            }
+            None => replica_counts(metadata).into_keys().collect(),
         };
+        let is_joining = |server| !sharing.contains(&server);
         // The margin is no reason to leave out a server while one as small has a share.
         let sharing = servers.iter().copied().filter(|&server| !is_joining(server));
         let smallest = sharing.min_by_key(|&server| self.capacity(server));
@@ -263,7 +277,8 @@ impl Room {
             return None;
         }
         let mut after = BTreeMap::<ServerId, i64>::new();
-        for (id, servers) in even_out(metadata, &self.large_enough(metadata, staying)).placements {
+        let sharers = Sharers::all_taking(self.large_enough(metadata, staying));
+        for (id, servers) in even_out(metadata, &sharers).placements {
             for server in servers.into_iter().filter(|s| !metadata.draining.contains(s)) {
                 *after.entry(server).or_default() += self.size_bytes(id).unwrap_or(0);
             }
@@ -274,6 +289,12 @@ impl Room {
         };
         after.iter().find(is_overfilled).map(|(&server, _)| server)
     }
+}
+
+fn median(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
 }
 
 /// Sizes come from other servers, so they are capped where no sum of them can overflow.
@@ -300,14 +321,14 @@ pub fn warnings(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<String>
         let ids = stuck.join(", ");
         warnings.push(format!("no server has the memory to rebuild partitions {ids}; {ADVICE}"));
     }
-    let Some(sharers) = sharers(metadata, health) else { return warnings };
-    // One that waits for a witness is left out for that reason, of which `status` warns apart.
-    for server in up().filter(|&server| !health.awaits_witness(server)) {
+    let Some(sharers) = Sharers::of(metadata, health) else { return warnings };
+    // One that can receive nothing is left out for that reason, of which `status` warns apart.
+    for server in up().filter(|&server| can_receive(health, server)) {
         let mut steps = (metadata.target_placement.iter().flat_map(|target| &target.placements))
             .filter(|&(&id, wanted)| moves::is_step_towards(metadata, id, wanted, server))
             .filter(|&(&id, _)| !metadata.placement(id).contains(&server))
             .peekable();
-        if !sharers.contains(&server) {
+        if !sharers.all.contains(&server) {
             warnings.push(format!(
                 "server {server} is given no replicas, because its memory could not hold an even \
                  share; raise its --memory"

@@ -10,10 +10,13 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::balance::{TargetPlacement, sharers};
+use crate::ailing::{has_arrived, has_vote, is_sidelined};
+use crate::balance::TargetPlacement;
 use crate::memory::Room;
-use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts, tally};
-use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, stale};
+use crate::planner::{
+    ClusterHealth, can_receive, cannot_leave_by_itself, catching_up, replica_counts, tally,
+};
+use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, Sharers, stale};
 
 /// The most moves under way among the partitions that one server is the preferred leader of. A copy
 /// comes from the leader, and only its receiver paces it. Four moves cost as much as one rebuild.
@@ -46,53 +49,62 @@ fn surplus(
     let receiver = placement[REPLICAS];
     let keeps_spread = |&server: &ServerId| metadata.may_move(voters, server, receiver);
     let mut replaceable = voters.iter().copied().filter(keeps_spread);
-    if blocks_a_replacement(metadata, health, group, rebuild_after) {
+    if blocks_a_replacement(metadata, health, group, receiver, rebuild_after) {
         return Some(receiver);
     }
+    let is_draining = |server| metadata.draining.contains(&server);
+    let wanted =
+        metadata.target_placement.as_ref().and_then(|target| target.placements.get(&group));
     if !health.serves(receiver, group) {
-        // A server may be drained for being too slow to finish its copy. Only a repair waits for it.
-        let is_given_up = metadata.draining.contains(&receiver)
+        // A copy to a slow server may take very long, and a server may be drained for that. Only a
+        // repair waits for it, or a drain that has no other server.
+        let is_last_resort = wanted.is_some_and(|wanted| wanted.contains(&receiver));
+        let is_given_up = (is_draining(receiver) || health.is_slow(receiver) && !is_last_resort)
             && voters.iter().all(|&server| health.down_for(server).is_none());
-        return match can_receive(health, receiver) && !is_given_up {
-            true => replaceable.find(|&server| is_gone(metadata, health, server, rebuild_after)),
-            false => Some(receiver),
-        };
+        if is_given_up || !can_receive(health, receiver) {
+            return Some(receiver);
+        }
+        if !has_arrived(health, receiver, group) {
+            return replaceable.find(|&server| is_gone(metadata, health, server, rebuild_after));
+        }
     }
     let is_idle = |server| !health.serves(server, group);
-    let is_draining = |server| metadata.draining.contains(&server);
-    // A full disk has no lease, but it has its replica and its vote. So it does not go ahead of a drain.
-    let has_drain = replaceable.clone().any(is_draining);
-    if voters.iter().any(|&server| is_idle(server) && !(has_drain && is_full(health, server))) {
+    if voters.iter().any(|&server| is_idle(server) && !is_sidelined(health, server, group)) {
         let dead = voters.iter().copied().find(|&server| is_dead(health, server, rebuild_after));
         let is_unfit = |server| is_draining(server) || !can_receive(health, server);
         return dead.or_else(|| replaceable.find(|&server| is_idle(server) && is_unfit(server)));
     }
     let counts = replica_counts(metadata);
-    let wanted =
-        metadata.target_placement.as_ref().and_then(|target| target.placements.get(&group));
     replaceable.chain([receiver]).max_by_key(|&server| {
         let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
         let crowding = metadata.crowding(placement, server, server);
-        (is_draining(server), is_unwanted, crowding, counts[&server])
+        (
+            is_draining(server),
+            is_unwanted,
+            crowding,
+            is_sidelined(health, server, group),
+            counts[&server],
+        )
     })
 }
 
-/// Whether a moving partition must replace a voter, and the zone rules let another server do that but
-/// not the move's receiver. Neither the move nor the replacement could then go on.
+/// Whether a partition must replace a voter, and the zone rules let another server do that but not a
+/// move's `receiver`. Neither the move nor the replacement could then go on.
 fn blocks_a_replacement(
     metadata: &Metadata,
     health: &impl ClusterHealth,
     group: PartitionId,
+    receiver: ServerId,
     rebuild_after: Duration,
 ) -> bool {
-    let (placement, voters) = (metadata.placement(group), metadata.voters(group));
+    let voters = metadata.voters(group);
     let mut idle = voters.iter().copied().filter(|&server| !health.serves(server, group));
     // With two voters idle, the receiver's copy is worth more than the spread.
     let (Some(lost), None) = (idle.next(), idle.next()) else { return false };
     (metadata.draining.contains(&lost) || is_dead(health, lost, rebuild_after))
-        && !metadata.may_move(voters, lost, placement[REPLICAS])
+        && !metadata.may_move(voters, lost, receiver)
         && metadata.staying_servers().any(|server| {
-            !placement.contains(&server)
+            !voters.contains(&server)
                 && can_receive(health, server)
                 && metadata.may_move(voters, lost, server)
                 && Room::of(metadata, health).fits(metadata, group, server)
@@ -102,11 +114,6 @@ fn blocks_a_replacement(
 /// Whether a server has been down for `after`, and so is to be given up on.
 pub(crate) fn is_dead(health: &impl ClusterHealth, server: ServerId, after: Duration) -> bool {
     health.down_for(server).is_some_and(|span| span >= after)
-}
-
-/// Whether a server runs, but is short of disk. Its replicas then hold no leases, and so do not count as serving.
-fn is_full(health: &impl ClusterHealth, server: ServerId) -> bool {
-    health.down_for(server).is_none() && !health.has_room(server)
 }
 
 /// Whether a server is down and should be replaced without more waiting: it is dead or draining.
@@ -122,20 +129,29 @@ pub(crate) fn is_gone(
 
 /// The commands that begin new moves. If the target placement has been reached or is out of date,
 /// this returns the command that clears it instead.
-pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
-    let (Some(target_placement), Some(servers)) =
-        (&metadata.target_placement, sharers(metadata, health))
+pub(crate) fn begin(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    rebuild_after: Duration,
+) -> Vec<MetadataCommand> {
+    let (Some(target_placement), Some(sharers)) =
+        (&metadata.target_placement, Sharers::of(metadata, health))
     else {
         return Vec::new();
     };
+    let is_step = |id, wanted: &[ServerId], receiver| {
+        is_step_towards(metadata, id, wanted, receiver)
+            && sharers.can_take(receiver, id)
+            && !blocks_a_replacement(metadata, health, id, receiver, rebuild_after)
+    };
     // A partition can make progress if it is being moved or repaired, or has a move that is
-    // allowed. Zones and placements may have changed since the target was set, and left no such
-    // move.
+    // allowed. Zones, placements and disks may have changed since the target was set, and left no
+    // such move.
     let can_progress = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
         metadata.placement(id).len() != REPLICAS
-            || servers.iter().any(|&receiver| is_step_towards(metadata, id, wanted, receiver))
+            || wanted.iter().any(|&receiver| is_step(id, wanted, receiver))
     };
-    if !is_current(metadata, target_placement, &servers)
+    if !is_current(metadata, target_placement, &sharers.takers)
         || !target_placement.placements.iter().any(can_progress)
     {
         return vec![MetadataCommand::Aim(None)];
@@ -146,11 +162,9 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
         // A receiver's copies share one pace, so a second costs no more and hides the first's
         // waits. That matters only while it has few replicas, and so many to receive.
         let has_few = 4 * counts.get(&server).unwrap_or(&0) < 3 * most;
-        can_receive(health, server)
-            && health.has_memory(server)
-            && catching_up(metadata, health, server) <= usize::from(has_few)
+        health.has_memory(server) && catching_up(metadata, health, server) <= usize::from(has_few)
     };
-    let mut receivers: Vec<_> = servers.iter().copied().filter(is_free).collect();
+    let mut receivers: Vec<_> = sharers.all.iter().copied().filter(is_free).collect();
     // The emptiest servers receive first, so that fuller ones give replicas away before they get
     // more.
     receivers.sort_by_key(|server| counts.get(server));
@@ -158,18 +172,22 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     let mut waiting: Vec<_> = (target_placement.placements.iter())
         .filter(|&(&id, _)| metadata.placement(id).len() == REPLICAS)
         .collect();
-    // Draining servers are emptied first, since an operator is waiting for that.
-    waiting.sort_by_key(|&(&id, _)| metadata.voters(id).iter().all(|s| servers.contains(s)));
+    // Draining servers are emptied first, since an operator is waiting for that, and then full disks
+    // are relieved.
+    waiting.sort_by_cached_key(|&(&id, wanted)| {
+        let voters = || metadata.voters(id).iter();
+        let relieves = voters().any(|old| sharers.full.contains(old) && !wanted.contains(old));
+        (voters().all(|server| sharers.all.contains(server)), !relieves)
+    });
     let sender = |id| metadata.placement(id)[0];
     let mut sending = tally(metadata.moving_partitions().map(sender));
     let room = Room::of(metadata, health);
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
             sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)
-                && (is_step_towards(metadata, id, wanted, receiver)
-                    || stands_in_for_full(metadata, health, id, wanted, receiver))
+                && is_step(id, wanted, receiver)
                 && room.fits(metadata, id, receiver)
-                && is_at_rest(metadata, health, id, awaited(metadata, health, id, receiver))
+                && is_at_rest(metadata, health, id, awaited(metadata, id, receiver))
         })?;
         let group = *waiting.remove(next).0;
         *sending.entry(sender(group)).or_default() += 1;
@@ -183,38 +201,14 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
 /// The servers that must be at rest before a partition begins a move to `receiver`. A draining server
 /// is not among them, since it may be drained for being too slow to serve, unless it is a voter that
 /// `receiver` may not replace. That move could not finish without it, and would block its repair.
-/// Nor does a partition that has a draining voter wait for a full server.
 fn awaited(
     metadata: &Metadata,
-    health: &impl ClusterHealth,
     id: PartitionId,
     receiver: ServerId,
 ) -> impl Iterator<Item = ServerId> {
     let voters = metadata.voters(id);
     let kept = voters.iter().copied().filter(move |&old| !metadata.may_move(voters, old, receiver));
-    let is_urgent = voters.iter().any(|voter| metadata.draining.contains(voter));
-    let spares_full = is_urgent && health.has_reached_placement(id);
-    metadata.staying_servers().chain(kept).filter(move |&s| !(spares_full && is_full(health, s)))
-}
-
-/// Whether `receiver` may take a draining server's replica, because those that were meant to are full.
-fn stands_in_for_full(
-    metadata: &Metadata,
-    health: &impl ClusterHealth,
-    id: PartitionId,
-    wanted: &[ServerId],
-    receiver: ServerId,
-) -> bool {
-    let voters = metadata.voters(id);
-    let can_replace = |&old: &ServerId| {
-        metadata.draining.contains(&old) && metadata.may_move(voters, old, receiver)
-    };
-    !voters.contains(&receiver)
-        && voters.iter().any(can_replace)
-        && wanted
-            .iter()
-            .filter(|server| !voters.contains(server))
-            .all(|&server| is_full(health, server))
+    metadata.staying_servers().chain(kept)
 }
 
 /// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that
@@ -245,7 +239,7 @@ fn is_current(
 }
 
 /// Whether a group has a leader, and matches its placement on `servers`: those in the placement
-/// vote and serve, and no other serves except as a read replica.
+/// have their votes, and no other serves except as a read replica.
 pub(crate) fn is_at_rest(
     metadata: &Metadata,
     health: &impl ClusterHealth,
@@ -253,7 +247,7 @@ pub(crate) fn is_at_rest(
     mut servers: impl Iterator<Item = ServerId>,
 ) -> bool {
     let is_as_placed = |server| match metadata.placement(group).contains(&server) {
-        true => health.votes(server, group),
+        true => has_vote(health, server, group),
         false => !health.serves(server, group) || metadata.read_replicas(group).contains(&server),
     };
     health.has_leader(group) && servers.all(is_as_placed)
@@ -269,10 +263,12 @@ pub(crate) fn remove_drained(
     let without_vote = |&server: &ServerId| {
         let to: Vec<_> = from.iter().copied().filter(|&voter| voter != server).collect();
         // Another metadata voter is added afterwards, if the cluster has a server to spare.
-        let is_sound =
-            |&voter: &ServerId| health.serves(voter, METADATA_GROUP) || is_full(health, voter);
-        let is_safe =
-            to.len() >= REPLICAS && (health.down_for(server).is_some() || to.iter().all(is_sound));
+        let is_there = |&voter: &ServerId| {
+            health.serves(voter, METADATA_GROUP) || is_sidelined(health, voter, METADATA_GROUP)
+        };
+        let hung = to.iter().filter(|&&voter| health.disk_hung_for(voter).is_some()).count();
+        let are_sound = to.iter().all(is_there) && 2 * hung < to.len();
+        let is_safe = to.len() >= REPLICAS && (health.down_for(server).is_some() || are_sound);
         (to.len() < from.len() && is_safe).then(|| MetadataCommand::Place {
             group: METADATA_GROUP,
             from: from.clone(),
@@ -280,18 +276,17 @@ pub(crate) fn remove_drained(
         })
     };
     // A placement says only where replicas should be. A server is removed only when every group is
-    // observed to have its voters, and to do without that server. A voter that is down or full is not
+    // observed to have its voters, and to do without that server. A voter that is down is not
     // waited for, if its group is known to have the voters of its placement.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
             && stale::awaited_by_drain(metadata, health, server).is_empty()
             && stale::relying_on(metadata, health, server).is_empty()
-            && (health.down_for(server).is_some() || health.is_empty(server))
+            && (cannot_leave_by_itself(health, server) || health.is_empty(server))
             && metadata.groups().all(|group| {
                 let concerned = metadata.voters(group).iter().copied().chain([server]);
                 let is_known = health.has_reached_placement(group);
-                let is_awaited =
-                    |&s: &ServerId| !is_known || health.down_for(s).is_none() && health.has_room(s);
+                let is_awaited = |&s: &ServerId| !is_known || health.down_for(s).is_none();
                 is_at_rest(metadata, health, group, concerned.filter(is_awaited))
             })
     };

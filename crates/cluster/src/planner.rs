@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
+use crate::ailing::has_arrived;
 use crate::memory::{REPLICA_BYTES, Room};
+use crate::read_replicas::Usage;
 use crate::{
     METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves, stale, voters,
 };
@@ -28,6 +30,10 @@ pub trait ClusterHealth {
     fn disk_hung_for(&self, _server: ServerId) -> Option<Duration> {
         None
     }
+    /// Whether the server is up, but its CPU, disk or link is much slower than most servers'.
+    fn is_slow(&self, server: ServerId) -> bool;
+    /// The server's latest report of its replicas and its disk, if it is up.
+    fn usage(&self, server: ServerId) -> Option<&Usage>;
     fn has_room(&self, server: ServerId) -> bool;
     /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
@@ -43,8 +49,11 @@ pub trait ClusterHealth {
     fn replica_bytes(&self, partition: PartitionId) -> Option<u64>;
     /// Whether the server is up, and reports that it has no replica of any partition.
     fn is_empty(&self, server: ServerId) -> bool;
-    /// Whether the server's replica of the group has caught up.
+    /// Whether the server's replica of the group has caught up, and holds a lease. That of an
+    /// [ailing](crate::ailing) server may never get one.
     fn serves(&self, server: ServerId, group: PartitionId) -> bool;
+    /// Whether the server is up, and its replica of the group has long been loaded without getting a lease.
+    fn is_lease_overdue(&self, server: ServerId, group: PartitionId) -> bool;
     /// Whether the server's replica has caught up, and the group has finished making it a voter.
     fn votes(&self, server: ServerId, group: PartitionId) -> bool;
     /// Whether the group has been seen with exactly the voters of its placement, since that last
@@ -53,8 +62,8 @@ pub trait ClusterHealth {
     fn has_leader(&self, group: PartitionId) -> bool;
 }
 
-/// The servers for a new partition. One that is down, draining or short of memory is chosen only if
-/// there is no other.
+/// The servers for a new partition. One that is down, draining, slow or short of memory is chosen
+/// only if there is no other.
 pub fn place_new(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<ServerId> {
     let counts = replica_counts(metadata);
     let room = Room::of(metadata, health);
@@ -67,6 +76,9 @@ pub fn place_new(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Server
                 !can_receive(health, server),
                 room.free_for_data_bytes(server) < REPLICA_BYTES as i64,
                 !large.contains(&server),
+                // The spread over zones matters more than one slow replica.
+                metadata.crowding(&placement, server, server),
+                health.is_slow(server),
             );
             (reluctance, preference(metadata, &counts, &placement, server))
         });
@@ -91,7 +103,7 @@ pub fn plan(
     commands.extend(moves::finish(metadata, health, rebuild_after));
     let repairs = repairs(metadata, health, rebuild_after);
     if repairs.is_empty() {
-        commands.extend(moves::begin(metadata, health));
+        commands.extend(moves::begin(metadata, health, rebuild_after));
         let step = moves::remove_drained(metadata, health)
             .or_else(|| voters::drop_dead(metadata, health, rebuild_after))
             .or_else(|| voters::spread(metadata, health, rebuild_after));
@@ -144,7 +156,8 @@ fn repairs(
         let best = others.min_by_key(|&server| {
             let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);
             // It is better to wait for a busy server than to put two replicas in one zone.
-            (weakens(server), is_draining(server), in_same_zone, busy.contains(&server), replicas)
+            let delays = (health.is_slow(server), busy.contains(&server));
+            (weakens(server), is_draining(server), in_same_zone, delays, replicas)
         });
         let server = best.filter(|server| !busy.contains(server))?;
         if is_partition && weakens(server) {
@@ -209,11 +222,17 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMet
     }
 }
 
-pub(crate) fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool {
+/// Whether a copy that was sent to this server could ever finish.
+pub fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool {
     health.down_for(server).is_none()
         && health.has_room(server)
         && !health.awaits_witness(server)
         && health.disk_hung_for(server).is_none()
+}
+
+/// Whether a draining server will never say that it has deleted its replicas.
+pub fn cannot_leave_by_itself(health: &impl ClusterHealth, server: ServerId) -> bool {
+    health.down_for(server).is_some() || health.disk_hung_for(server).is_some()
 }
 
 /// How many of a server's replicas have yet to catch up with their leaders.
@@ -223,7 +242,7 @@ pub(crate) fn catching_up(
     server: ServerId,
 ) -> usize {
     let placed = metadata.partitions.iter().filter(|(_, p)| p.placement.contains(&server));
-    placed.filter(|&(&id, _)| health.has_leader(id) && !health.serves(server, id)).count()
+    placed.filter(|&(&id, _)| health.has_leader(id) && !has_arrived(health, server, id)).count()
 }
 
 /// Ranks `server` as an addition to `chosen`; lower is better. A server in a zone that `chosen`

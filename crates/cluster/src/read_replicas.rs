@@ -8,17 +8,19 @@
 //!
 //! [Standing](crate::standing) read replicas are chosen for another reason, and come and go by the same steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::format::Since;
 use trellis_types::{PartitionId, ServerId};
 
+use crate::ailing::{is_ailing, is_sidelined};
+use crate::disks::DiskRoom;
 use crate::memory::Room;
-use crate::planner::{ClusterHealth, can_receive};
+use crate::planner::ClusterHealth;
 use crate::standing::Standing;
-use crate::{Metadata, MetadataCommand, PartitionMetadata};
+use crate::{Metadata, MetadataCommand, PartitionMetadata, disks};
 
 /// Limits the read replicas that are being copied to one for every `SERVERS_PER_ARRIVAL` servers,
 /// but at least `MIN_ARRIVALS`.
@@ -42,6 +44,12 @@ const COLD_SECONDS: f32 = 300.0;
 /// A server gets a read replica only if all its replicas would then fit in this share of its
 /// memory, and in its [`Room`]. That keeps it below the mark at which it refuses upserts.
 const MEMORY_SHARE: f64 = 0.87;
+/// A server is given read replicas up to the first share of the disk that its voters leave above its
+/// reserve. They give way beyond the second, which is before it refuses upserts.
+const DISK_SHARES: [f64; 2] = [0.5, 0.8];
+/// A server whose read replicas have given way gets no more until it has had room for this long. Their
+/// going is what made that room, and what took it, such as a compaction or an import, may soon be back.
+const REST_AFTER_GIVING_WAY: Duration = Duration::from_secs(300);
 const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
 
 /// What the operator has chosen, on the server that plans.
@@ -62,6 +70,9 @@ pub struct Usage {
     pub replicas: BTreeMap<PartitionId, ReplicaUsage>,
     #[serde(with = "Since::<9>")]
     pub free_disk_bytes: u64,
+    /// With less than this free, its disk counts as full.
+    #[serde(with = "Since::<10>")]
+    pub reserved_disk_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -104,6 +115,8 @@ impl Usage {
 pub struct Heat {
     usage: BTreeMap<ServerId, Usage>,
     periods: BTreeMap<PartitionId, Period>,
+    /// The servers whose read replicas have given way, and how much longer each gets none.
+    resting: BTreeMap<ServerId, Duration>,
     pub standing: Standing,
 }
 
@@ -139,7 +152,9 @@ impl Heat {
             .map(|(&id, partition)| (id, self.next_period(id, partition, round.as_secs_f32())))
             .collect();
         let mut commands = self.standing.revise(metadata, &self.usage, policy.reach);
-        commands.extend(self.retirements(metadata, health, policy));
+        let cramped = self.cramped(metadata, health);
+        self.rest(metadata, &cramped, round);
+        commands.extend(self.retirements(metadata, health, &cramped, policy));
         if commands.is_empty() {
             commands = self.additions(metadata, health);
         }
@@ -184,18 +199,67 @@ impl Heat {
         }
     }
 
+    fn disk(&self, metadata: &Metadata, server: ServerId) -> Option<DiskRoom> {
+        DiskRoom::of(metadata, server, self.usage.get(&server)?)
+    }
+
+    /// The servers whose data needs the memory or the disk that read replicas would take.
+    fn cramped(&self, metadata: &Metadata, health: &impl ClusterHealth) -> BTreeSet<ServerId> {
+        let room = Room::of(metadata, health);
+        let is_cramped = |&server: &ServerId| {
+            let is_full = !(health.has_room(server) && health.has_memory(server));
+            is_full && health.down_for(server).is_none()
+                || room.free_bytes(server) < 0
+                || self.disk(metadata, server).is_some_and(|it| !it.may_lend(0, DISK_SHARES[1]))
+        };
+        metadata.servers.keys().copied().filter(is_cramped).collect()
+    }
+
+    fn rest(&mut self, metadata: &Metadata, cramped: &BTreeSet<ServerId>, round: Duration) {
+        self.resting.values_mut().for_each(|left| *left = left.saturating_sub(round));
+        self.resting.retain(|_, left| !left.is_zero());
+        for &server in cramped {
+            let reads = metadata.partitions.values().any(|it| it.read_replicas.contains(&server));
+            if reads || self.resting.contains_key(&server) {
+                self.resting.insert(server, REST_AFTER_GIVING_WAY);
+            }
+        }
+    }
+
+    /// Whether a server is fit for a read replica of a partition, and has the memory and the disk for it.
+    fn may_read(
+        &self,
+        metadata: &Metadata,
+        health: &impl ClusterHealth,
+        room: &Room,
+        (id, server): (PartitionId, ServerId),
+    ) -> bool {
+        let fits = |disk: DiskRoom| {
+            disk.may_lend(disks::footprint_bytes(metadata, health, id), DISK_SHARES[0])
+        };
+        metadata.partitions[&id].holders().all(|holder| holder != server)
+            && health.down_for(server).is_none()
+            && !is_ailing(health, server)
+            && health.has_memory(server)
+            && !self.resting.contains_key(&server)
+            && room.size_bytes(id).is_some_and(|size| size <= room.free_bytes(server))
+            && self.disk(metadata, server).is_none_or(fits)
+    }
+
     fn retirements(
         &self,
         metadata: &Metadata,
         health: &impl ClusterHealth,
+        cramped: &BTreeSet<ServerId>,
         policy: Policy,
     ) -> Vec<MetadataCommand> {
-        let room = Room::of(metadata, health);
-        let is_unfit = |server, is_standing| match health.down_for(server) {
-            Some(span) if is_standing => span >= policy.rebuild_after,
-            Some(span) => span >= DROP_DEAD_AFTER,
-            None => !(health.has_room(server) && health.has_memory(server)),
-        } || metadata.draining.contains(&server) || room.free_bytes(server) < 0;
+        let is_unfit = |server, is_standing| {
+            let patience = if is_standing { policy.rebuild_after } else { DROP_DEAD_AFTER };
+            let away_for = health.down_for(server).or(health.disk_hung_for(server));
+            away_for.is_some_and(|span| span >= patience)
+                || metadata.draining.contains(&server)
+                || cramped.contains(&server)
+        };
         let retire = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
             let servers = || partition.read_replicas.iter().copied();
             let unfit = servers().find(|&at| is_unfit(at, partition.standing.contains(&at)));
@@ -221,11 +285,8 @@ impl Heat {
         let mut commands = Vec::new();
         let due = metadata.partitions.iter().filter(|it| self.standing.is_current(it.1.collection));
         for (id, server) in due.flat_map(|(&id, it)| it.standing.iter().map(move |&at| (id, at))) {
-            if metadata.partitions[&id].holders().all(|holder| holder != server)
-                && health.has_leader(id)
-                && can_receive(health, server)
-                && health.has_memory(server)
-                && room.size_bytes(id).is_some_and(|size| size <= room.free_bytes(server))
+            if health.has_leader(id)
+                && self.may_read(metadata, health, &room, (id, server))
                 && arrivals.iter().all(|(&other, &receiver)| other != id && receiver != server)
             {
                 arrivals.insert(id, server);
@@ -241,7 +302,6 @@ impl Heat {
         let arrivals = arrivals(metadata, health);
         let is_free = |&(&server, usage): &(&ServerId, &Usage)| {
             usage.load() < self.busy_load()
-                && can_receive(health, server)
                 && !metadata.draining.contains(&server)
                 && !arrivals.values().any(|&receiver| receiver == server)
         };
@@ -260,8 +320,7 @@ impl Heat {
             let at = receivers.iter().position(|&(&server, usage)| {
                 let room_bytes = MEMORY_SHARE * metadata.servers[&server].memory_bytes as f64;
                 usage.memory_bytes().saturating_add(size_bytes) <= room_bytes as u64
-                    && free.size_bytes(id).is_some_and(|size| size <= free.free_bytes(server))
-                    && partition.holders().all(|holder| holder != server)
+                    && self.may_read(metadata, health, &free, (id, server))
             })?;
             Some(MetadataCommand::AddReadReplica(id, *receivers.remove(at).0))
         };
@@ -274,7 +333,9 @@ impl Heat {
 /// For each partition, a server whose replica has yet to catch up, if it has one.
 fn arrivals(metadata: &Metadata, health: &impl ClusterHealth) -> BTreeMap<PartitionId, ServerId> {
     let unserved = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
-        Some((id, partition.holders().find(|&server| !health.serves(server, id))?))
+        let is_awaited =
+            |&server: &_| !health.serves(server, id) && !is_sidelined(health, server, id);
+        Some((id, partition.holders().find(is_awaited)?))
     };
     metadata.partitions.iter().filter_map(unserved).collect()
 }

@@ -21,7 +21,8 @@ const MOST_COPIES: usize = 9;
 /// A server is given standing replicas while all that it holds, records included, takes the first share of its memory,
 /// so that they crowd no record out of the cache. It keeps them up to the second.
 const MEMORY_SHARES: [f64; 2] = [0.6, 0.7];
-/// The same for its disk, as shares of the room that is free or holds its replicas. The rest is for compactions.
+/// The same for its disk, as shares of the room that is free or holds its replicas. The rest is for compactions. Those that
+/// are chosen are copied only if they also fit above its reserve.
 const DISK_SHARES: [f64; 2] = [0.3, 0.4];
 /// Where only a graph's size is known, it is taken to be so many times that with its records.
 const FOOTPRINT_OVER_GRAPH: u64 = 4;

@@ -68,7 +68,10 @@ pub(crate) fn spread(
     if from.len() <= wanted(metadata, health, rebuild_after) {
         let able = |&server: &ServerId| !from.contains(&server) && can_receive(health, server);
         let company = |server| metadata.in_zone_of(server, &to);
-        let new = metadata.staying_servers().filter(able).min_by_key(|&server| company(server))?;
+        let new = metadata
+            .staying_servers()
+            .filter(able)
+            .min_by_key(|&server| (company(server), health.is_slow(server)))?;
         // A draining voter that could not be spared hands its vote over, whatever the zones.
         let must_leave = is_draining(old) && from.len() <= REPLICAS;
         if !must_leave && company(new) >= crowding(old) {

@@ -53,7 +53,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let to = to.parse()?;
         let dealt = even_out(schema, &first, from, to);
         report(to, "evened out", &first, &dealt, &neighbours);
-        let relocated = first.relocate(&dealt, &servers(to)).ok_or("too few servers")?;
+        let relocated = first
+            .relocate(&dealt, &servers(to), &Vec::from_iter((0..to).map(ServerId)))
+            .ok_or("too few servers")?;
         report(to, "relocated", &first, &relocated, &neighbours);
         let fresh = import(to)?;
         report(to, "imported", &fresh, &fresh.placement, &neighbours);
@@ -105,8 +107,8 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
         .keys()
         .for_each(|&id| drop(apply(MetadataCommand::Attach(id, origin.clone()))));
     let (_, metadata) = apply(MetadataCommand::Publish(collection));
-    let target_placement =
-        trellis_cluster::balance::even_out(&metadata, &Vec::from_iter((0..to).map(ServerId)));
+    let sharers = trellis_cluster::Sharers::all_taking((0..to).map(ServerId).collect());
+    let target_placement = trellis_cluster::balance::even_out(&metadata, &sharers);
     target_placement.placements.into_values().collect()
 }
 

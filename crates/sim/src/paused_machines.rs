@@ -26,6 +26,10 @@ pub fn busy_world(seed: u64, servers: usize) -> World {
 }
 
 fn growing_world(seed: u64, servers: usize, growth: Option<Growth>) -> World {
+    busy_world_like(seed, servers, |usual| Scenario { growth, ..usual })
+}
+
+pub fn busy_world_like(seed: u64, servers: usize, vary: impl Fn(Scenario) -> Scenario) -> World {
     let mut rng = SeededRng::new(seed);
     let scenario = Scenario {
         servers,
@@ -37,11 +41,11 @@ fn growing_world(seed: u64, servers: usize, growth: Option<Growth>) -> World {
         rebuild_after: Duration::from_secs(300),
         stalls_stop_clocks: true,
         upgrades: false,
-        growth,
+        growth: None,
         life_cycle_gap: None,
         ..Scenario::draw(seed, &mut rng)
     };
-    let mut world = World::of(scenario, rng);
+    let mut world = World::of(vary(scenario), rng);
     (0..servers).try_for_each(|server| world.start(server)).unwrap();
     wait_until_whole(&mut world).unwrap();
     world.create_lasting_collection().unwrap();

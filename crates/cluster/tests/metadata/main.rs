@@ -1,5 +1,6 @@
 //! Tests of the metadata commands and the planner, on a registry with no Raft under it.
 
+mod ailing;
 mod golden;
 mod memory;
 mod moves;
@@ -13,13 +14,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::{self, ClusterHealth};
+use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{
     Build, ClusterId, CommandOutcome, Generation, METADATA_GROUP, Metadata, MetadataCommand,
-    PartitionOrigin, ProposalTicket, Registry, Rejection, ServerMetadata, Settings,
+    PartitionOrigin, ProposalTicket, Registry, Rejection, ServerMetadata, Settings, Sharers,
 };
 use trellis_store::{Blobs, MemoryDisk};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, Phase, Schema, ServerId};
+
+use self::ailing::Ailment;
 
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
 
@@ -33,6 +37,12 @@ struct Cluster {
     replica_bytes: u64,
     /// A server that still votes where a placement has given it up.
     lingering: Option<ServerId>,
+    ailing: BTreeMap<ServerId, Ailment>,
+    /// Whether the groups' leaders say that they have reached their placements.
+    reports_placements: bool,
+    /// The disks that are small.
+    disk_bytes: BTreeMap<ServerId, u64>,
+    usage: BTreeMap<ServerId, Usage>,
 }
 
 impl ClusterHealth for Cluster {
@@ -44,8 +54,21 @@ impl ClusterHealth for Cluster {
         false
     }
 
-    fn has_room(&self, _: ServerId) -> bool {
-        true
+    fn disk_hung_for(&self, server: ServerId) -> Option<Duration> {
+        let Some(&Ailment::Hung(span)) = self.ailing.get(&server) else { return None };
+        Some(span)
+    }
+
+    fn is_slow(&self, server: ServerId) -> bool {
+        self.ailing.get(&server).is_some_and(|it| matches!(it, Ailment::Slow | Ailment::Hung(_)))
+    }
+
+    fn usage(&self, server: ServerId) -> Option<&Usage> {
+        self.usage.get(&server)
+    }
+
+    fn has_room(&self, server: ServerId) -> bool {
+        self.ailing.get(&server) != Some(&Ailment::Full)
     }
 
     fn has_memory(&self, _: ServerId) -> bool {
@@ -57,13 +80,14 @@ impl ClusterHealth for Cluster {
     }
 
     fn is_empty(&self, server: ServerId) -> bool {
-        self.metadata().replicas_on(server) == 0
+        self.metadata().replicas_on(server) == 0 && self.disk_hung_for(server).is_none()
     }
 
     fn serves(&self, server: ServerId, group: PartitionId) -> bool {
         (self.metadata().placement(group).contains(&server)
             || self.metadata().read_replicas(group).contains(&server))
             && !self.down.contains_key(&server)
+            && !self.ailing.contains_key(&server)
             && !self.catching_up.contains(&server)
             && (!self.is_copying || self.metadata().voters(group).contains(&server))
     }
@@ -73,8 +97,12 @@ impl ClusterHealth for Cluster {
             || self.lingering == Some(server)
     }
 
+    fn is_lease_overdue(&self, server: ServerId, _: PartitionId) -> bool {
+        self.ailing.get(&server) == Some(&Ailment::SlowInItsGroups)
+    }
+
     fn has_reached_placement(&self, _: PartitionId) -> bool {
-        false
+        self.reports_placements
     }
 
     fn has_leader(&self, group: PartitionId) -> bool {
@@ -98,6 +126,10 @@ impl Cluster {
             is_copying: false,
             replica_bytes: 0,
             lingering: None,
+            ailing: BTreeMap::new(),
+            reports_placements: false,
+            disk_bytes: BTreeMap::new(),
+            usage: BTreeMap::new(),
         };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));
@@ -110,7 +142,12 @@ impl Cluster {
 
     fn apply(&mut self, command: MetadataCommand) -> CommandOutcome {
         self.tickets += 1;
-        self.registry.apply(ProposalTicket { server: ServerId(0), number: self.tickets }, command)
+        let ticket = ProposalTicket { server: ServerId(0), number: self.tickets };
+        let outcome = self.registry.apply(ticket, command);
+        if self.reports_placements {
+            self.report();
+        }
+        outcome
     }
 
     fn creation(&self, name: &str) -> MetadataCommand {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_cluster::memory::{self, Room};
 use trellis_cluster::read_replicas::Heat;
-use trellis_cluster::{MetadataCommand, balance};
+use trellis_cluster::{MetadataCommand, Sharers};
 use trellis_types::{PartitionId, ServerId};
 
 use super::{Cluster, REBUILD_AFTER, server};
@@ -75,8 +75,8 @@ fn a_server_as_large_as_the_others_is_given_a_share_however_full_they_are() {
     for percent in 1..=22 {
         let (mut cluster, _) = filled("aaa", 4, percent);
         let new = add(&mut cluster, ABOUT_THE_SAME);
-        let sharers = balance::sharers(cluster.metadata(), &cluster).unwrap();
-        assert!(sharers.contains(&new), "at {}%", 4 * percent);
+        let sharers = Sharers::of(cluster.metadata(), &cluster).unwrap();
+        assert!(sharers.takers.contains(&new), "at {}%", 4 * percent);
     }
 }
 

@@ -30,7 +30,7 @@ impl Cluster {
 
     /// Sets a target placement, and says whether one was needed.
     pub fn aim(&mut self) -> bool {
-        let servers = balance::sharers(self.metadata(), self).unwrap();
+        let servers = Sharers::of(self.metadata(), self).unwrap();
         let target_placement = balance::even_out(self.metadata(), &servers);
         balance::is_uneven(self.metadata(), &servers)
             && self.apply(MetadataCommand::Aim(Some(target_placement))).is_ok()
@@ -243,7 +243,8 @@ fn drain_beside_a_move_in_another_zone() -> (Cluster, PartitionId) {
     cluster.import_onto("photos", vec![ids(&[0, 1, 2])]);
     let id = *cluster.metadata().partitions.keys().next().unwrap();
     cluster.apply(MetadataCommand::Drain(ServerId(2))).unwrap();
-    let mut target = balance::even_out(cluster.metadata(), &ids(&[0, 1, 3, 4]));
+    let mut target =
+        balance::even_out(cluster.metadata(), &Sharers::all_taking(ids(&[0, 1, 3, 4])));
     target.placements.insert(id, ids(&[0, 3, 4]));
     cluster.apply(MetadataCommand::Aim(Some(target))).unwrap();
     (cluster, id)
@@ -328,15 +329,19 @@ fn move_under_way(zones: &str) -> (Cluster, PartitionId) {
     (cluster, group)
 }
 
+/// Draws numbers below a limit.
+pub fn draws(mut state: u64) -> impl FnMut(usize) -> usize {
+    move |limit| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % limit
+    }
+}
+
 /// Servers die, slow down, return and are drained between the planner's steps, with little memory or much.
 #[test]
 fn moves_end_and_keep_the_spread_whatever_happens_to_their_servers() {
     for seed in 0..2000u64 {
-        let mut state = seed;
-        let mut below = |limit: usize| {
-            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            (state >> 33) as usize % limit
-        };
+        let mut below = draws(seed);
         let mut cluster = Cluster::in_zones("abc");
         cluster.import("photos", 1 + below(4) as u32);
         cluster.replica_bytes = [0, 0, 200 << 20, 400 << 20][below(4)];
@@ -381,9 +386,9 @@ fn moves_end_and_keep_the_spread_whatever_happens_to_their_servers() {
 impl Cluster {
     /// Follows one plan, and says whether it changed a placement. Only a dead voter may be replaced
     /// at the cost of a zone.
-    fn step_checking_spread(&mut self, seed: u64) -> bool {
+    pub fn step_checking_spread(&mut self, seed: u64) -> bool {
         if self.metadata().target_placement.is_none()
-            && balance::sharers(self.metadata(), self).is_some()
+            && Sharers::of(self.metadata(), self).is_some()
         {
             self.aim();
         }

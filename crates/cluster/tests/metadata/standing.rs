@@ -12,6 +12,9 @@ struct Scene {
     heat: Heat,
     replica_mib: u64,
     free_disk_mib: u64,
+    /// If set, the free disk is what the replicas leave of this.
+    disk_mib: Option<u64>,
+    reserved_disk_mib: u64,
     /// How many of its replicas each server has loaded.
     loaded: usize,
     copies: usize,
@@ -26,6 +29,8 @@ impl Scene {
             heat: Heat::default(),
             replica_mib: 10,
             free_disk_mib: 1 << 20,
+            disk_mib: None,
+            reserved_disk_mib: 0,
             loaded: usize::MAX,
             copies: 0,
         }
@@ -43,8 +48,14 @@ impl Scene {
                 let record_bytes = self.replica_mib << 20;
                 let replica = ReplicaUsage { record_bytes, ..ReplicaUsage::default() };
                 let replicas = held(server).take(self.loaded).map(|id| (id, replica)).collect();
-                let free_disk_bytes = self.free_disk_mib << 20;
-                self.heat.record(server, Usage { replicas, free_disk_bytes, load_percent: 0 });
+                let reserved_disk_bytes = self.reserved_disk_mib << 20;
+                let taken_mib = held(server).count() as u64 * self.replica_mib;
+                let left_mib = self.disk_mib.map(|mib| mib - taken_mib);
+                let free_disk_bytes = left_mib.unwrap_or(self.free_disk_mib) << 20;
+                let usage =
+                    Usage { replicas, free_disk_bytes, reserved_disk_bytes, load_percent: 0 };
+                self.cluster.usage.insert(server, usage.clone());
+                self.heat.record(server, usage);
             }
             let mut commands =
                 self.heat.plan(&metadata, &self.cluster, Duration::from_secs(1), POLICY);
@@ -91,6 +102,24 @@ fn standing_replicas_give_way_to_data_and_do_not_come_and_go_at_the_margin() {
     assert_eq!([50, 59, 70, 62, 120, 50].map(&mut with_size), [[6], [6], [4], [4], [0], [6]]);
     scene.free_disk_mib = 0;
     assert_eq!(scene.run(2), [0].into());
+}
+
+#[test]
+fn standing_replicas_give_way_before_a_disk_is_down_to_its_reserve_and_later_take_half_its_room() {
+    let mut scene = Scene { disk_mib: Some(1000), reserved_disk_mib: 500, ..Scene::new(20) };
+    assert_eq!(scene.run(100), [6].into());
+    // The voters take 60 MiB, and so leave 65.
+    scene.disk_mib = Some(625);
+    assert_eq!(scene.run(10).last(), Some(&5));
+    assert_eq!((scene.run(280).first(), scene.copies), (Some(&0), 120));
+    assert_eq!(scene.run(1000).first(), Some(&3));
+}
+
+#[test]
+fn a_slow_server_is_sent_no_standing_replica_and_holds_up_no_other_servers() {
+    let mut scene = Scene::new(20);
+    scene.cluster.ailing.insert(ServerId(3), Ailment::Slow);
+    assert_eq!((scene.run(100), scene.copies), ([0, 6].into(), 114));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trellis_cluster::balance::{self, TargetPlacement};
+use trellis_cluster::balance::TargetPlacement;
 
 use super::*;
 
@@ -56,7 +56,8 @@ impl Cluster {
     fn undergo(&mut self, event: Event) {
         let servers = Vec::from_iter(self.metadata().servers.keys().copied());
         let partitions = Vec::from_iter(self.metadata().partitions.keys().copied());
-        let sharers = balance::sharers(self.metadata(), self).filter(|all| all.len() >= 3);
+        let sharers =
+            Sharers::of(self.metadata(), self).map(|it| it.all).filter(|all| all.len() >= 3);
         match event {
             Event::Join(zone) => self.admit(&zone),
             // The command may be rejected, which is a valid outcome here.

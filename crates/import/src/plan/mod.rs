@@ -42,6 +42,8 @@ const MIN_PARTITIONS: u64 = 8;
 const ENOUGH_PARTITIONS: u64 = 40;
 const MANY_PARTITIONS: u64 = 160;
 const ROWS_WORTH_A_PARTITION: u64 = 100_000;
+/// However few its rows, a partition is worth having if it takes a server's room divided by this.
+const SERVER_OVER_PARTITION: f64 = 32.0;
 /// A cluster has plenty of partitions once it has this many times the usual number of one collection.
 const PLENTY: u64 = 3;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
@@ -74,11 +76,14 @@ impl Shape {
     }
 
     /// The shape in a cluster whose other collections have so many partitions. Each costs its servers a Raft
-    /// group, so once they have plenty, a collection gets only as many as its rows are worth.
-    pub fn beside(others: usize, rows: u64, servers: usize) -> Self {
+    /// group, so once they have plenty, a collection gets only as many as its rows or its bytes are worth. One copy of
+    /// it takes this `share` of a server.
+    pub fn beside(others: usize, rows: u64, share: f64, servers: usize) -> Self {
         let alone = Self::new(rows, servers);
         let is_crowded = others as u64 >= PLENTY * Self::usual_partitions(rows, servers as u64);
-        let most = if is_crowded { rows.div_ceil(ROWS_WORTH_A_PARTITION) } else { u64::MAX };
+        let by_bytes = (share * SERVER_OVER_PARTITION).ceil() as u64;
+        let worth = rows.div_ceil(ROWS_WORTH_A_PARTITION).max(by_bytes);
+        let most = if is_crowded { worth } else { u64::MAX };
         Self { partitions: (alone.partitions as u64).min(most.max(1)) as usize, ..alone }
     }
 
@@ -266,9 +271,15 @@ mod tests {
     #[test]
     fn among_many_partitions_a_collection_gets_only_as_many_as_its_rows_are_worth() {
         let partitions = |others| {
-            [2000, 250_000, 10_000_000].map(|rows| Shape::beside(others, rows, 10).partitions)
+            [2000, 250_000, 10_000_000].map(|rows| Shape::beside(others, rows, 0.0, 10).partitions)
         };
         assert_eq!([0, 119, 120].map(partitions), [[8, 40, 40], [8, 40, 40], [1, 3, 40]]);
+    }
+
+    #[test]
+    fn among_many_partitions_a_collection_of_few_large_rows_spreads_by_its_bytes() {
+        let partitions = |share| Shape::beside(1000, 20_000, share, 10).partitions;
+        assert_eq!([0.01, 0.25, 5.0].map(partitions), [1, 8, 40]);
     }
 
     #[test]

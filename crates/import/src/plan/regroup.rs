@@ -20,6 +20,14 @@ const MIN_QUERIES_PER_CELL: usize = 16;
 // Temperatures and penalties are in units of a cell's own share of all neighbourhoods.
 const LAST_TEMPERATURE: f32 = 0.004;
 
+/// How many rows each server should have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Due {
+    Equal,
+    /// In proportion to its replicas.
+    ByReplicas,
+}
+
 pub struct Regrouping {
     queries: usize,
     passes: usize,
@@ -36,6 +44,7 @@ pub struct Regrouping {
     /// The first so many cells hold their vectors already, and move only for a gain above `moving_cost`.
     existing: usize,
     moving_cost: f32,
+    due: Due,
 }
 
 impl Regrouping {
@@ -49,10 +58,11 @@ impl Regrouping {
         cohesion: 0.05,
         existing: 0,
         moving_cost: 0.0,
+        due: Due::Equal,
     };
 
     /// New partitions begin empty, so only a random choice leads to them, and cohesion would keep them so.
-    pub fn of_revision(existing: usize, moving_cost: f32) -> Self {
+    pub fn of_revision(existing: usize, moving_cost: f32, due: Due) -> Self {
         Self {
             queries: 500_000,
             passes: 40,
@@ -63,6 +73,7 @@ impl Regrouping {
             cohesion: 0.0,
             existing,
             moving_cost,
+            due,
         }
     }
 
@@ -78,7 +89,7 @@ impl Regrouping {
         let (shares, queries) = neighbourhoods.by_group(limit, cells, |cell| cell);
         let size =
             |cell: usize| neighbourhoods.sizes[cell] as f32 / neighbourhoods.cells.len() as f32;
-        let mut fills = Fills::new(placement);
+        let mut fills = Fills::new(placement, self.due);
         let mut coverage = Coverage::new(queries, fills.of_servers.len());
         for (cell, &owner) in owners.iter().enumerate() {
             coverage.shift(&shares[cell], &[], &placement[owner as usize]);
@@ -144,13 +155,22 @@ struct Fills<'a> {
     placement: &'a Placement,
     of_partitions: Vec<f32>,
     of_servers: Vec<f32>,
+    /// The mean number of replicas over each server's own, if its due goes by them, and otherwise one.
+    weights: Vec<f32>,
 }
 
 impl<'a> Fills<'a> {
-    fn new(placement: &'a Placement) -> Self {
+    fn new(placement: &'a Placement, due: Due) -> Self {
         let servers = placement.iter().flatten().max().map_or(0, |&last| last as usize + 1);
         let (of_partitions, of_servers) = (vec![0.0; placement.len()], vec![0.0; servers]);
-        Self { placement, of_partitions, of_servers }
+        let replicas = || placement.iter().flatten();
+        let mean = replicas().count() as f32 / servers as f32;
+        let weight = |server| match due {
+            Due::Equal => 1.0,
+            Due::ByReplicas => mean / replicas().filter(|&&at| at == server).count() as f32,
+        };
+        let weights = (0..servers as u32).map(weight).collect();
+        Self { placement, of_partitions, of_servers, weights }
     }
 
     /// Adds rows to a partition and its servers. `share` is their fraction of all the rows.
@@ -158,8 +178,9 @@ impl<'a> Fills<'a> {
         let servers = &self.placement[partition as usize];
         self.of_partitions[partition as usize] += share * self.placement.len() as f32;
         for &server in servers {
-            self.of_servers[server as usize] +=
-                share * self.of_servers.len() as f32 / servers.len() as f32;
+            self.of_servers[server as usize] += share * self.of_servers.len() as f32
+                / servers.len() as f32
+                * self.weights[server as usize];
         }
     }
 

@@ -24,6 +24,7 @@ const SHIFT_TOWARDS: usize = 16;
 impl Plan {
     /// Improves on `dealt`, a placement on `servers` that is to replace this plan's. Each server
     /// keeps the number of replicas that it has in `dealt`, and each partition its number of zones.
+    /// Only the `takers` are sent replicas that `dealt` does not send them.
     ///
     /// Returns `None` unless every partition has the same number of replicas in `dealt`, all of
     /// them on `servers`.
@@ -31,6 +32,7 @@ impl Plan {
         &self,
         dealt: &[Vec<ServerId>],
         servers: &[(ServerId, Option<&str>)],
+        takers: &[ServerId],
     ) -> Option<Vec<Vec<ServerId>>> {
         let number = |id: &ServerId| Some(servers.iter().position(|(own, _)| own == id)? as u32);
         let numbers = |held: &Vec<ServerId>| {
@@ -42,8 +44,15 @@ impl Plan {
         let points = synthetic_queries(&self.router, dealt.len(), &mut rng);
         let neighbourhoods = Neighbourhoods::of_points(&self.router, &points);
         let name = |server: u32| servers[server as usize].0;
+        let takes = Vec::from_iter(servers.iter().map(|(server, _)| takers.contains(server)));
         let cost = |partition: usize, server| {
-            if self.placement[partition].contains(&name(server)) { 0.0 } else { COPY_COST }
+            if self.placement[partition].contains(&name(server)) {
+                0.0
+            } else if takes[server as usize] || dealt[partition].contains(&name(server)) {
+                COPY_COST
+            } else {
+                f32::INFINITY
+            }
         };
         let zones = zones(servers);
         place::anneal(&mut placement, &neighbourhoods, &self.owners, &zones, cost, &mut rng);

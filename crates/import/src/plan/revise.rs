@@ -14,7 +14,7 @@ use trellis_types::{CellId, ServerId};
 use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 
 use super::neighbourhood::Neighbourhoods;
-use super::regroup::Regrouping;
+use super::regroup::{Due, Regrouping};
 use super::{FEWEST_IN_CENTROID, Plan, Shape, place, zones};
 
 /// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
@@ -40,15 +40,22 @@ pub struct Tolerance {
     fullest: f64,
     /// What a cell must gain to be worth moving, as a part of its share of all neighbourhoods.
     moving_cost: f32,
+    due: Due,
 }
 
 impl Tolerance {
     /// The tolerance while rows are arriving. It is loose, because a later revision has more data
     /// to plan from, and rows are then moved less often.
-    pub const BUSY: Self = Self { misfits: 0.1, fullest: 1.2, moving_cost: 0.2 };
+    pub const BUSY: Self = Self { misfits: 0.1, fullest: 1.2, moving_cost: 0.2, due: Due::Equal };
     /// The tolerance once writes have paused. It is tight, because no later revision may come to
     /// correct what this one leaves.
-    pub const IDLE: Self = Self { misfits: 0.02, fullest: 1.15, moving_cost: 0.1 };
+    pub const IDLE: Self = Self { misfits: 0.02, fullest: 1.15, moving_cost: 0.1, due: Due::Equal };
+
+    /// The same, for a collection with replicas on a server that may be given no more. That one may have
+    /// few of them, and must not be sent vectors to make up for it.
+    pub fn by_replicas(self) -> Self {
+        Self { due: Due::ByReplicas, ..self }
+    }
 }
 
 /// A cell of the revised plan.
@@ -74,6 +81,11 @@ impl Plan {
                 *held.entry(server).or_default() += size as f64;
             }
         }
+        if tolerance.due == Due::ByReplicas {
+            for (server, held) in &mut held {
+                *held /= self.placement.iter().filter(|it| it.contains(server)).count() as f64;
+            }
+        }
         let mean = held.values().sum::<f64>() / held.len() as f64;
         sizes.iter().filter(is_misfit).sum::<u64>() as f64 > tolerance.misfits * rows
             || held.values().any(|&held| held > tolerance.fullest * mean)
@@ -90,7 +102,7 @@ impl Plan {
         sizes: &[u64],
         points: &[f32],
         servers: &[(ServerId, Option<&str>)],
-        Tolerance { moving_cost, .. }: Tolerance,
+        Tolerance { moving_cost, due, .. }: Tolerance,
     ) -> Self {
         let dim = self.router.dim();
         let mut cells = self.recut(shape, sizes, &points.chunks_exact(dim).collect::<Vec<_>>());
@@ -107,7 +119,7 @@ impl Plan {
         place::add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
         let mut owners: Vec<u32> = cells.iter().map(|cell| cell.owner).collect();
         let existing = self.owners.len();
-        let coverage = Regrouping::of_revision(existing, moving_cost).run(
+        let coverage = Regrouping::of_revision(existing, moving_cost, due).run(
             &mut owners,
             &neighbourhoods,
             &placement,

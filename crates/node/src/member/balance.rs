@@ -3,9 +3,12 @@
 
 use std::time::Duration;
 
+use trellis_cluster::ailing::is_ailing;
 use trellis_cluster::balance::{self, TargetPlacement};
 use trellis_cluster::planner::{self, ClusterHealth};
-use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, memory, stale};
+use trellis_cluster::{
+    METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, Sharers, memory, stale,
+};
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
@@ -51,13 +54,13 @@ impl Balancer {
             Some((open.layout.partitions.clone(), open.plan(|id| cx.metadata.placement(id))))
         };
         if !self.is_choosing_target
-            && let Some(servers) = servers_to_even_out(cx).filter(|s| s.iter().all(is_steady))
+            && let Some(sharers) = servers_to_even_out(cx).filter(|it| it.all.iter().all(is_steady))
             && let Some(plans) = cx.metadata.visible_collections().map(plan).collect()
         {
             self.is_choosing_target = true;
             let metadata = cx.metadata.clone();
             cx.spawn(Lane::Plan, move || {
-                JobResult::TargetPlacement(choose_target_placement(&metadata, &servers, plans))
+                JobResult::TargetPlacement(choose_target_placement(&metadata, &sharers, plans))
             });
         }
     }
@@ -69,7 +72,8 @@ impl Balancer {
         target: TargetPlacement,
     ) {
         self.is_choosing_target = false;
-        if cx.leads(METADATA_GROUP) && servers_to_even_out(cx).as_ref() == Some(&target.servers) {
+        let is_for = |sharers: Sharers| sharers.takers == target.servers;
+        if cx.leads(METADATA_GROUP) && servers_to_even_out(cx).is_some_and(is_for) {
             tracing::info!(servers = ?target.servers, "sharing the replicas out again");
             changes.propose(cx, None, MetadataCommand::Aim(Some(target)));
         }
@@ -87,9 +91,9 @@ fn is_moving(metadata: &Metadata) -> bool {
 
 /// The servers to make a target placement for, if their shares are uneven and all earlier moves
 /// have finished.
-fn servers_to_even_out(cx: &MemberContext) -> Option<Vec<ServerId>> {
-    let sharers = (!is_moving(&cx.metadata)).then(|| balance::sharers(&cx.metadata, cx))?;
-    sharers.filter(|servers| balance::is_uneven(&cx.metadata, servers))
+fn servers_to_even_out(cx: &MemberContext) -> Option<Sharers> {
+    let sharers = (!is_moving(&cx.metadata)).then(|| Sharers::of(&cx.metadata, cx))?;
+    sharers.filter(|sharers| balance::is_uneven(&cx.metadata, sharers))
 }
 
 pub fn warnings(cx: &MemberContext) -> Vec<String> {
@@ -98,9 +102,11 @@ pub fn warnings(cx: &MemberContext) -> Vec<String> {
         format!("server {server} is being drained, and has {replicas} replicas left")
     };
     let mut warnings: Vec<_> = cx.metadata.draining.iter().map(draining).collect();
-    let sharers = balance::sharers(&cx.metadata, cx).filter(|_| !warnings.is_empty());
-    if sharers.is_some_and(|servers| !cx.metadata.can_keep_spread_on(&servers)) {
-        warnings.push(DRAIN_NEEDS_A_ZONE.into());
+    if let Some(sharers) = Sharers::of(&cx.metadata, cx) {
+        if !warnings.is_empty() && !cx.metadata.can_keep_spread_on(&sharers.all) {
+            warnings.push(DRAIN_NEEDS_A_ZONE.into());
+        }
+        warnings.extend(passed_over(cx, &sharers));
     }
     for &leaver in cx.metadata.draining.iter().filter(|&&id| cx.metadata.replicas_on(id) == 0) {
         warnings.extend(stale::awaited_by_drain(&cx.metadata, cx, leaver).iter().map(|stale| {
@@ -135,23 +141,43 @@ pub fn warnings(cx: &MemberContext) -> Vec<String> {
     warnings
 }
 
+/// Warns of the servers that are given no replicas, if that stops a drain or leaves one of them empty.
+fn passed_over(cx: &MemberContext, sharers: &Sharers) -> impl Iterator<Item = String> {
+    let has_replicas = |server| cx.metadata.replicas_on(server) > 0;
+    let is_drain_stuck =
+        cx.metadata.draining.iter().any(|&server| has_replicas(server)) && !is_sharing_out(cx);
+    let others = sharers.all.iter().filter(|server| !sharers.takers.contains(server));
+    others.filter_map(move |&server| {
+        if is_drain_stuck {
+            Some(format!(
+                "the drain waits for server {server}, which can take no more replicas; make room on \
+                 its disk, or add a server to its zone"
+            ))
+        } else {
+            (!has_replicas(server) && !is_ailing(cx, server) && cx.has_memory(server)).then(|| {
+                format!("server {server} is given no replicas, because its disk has too little room")
+            })
+        }
+    })
+}
+
 /// A collection's partitions, and its plan as it stands.
 type Planned = (Vec<PartitionId>, Plan);
 
 fn choose_target_placement(
     metadata: &Metadata,
-    servers: &[ServerId],
+    sharers: &Sharers,
     plans: Vec<Planned>,
 ) -> TargetPlacement {
-    let mut target_placement = balance::even_out(metadata, servers);
-    let servers = metadata.with_zones(servers);
+    let mut target_placement = balance::even_out(metadata, sharers);
+    let servers = metadata.with_zones(&sharers.all);
     for (partitions, plan) in plans {
         let dealt: Vec<_> =
             partitions.iter().map(|id| target_placement.placements[id].clone()).collect();
         // A collection that is already even is left alone, even if annealing could improve its
         // placement.
         if dealt != plan.placement
-            && let Some(better) = plan.relocate(&dealt, &servers)
+            && let Some(better) = plan.relocate(&dealt, &servers, &sharers.takers)
         {
             target_placement.placements.extend(partitions.into_iter().zip(better));
         }

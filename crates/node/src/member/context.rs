@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{Metadata, REPLICAS};
 use trellis_consensus::Groups;
 use trellis_replica::Partitions;
@@ -16,8 +17,10 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::collections::Open;
 use super::disk_watch::DiskWatch;
+use super::fitness::Fitness;
 use super::introductions::Introductions;
 use super::known_voters::KnownVoters;
+use super::leaseless::Leaseless;
 use super::liveness::LivenessTable;
 use super::lone_disk::LoneWait;
 use super::marker::Branch;
@@ -44,6 +47,7 @@ pub struct MemberContext {
     pub liveness: LivenessTable,
     pub introductions: Introductions,
     pub known_voters: KnownVoters,
+    pub leaseless: Leaseless,
     pub lone_wait: LoneWait,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
@@ -85,6 +89,7 @@ impl MemberContext {
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             introductions: Introductions::new(me, &metadata),
             known_voters: KnownVoters::default(),
+            leaseless: Leaseless::default(),
             lone_wait: LoneWait::default(),
             has_old_log: false,
             sizes: PartitionSizes::default(),
@@ -200,6 +205,14 @@ impl ClusterHealth for MemberContext {
         condition.is_some_and(|condition| !condition.awaited_witnesses.is_empty())
     }
 
+    fn is_slow(&self, server: ServerId) -> bool {
+        self.fitness(server) == Fitness::Slow
+    }
+
+    fn usage(&self, server: ServerId) -> Option<&Usage> {
+        self.sizes.last_report(server).filter(|_| self.liveness.is_up(server))
+    }
+
     fn has_room(&self, server: ServerId) -> bool {
         self.liveness.condition(server).is_some_and(|condition| !condition.disk_full)
     }
@@ -232,6 +245,10 @@ impl ClusterHealth for MemberContext {
         let is_loaded = |condition: &Condition| !condition.unloaded.contains(&group);
         self.groups.holds_lease(server, group)
             && self.liveness.condition(server).is_some_and(is_loaded)
+    }
+
+    fn is_lease_overdue(&self, server: ServerId, group: PartitionId) -> bool {
+        self.liveness.is_up(server) && self.leaseless.is_overdue(server, group, self.now)
     }
 
     fn votes(&self, server: ServerId, group: PartitionId) -> bool {

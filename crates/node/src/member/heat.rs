@@ -57,12 +57,16 @@ impl UsageReports {
             load_percent: (100.0 * self.search_load) as u8,
             replicas,
             free_disk_bytes: sized(cx.free_disk_bytes),
+            reserved_disk_bytes: match cx.format >= FormatVersion::WHOLE_WRITES {
+                true => cx.config.reserved_disk_bytes,
+                false => 0,
+            },
         }
     }
 
     pub fn report(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges, usage: Usage) {
         cx.sizes.end_round(&cx.metadata);
-        cx.sizes.record(&usage);
+        cx.sizes.record(cx.me, &usage);
         let message = Message::Usage(usage.clone());
         let (servers, leader) = (cx.metadata.servers.len(), cx.groups.leader(METADATA_GROUP));
         let period = if servers > MAX_PROMPT_SERVERS { servers / REPORTS_PER_ROUND } else { 1 };
@@ -115,7 +119,7 @@ impl UsageReports {
 
     pub fn handle_report(&mut self, cx: &mut MemberContext, from: ServerId, usage: Usage) {
         if cx.metadata.servers.contains_key(&from) {
-            cx.sizes.record(&usage);
+            cx.sizes.record(from, &usage);
             self.heat.record(from, usage);
         }
     }

@@ -1,13 +1,14 @@
 //! Which servers each group was last seen to have as its voters.
 //!
-//! A voter that is down cannot say that it has its vote. But a group that has once reached its
-//! placement gives no vote to any other server, unless that placement changes or a leader is behind. Once a
-//! voter is down, only the group's leader can see that, so it tells the metadata's.
+//! A voter that is down or sidelined holds no lease to show that it has its vote. But a group that has once
+//! reached its placement gives no vote to any other server, unless that placement changes or a leader is
+//! behind. Only the group's leader can then see that, so it tells the servers that may be waiting to know.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::ailing::is_sidelined;
+use trellis_cluster::planner::{ClusterHealth, cannot_leave_by_itself};
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_types::{PartitionId, ServerId};
 
@@ -17,7 +18,7 @@ use crate::wire::{Message, MetadataMessage};
 #[derive(Default)]
 pub struct KnownVoters {
     seen: BTreeMap<PartitionId, Vec<ServerId>>,
-    /// The draining servers that were down when this server last looked.
+    /// The draining servers that were down or hung when this server last looked.
     down: BTreeSet<ServerId>,
 }
 
@@ -50,11 +51,11 @@ pub fn forget_changed(cx: &mut MemberContext, former: u64, passed: &[Arc<Metadat
     cx.known_voters.seen.retain(|group, _| current.contains(group));
 }
 
-/// Forgets all when a draining server is first found to be down. A leader that was slow to learn that a change
+/// Forgets all when a draining server is first found to be down or hung. A leader that was slow to learn that a change
 /// of placement was undone may have given it a vote.
 pub fn forget_outdated(cx: &mut MemberContext) {
     let draining = cx.metadata.draining.iter().copied();
-    let down = BTreeSet::from_iter(draining.filter(|&server| cx.down_for(server).is_some()));
+    let down = BTreeSet::from_iter(draining.filter(|&server| cannot_leave_by_itself(cx, server)));
     if !down.is_subset(&cx.known_voters.down) {
         cx.known_voters.seen.clear();
     }
@@ -73,15 +74,19 @@ pub fn observe(cx: &mut MemberContext) {
     cx.known_voters.seen.extend(seen);
 }
 
-/// While a drain is under way, tells the metadata's leader which of the groups that this server leads have
-/// reached their placements.
+/// Says which of the groups that this server leads have reached their placements. The metadata's leader is
+/// told during a drain. So is a server with a full disk, which may have retired replicas to delete, and
+/// every server is while one of those groups has a sidelined voter.
 pub fn report(cx: &mut MemberContext) {
-    if !cx.metadata.draining.is_empty()
-        && let Some(leader) = cx.groups.leader(METADATA_GROUP)
-    {
-        let groups = led_as_placed(cx).collect();
-        let version = cx.metadata.version;
-        cx.send(leader, Message::Metadata(MetadataMessage::Placed { version, groups }));
+    let (groups, version) = (Vec::from_iter(led_as_placed(cx)), cx.metadata.version);
+    let has_sidelined = (groups.iter())
+        .any(|&id| cx.metadata.voters(id).iter().any(|&server| is_sidelined(cx, server, id)));
+    let planner = cx.groups.leader(METADATA_GROUP).filter(|_| !cx.metadata.draining.is_empty());
+    for to in cx.liveness.live_servers() {
+        if !groups.is_empty() && (has_sidelined || Some(to) == planner || !cx.has_room(to)) {
+            let placed = MetadataMessage::Placed { version, groups: groups.clone() };
+            cx.send(to, Message::Metadata(placed));
+        }
     }
 }
 

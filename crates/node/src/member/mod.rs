@@ -14,7 +14,7 @@
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding`, `roll_call`, `keeper` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `eraser`, `unreadable` |
 //! | the pace of background work | `upkeep` |
-//! | what the metadata's leader decides | `balance`, `heat`, `standing`, `growth` |
+//! | what the metadata's leader decides | `balance`, `heat`, `standing`, `growth`, `known_voters`, `leaseless` |
 //! | what others see | `publish`, `readiness`, `warming`, `summaries`, `status_poll`, `status` |
 
 mod addresses;
@@ -37,6 +37,7 @@ mod introductions;
 mod keeper;
 mod known_voters;
 mod leadership;
+mod leaseless;
 mod liveness;
 pub mod log_writer;
 mod lone_disk;
@@ -418,6 +419,7 @@ impl Member {
         lone_disk::resolve_names(cx);
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
+        leaseless::observe(cx);
         known_voters::observe(cx);
         known_voters::report(cx);
         self.balancer.plan(cx, &mut self.changes);

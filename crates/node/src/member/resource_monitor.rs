@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::ailing::{has_vote, is_sidelined};
 use trellis_cluster::memory::{
     REPLICA_BYTES, all_collections_bytes, beyond_headroom_bytes, columns_stop_at_bytes,
     full_at_bytes, long_work_bytes,
@@ -211,9 +212,9 @@ impl ResourceMonitor {
 /// Whether no group can still need a log that this server has set aside: each has a leader, and this
 /// server votes wherever it should.
 fn is_rebuilt(cx: &MemberContext, gossip: &Gossip) -> bool {
-    let votes = |group| match group {
-        METADATA_GROUP => cx.groups.status(group).is_some_and(|status| status.votes),
-        partition => cx.votes(cx.me, partition),
+    let votes = |group| match group == METADATA_GROUP || is_sidelined(cx, cx.me, group) {
+        true => cx.groups.status(group).is_some_and(|status| status.votes),
+        false => cx.votes(cx.me, group),
     };
     let is_whole = |group| {
         cx.has_leader(group) && (votes(group) || !cx.metadata.voters(group).contains(&cx.me))
@@ -222,12 +223,14 @@ fn is_rebuilt(cx: &MemberContext, gossip: &Gossip) -> bool {
 }
 
 /// Whether this server may delete what it has of a partition. Its files may be the last copy, so
-/// they are kept until the partition is dropped, or all of its voters are known to be serving
-/// elsewhere.
+/// they are kept until the partition is dropped, or all of its voters are elsewhere and a majority
+/// serves. They are also kept while a voter is down, unless this disk is full.
 fn is_unneeded_here(cx: &MemberContext, gossip: &Gossip, owner: PartitionId) -> bool {
     let voters = cx.metadata.voters(owner);
-    let is_well_elsewhere = |&server: &_| server != cx.me && cx.votes(server, owner);
-    let is_replaced = !voters.is_empty() && voters.iter().all(is_well_elsewhere);
+    let needs_room = cx.liveness.is_own_disk_full() && cx.has_reached_placement(owner);
+    let is_elsewhere = |&server: &_| server != cx.me && (needs_room || has_vote(cx, server, owner));
+    let serving = voters.iter().filter(|&&server| cx.votes(server, owner)).count();
+    let is_replaced = voters.iter().all(is_elsewhere) && 2 * serving > voters.len();
     let is_read_replica = cx.metadata.non_voters(owner).contains(&cx.me);
     cx.metadata.is_dropped(owner) || (gossip.is_current(cx) && is_replaced && !is_read_replica)
 }

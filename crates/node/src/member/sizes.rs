@@ -1,5 +1,5 @@
-//! How much memory each partition takes, as its servers report, and the requests that are refused
-//! for lack of it.
+//! How much memory and disk each partition takes, as its servers report, and the requests that are
+//! refused for lack of memory.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,7 @@ pub struct PartitionSizes {
     /// fallen silent keeps its size, since they may only be restarting.
     known: BTreeMap<PartitionId, u64>,
     this_round: BTreeMap<PartitionId, u64>,
+    reports: BTreeMap<ServerId, Usage>,
 }
 
 impl PartitionSizes {
@@ -30,7 +31,12 @@ impl PartitionSizes {
         self.known.get(&partition).max(self.this_round.get(&partition)).copied()
     }
 
-    pub fn record(&mut self, usage: &Usage) {
+    pub fn last_report(&self, server: ServerId) -> Option<&Usage> {
+        self.reports.get(&server)
+    }
+
+    pub fn record(&mut self, server: ServerId, usage: &Usage) {
+        self.reports.insert(server, usage.clone());
         for (&id, replica) in &usage.replicas {
             let size = self.this_round.entry(id).or_default();
             *size = replica.memory_bytes.max(*size);
@@ -39,6 +45,7 @@ impl PartitionSizes {
 
     pub fn end_round(&mut self, metadata: &Metadata) {
         self.known.append(&mut self.this_round);
+        self.reports.retain(|server, _| metadata.servers.contains_key(server));
         self.known.retain(|id, _| metadata.partitions.contains_key(id));
     }
 }

@@ -143,13 +143,13 @@ fn a_move_goes_to_another_server_when_its_stalled_receiver_is_drained() {
         assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
         cluster.start("d", config("d"), Default::default());
         cluster.until_ready("d");
+        cluster.start("e", config("e"), Default::default());
+        cluster.until_ready("e");
         let drain = |id| Request::Change(MetadataCommand::Drain(ServerId(id)));
         let placed = |cluster: &Cluster, id| cluster.metadata("a").replicas_on(ServerId(id));
         assert!(matches!(cluster.ask("a", drain(2)), Reply::Changed { .. }));
         cluster.until("the move begins", |cluster| placed(cluster, 3) == 1);
         cluster.hung_disk = Some("d");
-        cluster.start("e", config("e"), Default::default());
-        cluster.until_ready("e");
         (0..steps).for_each(|_| cluster.step());
         assert_eq!([2, 3].map(|id| placed(&cluster, id)), [1, 1], "the move is under way");
         assert!(matches!(cluster.ask("a", drain(3)), Reply::Changed { .. }));

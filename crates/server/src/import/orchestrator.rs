@@ -153,7 +153,10 @@ impl Orchestrator {
             self.members.push(ImportConnection::new(handle, collection, id, &url)?);
             self.spec.servers.push((id, url));
         }
-        let shape = Shape::beside(metadata.partitions.len(), rows, servers.len());
+        let (room, disk_bytes) =
+            (handle.room().await?, bytes + rows * schema.vector_bytes() as u64);
+        let share = room.share_of_a_server(bytes, disk_bytes);
+        let shape = Shape::beside(metadata.partitions.len(), rows, share, servers.len());
         let largest_plan = (handle.memory.spare_bytes() as usize / 5).max(SMALL_PLAN_BYTES);
         let (memory_bytes, loan) = worker::borrow(handle, shape.planning_bytes(schema.dim));
         let advance = senders.plan(largest_plan).await?;
@@ -161,7 +164,7 @@ impl Orchestrator {
             Some(_) => RowSample::default(),
             None => senders.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?,
         };
-        let footprint = (shape.partitions, bytes + rows * schema.vector_bytes() as u64);
+        let footprint = (shape.partitions, disk_bytes);
         let standing = match metadata.format() >= FormatVersion::EVIDENCE {
             true => {
                 expected_quota(&metadata, &handle.room().await?, &servers, footprint, handle.reach)

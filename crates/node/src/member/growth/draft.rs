@@ -1,11 +1,12 @@
-//! Makes a collection's next generation: surveys its partitions, revises its plan, and has every
-//! live server store the new router before the metadata names it.
+//! Makes a collection's next generation: surveys its partitions, revises its plan, and has the
+//! servers store the new router before the metadata names it.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_cluster::ailing::is_ailing;
 use trellis_cluster::memory::Room;
-use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::planner::{ClusterHealth, can_receive};
 use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
 use trellis_replica::WriteLayout;
 use trellis_store::BlobId;
@@ -36,8 +37,8 @@ enum DraftStep {
     Surveying(Box<Survey>),
     /// A job is judging the survey, or making the new plan.
     Working,
-    /// Servers are making the new router, from the difference that is in this blob.
-    Offering(Generation, BlobId),
+    /// Servers are making the new router, from the difference that is in this blob, since this time.
+    Offering(Generation, BlobId, Moment),
 }
 
 /// What a revised plan has that the present one lacks: a router, and new partitions.
@@ -126,22 +127,29 @@ impl Draft {
         let PlanAdditions { router, difference, placements } = additions;
         let founded = |servers: Vec<_>| origin(cx, &servers, Bytes::new()).map(|o| (servers, o));
         let partitions = placements.into_iter().map(founded).collect::<Result<_, _>>().ok()?;
-        let step =
-            DraftStep::Offering(Generation { router, owners: Vec::new(), partitions }, difference);
+        let step = DraftStep::Offering(
+            Generation { router, owners: Vec::new(), partitions },
+            difference,
+            cx.now,
+        );
         Some(Self { step, deadline: cx.now + GIVE_UP_AFTER, ..self })
     }
 
-    pub fn offer(&self) -> Option<RouterOffer> {
-        let DraftStep::Offering(Generation { router, .. }, difference) = self.step else {
+    /// The router on offer, and when it was first offered.
+    pub fn offer(&self) -> Option<(RouterOffer, Moment)> {
+        let DraftStep::Offering(Generation { router, .. }, difference, since) = self.step else {
             return None;
         };
-        Some(RouterOffer { collection: self.collection, from: self.from, router, difference })
+        Some((
+            RouterOffer { collection: self.collection, from: self.from, router, difference },
+            since,
+        ))
     }
 
-    /// The command that begins the generation, to be proposed once every live server has its router.
+    /// The command that begins the generation, to be proposed once the servers have its router.
     pub fn proposal(&mut self, cx: &MemberContext) -> Option<MetadataCommand> {
-        let DraftStep::Offering(generation, _) = &mut self.step else { return None };
-        if !can_store_router(cx) {
+        let DraftStep::Offering(generation, ..) = &mut self.step else { return None };
+        if !has_disks_for_generation(cx, self.collection) {
             return None;
         }
         // Refresh the initial members' incarnations. A server that has lost its disk since the plan
@@ -155,21 +163,27 @@ impl Draft {
     }
 }
 
-/// The servers that may hold new partitions: those that are up, large enough and not being drained.
-/// Returns `None` if they span fewer zones than the collection does, because vectors would then move
-/// to partitions with a narrower spread.
+/// The servers that may hold new partitions: those that can receive, are large enough and are not being
+/// drained. Slow ones are left out if the others will do. Returns `None` if they are too few, or span
+/// fewer zones than the collection does, because vectors would then move to partitions with a narrower spread.
 pub fn servers_for_new_partitions(cx: &MemberContext, id: CollectionId) -> Option<Vec<ServerId>> {
-    let (metadata, mut able) = (&cx.metadata, cx.liveness.live_servers());
-    able.retain(|&server| !metadata.draining.contains(&server) && !metadata.has_removed(server));
-    let able = Room::of(metadata, cx).large_enough(metadata, able);
+    let (metadata, room) = (&cx.metadata, Room::of(&cx.metadata, cx));
     let partitions = &metadata.collections.get(&id)?.layout.as_ref()?.partitions;
     let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
-    (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
+    let able = Vec::from_iter(metadata.staying_servers().filter(|&it| can_receive(cx, it)));
+    let fit = able.iter().copied().filter(|&server| !is_ailing(cx, server)).collect();
+    let mut choices = [fit, able].into_iter().map(|servers| room.large_enough(metadata, servers));
+    choices.find(|servers| servers.len() >= copies(cx) && metadata.spread(servers) >= widest)
 }
 
-/// Whether a new router can be stored. Every live server needs room for it, and enough must be up
-/// for it to have as many copies as the vectors have.
-pub fn can_store_router(cx: &MemberContext) -> bool {
-    let live = cx.liveness.live_servers();
-    live.len() >= REPLICAS.min(cx.metadata.servers.len()) && live.iter().all(|&s| cx.has_room(s))
+/// How many copies a partition has, and so how many a router needs.
+pub fn copies(cx: &MemberContext) -> usize {
+    REPLICAS.min(cx.metadata.servers.len())
+}
+
+/// Whether each of a collection's partitions has a majority with room, which moving its vectors needs.
+pub fn has_disks_for_generation(cx: &MemberContext, id: CollectionId) -> bool {
+    cx.metadata.partitions_of(id).map(|partition| cx.metadata.voters(partition)).all(|voters| {
+        2 * voters.iter().filter(|&&server| cx.has_room(server)).count() > voters.len()
+    })
 }

@@ -1,16 +1,19 @@
 //! Takes collections from generation to generation, as they grow and drift.
 //!
 //! The leader of the metadata asks every server how far it has got, and ends a layout version when
-//! all have finished it. It keeps no state that its successor could not ask for again. If any live
+//! all have finished it. It keeps no state that its successor could not ask for again. If any fit
 //! server or any partition does not answer, the collection stays at its layout version and goes on
-//! serving.
+//! serving. An ailing server is left behind, and catches up as one that was down does.
 
 mod draft;
 mod survey;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_cluster::ailing::{is_ailing, is_sidelined};
+use trellis_cluster::memory::Room;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_graph::SlotState;
@@ -18,7 +21,7 @@ use trellis_import::{Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_types::{CellId, CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
 
-use self::draft::{Draft, PlanAdditions};
+use self::draft::{Draft, PlanAdditions, copies};
 use self::survey::Survey;
 use super::MemberContext;
 use super::changes::MetadataChanges;
@@ -31,6 +34,8 @@ use crate::{Channel, Lane};
 /// the second otherwise.
 const ASK_BUSY_EVERY: Duration = Duration::from_millis(200);
 const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
+/// How long an ailing server has for each step. Until it has taken one, calls through it may fail.
+const AILING_PATIENCE: Duration = Duration::from_secs(1);
 /// A collection that has had no write for this long counts as idle, and is then held to a tighter
 /// tolerance.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
@@ -47,6 +52,8 @@ pub struct Grower {
     writes: BTreeMap<CollectionId, (u64, Moment)>,
     /// The count of rows to which each collection last fell, and when.
     lows: BTreeMap<CollectionId, (u64, Moment)>,
+    /// Each collection's layout version, and when this leader first saw it.
+    versions: BTreeMap<CollectionId, (LayoutVersion, Moment)>,
     /// When each collection may next be surveyed.
     survey_at: BTreeMap<CollectionId, Moment>,
     /// The generation that is being prepared. There is one at a time, because each holds a sample
@@ -69,27 +76,35 @@ impl Grower {
     pub fn tick(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
+            self.versions.clear();
             self.draft = None;
             return;
         }
         self.writes.retain(|id, _| cx.metadata.collections.contains_key(id));
+        self.versions.retain(|id, _| cx.metadata.collections.contains_key(id));
         self.lows.retain(|id, _| cx.metadata.collections.contains_key(id));
         self.survey_at.retain(|id, _| cx.metadata.collections.contains_key(id));
         let (metadata, mut is_busy) = (cx.metadata.clone(), false);
+        let room = OnceCell::new();
         let mut collections = Vec::from_iter(metadata.visible_collections());
         collections.sort_by_key(|(id, _)| self.survey_at.get(id));
         for (id, collection) in collections {
             let Some(version) = collection.layout.as_ref().map(|l| l.version) else { continue };
             is_busy |= !version.is_stable();
             let tolerance = if self.is_idle(cx, id) { Tolerance::IDLE } else { Tolerance::BUSY };
-            let Some(progress) = self.all_progress(cx, id) else { continue };
+            let known = self.versions.get(&id).filter(|(known, _)| *known == version);
+            let since = known.map_or(cx.now, |&(_, since)| since);
+            self.versions.insert(id, (version, since));
+            let Some(progress) = self.all_progress(cx, id, since) else { continue };
             if !version.is_stable() {
                 changes.propose_unasked(cx, MetadataCommand::Advance(id, version));
             } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
                 let rows = progress.iter().map(|progress| progress.rows).sum();
                 let is_rested = self.survey_at.get(&id).is_none_or(|&at| cx.now >= at);
-                let survey =
-                    is_rested.then(|| Survey::begin(cx, open, &progress, tolerance)).flatten();
+                let room = || room.get_or_init(|| Room::of(&cx.metadata, cx));
+                let survey = is_rested
+                    .then(|| Survey::begin(cx, open, &progress, room(), tolerance))
+                    .flatten();
                 // A plan that is made shortly before the deletes end keeps cells that they go on to
                 // empty, and the deletes that are left are too few to bring another plan.
                 let must_wait =
@@ -103,21 +118,26 @@ impl Grower {
         }
         self.advance_draft(cx);
         let offer = self.draft.as_ref().and_then(Draft::offer);
-        if let Some((offer, draft)) = offer.zip(self.draft.as_mut()) {
-            let report = |(server, _)| self.reports.get(&server)?.get(&offer.collection);
-            let reports = Vec::from_iter(cx.liveness.heartbeats().map(report));
-            if reports.iter().flatten().any(|report| report.is_loading) {
+        let awaited = offer.map(|(offer, since)| {
+            self.awaited(cx, offer.collection, (|at| at == offer.from, since))
+        });
+        if let (Some((offer, _)), Some(awaited), Some(draft)) = (offer, awaited, &mut self.draft) {
+            let report = |server| self.reports.get(&server)?.get(&offer.collection);
+            if awaited.iter().copied().filter_map(report).any(|report| report.is_loading) {
                 draft.note_progress(cx.now);
             }
-            let has_it = |report: &GrowthReport| report.latest_router == Some(offer.router);
-            if reports.iter().all(|report| report.is_some_and(has_it))
+            let has_it =
+                |server| report(server).is_some_and(|it| it.latest_router == Some(offer.router));
+            let holders = || cx.liveness.heartbeats().filter(|&(server, _)| has_it(server)).count();
+            if awaited.into_iter().all(has_it)
+                && holders() >= copies(cx)
                 && let Some(command) = draft.proposal(cx)
             {
                 changes.propose_unasked(cx, command);
             }
         }
         if cx.now >= self.ask_at {
-            let is_busy = is_busy || offer.is_some();
+            let (is_busy, offer) = (is_busy || offer.is_some(), offer.map(|(offer, _)| offer));
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
             for server in cx.liveness.live_servers() {
                 cx.send(server, Message::Growth(GrowthMessage::Ask { offer }));
@@ -161,12 +181,22 @@ impl Grower {
     }
 
     /// Every partition's progress, provided that all partitions have finished the present layout
-    /// version and all live servers have reached it.
-    fn all_progress(&self, cx: &MemberContext, id: CollectionId) -> Option<Vec<&GrowthProgress>> {
+    /// version, which began at `since`, and the awaited servers have reached it.
+    fn all_progress(
+        &self,
+        cx: &MemberContext,
+        id: CollectionId,
+        since: Moment,
+    ) -> Option<Vec<&GrowthProgress>> {
         let layout = cx.metadata.collections.get(&id)?.layout.as_ref()?;
+        let report = |server| self.report_of(server, id).filter(|r| r.version == layout.version);
+        let awaited =
+            self.awaited(cx, id, (|at: LayoutVersion| at.next() == layout.version, since));
+        if !awaited.into_iter().chain([cx.me]).all(|server| report(server).is_some()) {
+            return None;
+        }
         let mut finished = BTreeMap::new();
-        for server in cx.liveness.live_servers().into_iter().chain([cx.me]) {
-            let report = self.report_of(server, id).filter(|r| r.version == layout.version)?;
+        for report in cx.liveness.heartbeats().filter_map(|(server, _)| report(server)) {
             let done = report.led.iter().filter(|(_, led)| led.finished == Some(layout.version));
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
@@ -174,13 +204,36 @@ impl Grower {
             // Partitions have no work in this phase. It ends once all of them are being served,
             // since searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
-                let mut servers = cx.metadata.placement(partition).iter();
+                let is_ready = |&s: &ServerId| {
+                    !cx.liveness.is_up(s)
+                        || is_sidelined(cx, s, partition)
+                        || cx.serves(s, partition)
+                };
                 cx.has_leader(partition)
-                    && servers.all(|&s| !cx.liveness.is_up(s) || cx.serves(s, partition))
+                    && cx.servers_serving(partition).next().is_some()
+                    && cx.metadata.placement(partition).iter().all(is_ready)
             };
             return layout.partitions.iter().all(is_served).then(Vec::new);
         }
         layout.partitions.iter().map(|partition| finished.get(partition).copied()).collect()
+    }
+
+    /// The servers that must take a step which was asked of them at `since`. An ailing one has
+    /// a short while, unless it has already been left behind.
+    fn awaited(
+        &self,
+        cx: &MemberContext,
+        id: CollectionId,
+        (is_just_before, since): (impl Fn(LayoutVersion) -> bool, Moment),
+    ) -> Vec<ServerId> {
+        let keeps_up = |server| {
+            cx.now < since + AILING_PATIENCE
+                && cx.disk_hung_for(server).is_none()
+                && self.report_of(server, id).is_none_or(|report| is_just_before(report.version))
+        };
+        let mut servers = cx.liveness.live_servers();
+        servers.retain(|&server| !is_ailing(cx, server) || keeps_up(server));
+        servers
     }
 
     fn report_of(&self, server: ServerId, id: CollectionId) -> Option<&GrowthReport> {

@@ -1,12 +1,14 @@
 //! What a generation is planned from. A survey first asks each partition for its cells' sizes. If those
 //! show that the collection has drifted, it asks each for a sample of its points.
 
+use trellis_cluster::memory::Room;
+use trellis_cluster::{REPLICAS, disks};
 use trellis_graph::{Frame, Router};
 use trellis_import::{Plan, Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_types::{CellId, PartitionId, ServerId};
 
-use super::draft::{can_store_router, servers_for_new_partitions};
+use super::draft::{has_disks_for_generation, servers_for_new_partitions};
 use crate::member::collections::Open;
 use crate::member::{MemberContext, balance};
 use crate::wire::GrowthMessage;
@@ -14,6 +16,8 @@ use crate::wire::GrowthMessage;
 /// A generation reads every record, so one begins only after at least one write for every this many
 /// vectors.
 const ROWS_PER_WRITE: u64 = 32;
+/// A collection spreads, however few its rows, once a copy of it takes this share of a server.
+const HEAVY_SHARE: f64 = 0.25;
 /// The sample may take the server's memory divided by this, if the replicas leave that much.
 const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
 /// One partition's sample must fit in a message.
@@ -40,6 +44,7 @@ impl Survey {
         cx: &MemberContext,
         open: &Open,
         progress: &[&GrowthProgress],
+        room: &Room,
         tolerance: Tolerance,
     ) -> Option<Box<Self>> {
         let (growth, layout) = (cx.config.growth?, &open.layout);
@@ -49,20 +54,30 @@ impl Survey {
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
         let others = cx.metadata.partitions.len().saturating_sub(layout.partitions.len());
         let servers = cx.liveness.live_servers().len();
-        let shape = Shape::beside(others, rows * growth.magnification, servers);
+        let bytes = |of: &dyn Fn(PartitionId) -> u64| {
+            layout.partitions.iter().map(|&id| of(id)).fold(0, u64::saturating_add)
+        };
+        let share = room.share_of_a_server(
+            bytes(&|id| cx.sizes.get(id).unwrap_or(0)),
+            bytes(&|id| disks::footprint_bytes(&cx.metadata, cx, id)),
+        );
+        let shape = Shape::beside(others, rows * growth.magnification, share, servers);
         // A collection is outgrown if its partitions were made for far fewer servers. Moving
         // replicas cannot mend that, so it needs a generation even without new writes.
         let is_outgrown = shape.outgrows(layout.partitions.len())
-            && rows >= growth.min_writes
+            && (rows >= growth.min_writes || share >= HEAVY_SHARE && servers > REPLICAS)
             && cx.metadata.draining.is_empty();
         if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;
         }
         // Servers' sizes are uneven while replicas move, and that is no reason to move vectors too.
-        if !can_store_router(cx) || balance::is_sharing_out(cx) {
+        if !has_disks_for_generation(cx, collection) || balance::is_sharing_out(cx) {
             return None;
         }
-        servers_for_new_partitions(cx, collection)?;
+        let able = servers_for_new_partitions(cx, collection)?;
+        let mut voters = layout.partitions.iter().flat_map(|&id| cx.metadata.voters(id));
+        let are_able = voters.all(|server| able.contains(server));
+        let tolerance = if are_able { tolerance } else { tolerance.by_replicas() };
         let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
         let sample_bytes = (cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE)
             .min(cx.partitions.affordable_work_bytes());

@@ -71,11 +71,15 @@ pub async fn append(
         never = pace(client, &window) => never,
         () = interrupted => Err(anyhow!("interrupted, and rows that were on their way may still take effect")),
     };
+    let remedy = match meetings.unversioned {
+        Meeting::Yield(_) => {
+            "with --append the import would write every row anew, even over what clients have written or deleted \
+             meanwhile; if they have, import into a new collection instead"
+        }
+        _ => "to write every row anew, run the import again, with --append",
+    };
     saved.with_context(|| {
-        format!(
-            "only {} of {rows} rows are known to be saved; to write every row anew, run the import again, with --append",
-            progress.position()
-        )
+        format!("only {} of {rows} rows are known to be saved; {remedy}", progress.position())
     })?;
     if stale.get() > 0 {
         progress.suspend(|| eprintln!("Stale rows that changed nothing: {}", stale.get()));

@@ -38,7 +38,7 @@ use self::framing::Framing;
 use self::patches::patched;
 use self::payloads::places;
 use self::rewrites::Rewrites;
-use self::versions::Resolved;
+use self::versions::{Resolved, Versioning};
 use super::table_cache::TableCache;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
@@ -491,6 +491,7 @@ impl DirectoryOwner {
         let record = self.queues.get(&id).and_then(|queue| queue.record.as_ref());
         let record = record.filter(|record| old.is_some_and(|old| old.version == record.revision));
         let old_payload = record.map(|record| record.payload.clone()).unwrap_or_default();
+        let is_mixing = record.is_some_and(|it| Versioning::of(&action).mixes(turn, &it.payload));
         let (mut grave, mut remains) = Default::default();
         let mut new = match (action, old) {
             (action @ (Action::Guarded(..) | Action::Versioned(_)), _) => {
@@ -606,6 +607,7 @@ impl DirectoryOwner {
         queue.coalesced_to = cell.filter(|_| !is_reassignment).map(|cell| state.owner(cell));
         let marks_fit = new.is_some() || self.doubts.fit_before_deleting(turn, &old_payload);
         let intent = PartitionCommand::Intend {
+            is_mixing: is_mixing && new.is_some(),
             ticket,
             id,
             old,

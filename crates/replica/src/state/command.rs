@@ -33,6 +33,9 @@ pub(crate) enum PartitionCommand {
         /// The members that are newer than that delete.
         #[serde(with = "Since::<10>")]
         remains: Bytes,
+        /// Whether the [fills](super::Fills) must remember it, as one that mixes writes with and without versions.
+        #[serde(with = "Since::<10>")]
+        is_mixing: bool,
     },
     /// Apply a batch of outbox messages from the partition `from`.
     Deliver {
@@ -112,6 +115,9 @@ pub(crate) enum PartitionCommand {
         merged: Vec<ItemTicket>,
         old: DirectoryEntry,
         record: WholeRecord,
+        /// As in `Intend`.
+        #[serde(with = "Since::<10>")]
+        is_mixing: bool,
     },
     /// Begin a round of reclaiming, for the present tombstones.
     BeginRound,

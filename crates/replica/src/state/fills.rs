@@ -1,7 +1,8 @@
-//! The ids that clients have deleted while an import *fills* their collection, so that no row brings one back.
+//! What clients have done while an import *fills* their collection, and that the points themselves do not show: the ids
+//! that they have deleted, and those that they have written both with and without versions. No row may undo either.
 //!
 //! An import begins its fill in every directory before it sends a row. A directory takes a fill's rows only if it
-//! has seen every delete since then, or has been told of them with its ids.
+//! has seen every such write since then, or has been told of them with its ids.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,7 +12,19 @@ use trellis_types::PointKey;
 
 use super::graves::{GRAVE_BYTES, Runs};
 
-/// Each fill's deleted ids, by the fill's number. Their values are not used.
+const DELETED: u64 = 0;
+const MIXED: u64 = 1;
+
+/// The last write of an id that a fill has had to remember.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Seen {
+    Nothing,
+    Delete,
+    /// It left the point with versions, and yet with something that no version wrote.
+    Mixing,
+}
+
+/// Each fill's ids that are [`DELETED`] or [`MIXED`], by the fill's number.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fills(BTreeMap<u64, Runs>);
 
@@ -32,14 +45,18 @@ impl Fills {
         self.0.contains_key(&fill)
     }
 
-    /// Whether the id has been deleted since the fill began, or `None` if there is no such fill.
-    pub fn saw_delete(&self, fill: u64, id: PointKey) -> Option<bool> {
-        Some(self.0.get(&fill)?.get(id).is_some())
+    /// `None` if there is no such fill.
+    pub fn seen(&self, fill: u64, id: PointKey) -> Option<Seen> {
+        Some(match self.0.get(&fill)?.get(id) {
+            None => Seen::Nothing,
+            Some(DELETED) => Seen::Delete,
+            Some(_) => Seen::Mixing,
+        })
     }
 
     /// The last id of a range from `first` in which no fill has more than `most` ids, if that is not so of all the rest.
     pub fn end_of_range(&self, first: PointKey, most: usize) -> Option<PointKey> {
-        let beyond = self.0.values().filter_map(|deleted| deleted.range(first..).nth(most));
+        let beyond = self.0.values().filter_map(|noted| noted.range(first..).nth(most));
         beyond.map(|(id, _)| id.previous()).min()
     }
 
@@ -56,7 +73,11 @@ impl Fills {
     }
 
     pub(super) fn note_delete(&mut self, id: PointKey) {
-        self.0.values_mut().for_each(|deleted| deleted.insert(id, 0));
+        self.0.values_mut().for_each(|noted| noted.insert(id, DELETED));
+    }
+
+    pub(super) fn note_mixing(&mut self, id: PointKey) {
+        self.0.values_mut().for_each(|noted| noted.insert(id, MIXED));
     }
 
     /// Every fill, with only those of these ids that are leaving for one recipient.
@@ -66,10 +87,10 @@ impl Fills {
         is_leaving: impl Fn(PointKey) -> bool,
     ) -> Self {
         let mut share = Self::default();
-        for (&fill, deleted) in &self.0 {
+        for (&fill, noted) in &self.0 {
             let own = share.0.entry(fill).or_default();
-            let leaving = deleted.range(ids.clone()).filter(|&(id, _)| is_leaving(id));
-            leaving.for_each(|(id, _)| own.insert(id, 0));
+            let leaving = noted.range(ids.clone()).filter(|&(id, _)| is_leaving(id));
+            leaving.for_each(|(id, what)| own.insert(id, what));
         }
         share
     }
@@ -81,9 +102,11 @@ impl Fills {
             *self = share;
             return;
         }
-        self.0.retain(|fill, deleted| {
+        self.0.retain(|fill, noted| {
             let more = share.0.get(fill);
-            more.iter().flat_map(|more| more.range(..)).for_each(|(id, _)| deleted.insert(id, 0));
+            more.iter()
+                .flat_map(|more| more.range(..))
+                .for_each(|(id, what)| noted.insert(id, what));
             more.is_some()
         });
     }
@@ -99,13 +122,14 @@ mod tests {
         let (mut donor, mut recipient) = (Fills::default(), Fills::default());
         [early, whole].into_iter().for_each(|fill| donor.begin(fill));
         [5, 6, 15].into_iter().for_each(|deleted| donor.note_delete(id(deleted)));
+        [7, 17].into_iter().for_each(|mixed| donor.note_mixing(id(mixed)));
         recipient.take_over(donor.share(id(0)..=id(9), |it| it != id(6)), true);
         donor.end(early);
         donor.begin(late);
         recipient.take_over(donor.share(id(10)..=id(19), |_| true), false);
 
         assert_eq!(Vec::from_iter(recipient.numbers()), [whole]);
-        let seen = [5, 6, 15].map(|deleted| recipient.saw_delete(whole, id(deleted)).unwrap());
-        assert_eq!(seen, [true, false, true]);
+        let seen = [5, 6, 15, 7, 17].map(|it| recipient.seen(whole, id(it)).unwrap());
+        assert_eq!(seen, [Seen::Delete, Seen::Nothing, Seen::Delete, Seen::Mixing, Seen::Mixing]);
     }
 }

@@ -45,7 +45,7 @@ pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
-pub(crate) use self::fills::Fills;
+pub(crate) use self::fills::{Fills, Seen};
 pub(crate) use self::graves::{GRAVE_TICK, REMAINS_COPIES};
 pub use self::graves::{Grave, Graves};
 use self::handover::Handover;
@@ -239,6 +239,7 @@ impl PartitionState {
                 coalesced_in,
                 grave,
                 remains,
+                is_mixing,
             } => {
                 match (grave, old) {
                     (Some(version), _) => self.protocol.graves.add(id, version),
@@ -248,6 +249,8 @@ impl PartitionState {
                 self.protocol.graves.set_remains(id, remains);
                 if new.is_none() {
                     self.protocol.fills.note_delete(id);
+                } else if is_mixing {
+                    self.protocol.fills.note_mixing(id);
                 }
                 self.protocol.writes_in_generation += u64::from(!is_reassignment);
                 self.protocol.totals.writes += u64::from(!is_reassignment);
@@ -257,8 +260,11 @@ impl PartitionState {
                     self.mark_unsynced(id);
                 }
             }
-            PartitionCommand::Amend { ticket, merged, old, record } => {
+            PartitionCommand::Amend { ticket, merged, old, record, is_mixing } => {
                 let id = record.id;
+                if is_mixing {
+                    self.protocol.fills.note_mixing(id);
+                }
                 self.intend_amendment(ticket, merged, old, record);
                 self.mark_unsynced(id);
             }

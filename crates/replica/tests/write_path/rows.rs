@@ -1,7 +1,7 @@
 //! An import's rows, beside the writes of clients.
 
 use bytes::Bytes;
-use trellis_replica::{Guard, Operation, Versioned};
+use trellis_replica::{Edit, Guard, Operation, Precondition, Versioned};
 use trellis_types::payload::Payload;
 
 use super::*;
@@ -79,6 +79,52 @@ fn a_fills_row_gives_way_to_later_writes_unless_both_have_versions() {
         cluster.run_for(Duration::from_millis(500));
         assert_eq!(fill_row(cluster, id, version), end, "id {id}");
         assert_eq!(json_of(cluster, id).is_some_and(|it| it.contains("row")), end == SAVED);
+    }
+}
+
+#[test]
+fn a_fills_row_undoes_no_write_without_a_version_that_is_among_those_with_one() {
+    fn at_3(cluster: &mut Cluster, id: u64) {
+        assert_eq!(upsert(cluster, id, r#"{"price":8}"#, Some(Guard::Version(3))), SAVED);
+    }
+    fn ban(cluster: &mut Cluster, id: u64) {
+        save(cluster, vec![Write::SetPayload { id: id.into(), change: r#"{"banned":1}"#.into() }]);
+    }
+    fn reprice_at_4(cluster: &mut Cluster, id: u64) {
+        let write = Versioned::Change(r#"[4,{"price":9}]"#.into());
+        save(cluster, vec![Write::Versioned { id: id.into(), write }]);
+    }
+    type Step = fn(&mut Cluster, u64);
+    let plain: Step = |cluster, id| insert(cluster, [id]);
+    let merge_at_3: Step =
+        |cluster, id| _ = upsert(cluster, id, "{}", Some(Guard::MergeVersion(3)));
+    let clear: Step = |cluster, id| {
+        let (edit, only_if) = (Edit::Replace("{}".into()), Precondition::Exists);
+        save(cluster, vec![Write::Edit { id: id.into(), edit, only_if }]);
+    };
+    let change_vector: Step = |cluster, id| {
+        let (vector, payload) = (cluster.vector(), cluster.get(vec![id]).remove(0).payload);
+        let guard = Guard::Holds(Precondition::HasPayload(payload.clone())).into();
+        save(cluster, vec![Write::Guarded { id: id.into(), vector, payload, guard }]);
+    };
+    let cases: [(&[Step], WriteOutcome); 9] = [
+        (&[at_3, ban], STALE),
+        (&[at_3, ban, reprice_at_4], STALE),
+        (&[at_3, clear], STALE),
+        (&[at_3, change_vector], STALE),
+        (&[plain, merge_at_3], STALE),
+        (&[plain, reprice_at_4, at_3], STALE),
+        (&[at_3, reprice_at_4], SAVED),
+        (&[plain, at_3], SAVED),
+        (&[at_3, ban, |cluster, id| delete_at(cluster, id, 4)], SAVED),
+    ];
+    let cluster = &mut finalized();
+    begin_fill(cluster, FILL);
+    for (id, (steps, end)) in (0..).zip(cases) {
+        steps.iter().for_each(|step| step(cluster, id));
+        cluster.move_a_leadership(id as usize);
+        cluster.run_for(Duration::from_millis(500));
+        assert_eq!(fill_row(cluster, id, Some(5)), end, "id {id}");
     }
 }
 

@@ -131,7 +131,22 @@ impl<'a> Draft<'a> {
     /// What no version wrote there counts as an upsert without one, made before those that did. If it `merges`, nothing
     /// is removed but by name.
     pub fn restore(&mut self, stored: &'a [u8], merges: bool) -> Result<()> {
-        let Self { id_text, stamps: mut copy, deleted, .. } = Self::of(stored)?;
+        let mut copy = Self::of(stored)?;
+        // The point exists, whatever its stamps say. It has outlived its delete in format 9, and so stands in for that.
+        if let Some(version) = copy.deleted_at() {
+            (copy.deleted, copy.stamps.vector) = (None, Some(version));
+            copy.stamps.root.written = Some(Stamp::of(version));
+        }
+        self.join(copy, merges)
+    }
+
+    /// The same for the [remains](Self::remains) of a deleted point.
+    pub fn restore_remains(&mut self, remains: &'a [u8]) -> Result<()> {
+        self.join(Self::of(remains)?, false)
+    }
+
+    fn join(&mut self, copy: Self, merges: bool) -> Result<()> {
+        let Self { id_text, stamps: mut copy, deleted, .. } = copy;
         if deleted.is_none() && (copy.vector.is_none() || copy.root.has_unstamped()) {
             let oldest = [copy.root.oldest(), copy.detached.oldest(), copy.vector];
             self.forget_before(oldest.into_iter().flatten().min());

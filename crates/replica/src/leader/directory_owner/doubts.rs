@@ -13,6 +13,7 @@ use std::time::Duration;
 use trellis_types::format::FormatVersion;
 use trellis_types::{LayoutVersion, Moment, PointKey, vectors};
 
+use super::versions::Versioning;
 use super::{DirectoryOwner, QueueStep};
 use crate::leader::LeaderTurn;
 use crate::message::{ItemResponse, ItemTicket};
@@ -146,9 +147,13 @@ impl DirectoryOwner {
     ) {
         let marked = old.and_then(|old| vectors::doubted(&self.queues[&id].record_of(old).payload));
         match old.zip(marked) {
-            Some((old, marked)) => {
-                self.propose_amendment(turn, (ticket, id), old, (marked, Vec::new()))
-            }
+            Some((old, marked)) => self.propose_amendment(
+                turn,
+                (ticket, id),
+                old,
+                (marked, Vec::new()),
+                Versioning::Neither,
+            ),
             None => self.respond_if_leading(ticket, ItemResponse::Saved(turn.state.partition)),
         }
     }

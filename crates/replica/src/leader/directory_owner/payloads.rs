@@ -12,6 +12,7 @@ use trellis_types::{PointKey, payload, vectors};
 
 use super::admission::{doubts_siblings, siblings_have_room};
 use super::doubts::is_small_mark;
+use super::versions::Versioning;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::Places;
 use crate::edit::overlaid;
@@ -204,7 +205,15 @@ impl DirectoryOwner {
             places(turn).check_result(stored, &new).map(|()| (new, merged))
         });
         match changed {
-            Some(Ok(changed)) => return self.propose_amendment(turn, (ticket, id), old, changed),
+            Some(Ok(changed)) => {
+                return self.propose_amendment(
+                    turn,
+                    (ticket, id),
+                    old,
+                    changed,
+                    Versioning::Without,
+                );
+            }
             Some(Err(why)) => self.unconfirmed.push((ticket, ItemResponse::Refused(why))),
             None => turn.cx.respond(ticket, ItemResponse::Stalled),
         }
@@ -218,6 +227,7 @@ impl DirectoryOwner {
         (ticket, id): (ItemTicket, PointKey),
         old: DirectoryEntry,
         (payload, merged): (Vec<u8>, Vec<ItemTicket>),
+        versioning: Versioning,
     ) {
         let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
         let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
@@ -241,8 +251,13 @@ impl DirectoryOwner {
         queue.clear_marks();
         queue.step = QueueStep::Proposed;
         self.waiting_requests -= merged.len();
+        let is_mixing = versioning.mixes(turn, &record.payload);
         let record = WholeRecord { payload: payload.into(), ..record };
-        self.propose_change(turn, id, PartitionCommand::Amend { ticket, merged, old, record });
+        self.propose_change(
+            turn,
+            id,
+            PartitionCommand::Amend { ticket, merged, old, record, is_mixing },
+        );
     }
 }
 

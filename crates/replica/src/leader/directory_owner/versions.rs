@@ -14,6 +14,7 @@ use trellis_types::payload::{Payload, with_vectors_of};
 use trellis_types::stamps::{self, Age, Draft, Form};
 use trellis_types::vectors::section;
 
+pub(super) use self::rows::Versioning;
 use super::admission::admit_remains;
 use super::payloads::places;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
@@ -67,6 +68,7 @@ impl DirectoryOwner {
         let (form, places) = (Form::in_format(turn.cx.format), places(turn));
         let fills = (id, &turn.state.protocol.fills);
         let facts = Facts { record: None, grave: grave.as_ref(), form, places, fills };
+        let versioning = Versioning::of(&action);
         let is_change = matches!(action, Action::Versioned(Versioned::Change(_)));
         let behind = if is_change { queue.leading_changes() } else { Vec::new() };
         let first = (!queue.is_empty()).then(|| ItemRequest { ticket, id, action: action.clone() });
@@ -105,7 +107,7 @@ impl DirectoryOwner {
             }
             Some(Ok(Verdict::Amend(payload))) => {
                 let old = old.expect("only a record is amended");
-                self.propose_amendment(turn, (ticket, id), old, (payload, merged))
+                self.propose_amendment(turn, (ticket, id), old, (payload, merged), versioning)
             }
             Some(Ok(Verdict::Bury(grave))) => self.bury(turn, (ticket, id), grave),
             // These answers are reads of the id, so they wait for the leadership to be confirmed.
@@ -195,7 +197,7 @@ fn judge(
         Action::Versioned(Versioned::Buried(version, remains)) => {
             let mut draft = facts().draft()?;
             draft.delete(version);
-            draft.restore(&remains, false)?;
+            draft.restore_remains(&remains)?;
             facts().burial(draft)
         }
         Action::Versioned(Versioned::Delete(version) | Versioned::Deleted(version)) => {

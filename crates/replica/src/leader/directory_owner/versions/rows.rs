@@ -1,13 +1,52 @@
 //! The rows of an import that has not been told to replace what clients write. Its own checks come before its first row,
 //! so the directory makes them again for each.
 
+use trellis_types::format::FormatVersion;
 use trellis_types::json_text::first_lost;
 use trellis_types::payload::{Payload, with_vectors_of};
 
 use super::{Facts, Resolved, Verdict};
-use crate::Refusal;
 use crate::edit::overlaid;
-use crate::message::Upsert;
+use crate::leader::LeaderTurn;
+use crate::message::{Action, Upsert};
+use crate::state::Seen;
+use crate::{Guard, Refusal, Versioned};
+
+/// Whether a client's write that builds on its point has a version.
+#[derive(Clone, Copy)]
+pub(in crate::leader::directory_owner) enum Versioning {
+    With,
+    Without,
+    /// It leaves nothing of the point, or changes nothing that clients see.
+    Neither,
+}
+
+impl Versioning {
+    pub fn of(action: &Action) -> Self {
+        match action {
+            Action::Versioned(Versioned::Change(_)) => Self::With,
+            Action::Guarded(_, guard) => match **guard {
+                Guard::MergeVersion(_) | Guard::SparingVersion(_) => Self::With,
+                // A change of vectors keeps the payload, with its stamps.
+                Guard::Holds(_) => Self::Without,
+                Guard::Version(_) | Guard::Differs | Guard::Fill { .. } => Self::Neither,
+            },
+            Action::SetPayload(_) | Action::Edit(..) => Self::Without,
+            _ => Self::Neither,
+        }
+    }
+
+    /// Whether the point that has this payload is to get stamps that do not account for all of it.
+    pub fn mixes(self, turn: &LeaderTurn, stored: &[u8]) -> bool {
+        let has_stamps = || Payload::decode_with_stamps(stored).is_some_and(|it| !it.1.is_empty());
+        turn.cx.format >= FormatVersion::WHOLE_WRITES
+            && match self {
+                Self::With => !has_stamps(),
+                Self::Without => has_stamps(),
+                Self::Neither => false,
+            }
+    }
+}
 
 impl Facts<'_> {
     /// For a row of a collection that was empty. Whatever has been done to its id since then stands, unless both have versions.
@@ -18,10 +57,11 @@ impl Facts<'_> {
         version: Option<u64>,
     ) -> Result<Verdict, Refusal> {
         let (id, fills) = self.fills;
-        let is_touched =
-            fills.saw_delete(fill, id).ok_or(Refusal::FillEnded)? || self.record.is_some();
+        let seen = fills.seen(fill, id).ok_or(Refusal::FillEnded)?;
+        let is_touched = seen != Seen::Nothing || self.record.is_some();
         let has_version = self.grave.is_some() || self.draft()?.vector_version().is_some();
         match version {
+            _ if seen == Seen::Mixing => Err(Refusal::Stale),
             Some(version) if has_version || !is_touched => self.judge_upsert(row, version, false),
             None if !is_touched => Ok(Verdict::Intend(Resolved::Upsert(row))),
             _ => Err(Refusal::Stale),

@@ -11,6 +11,8 @@ enum Event {
     Upsert(Value),
     Merge(Value),
     Change(Value),
+    /// An export's row, with its stamps.
+    Copy(Value, &'static str),
     Delete,
 }
 
@@ -49,6 +51,11 @@ impl Id {
             Event::Upsert(json) => facts.judge_upsert(upsert(json), version, false),
             Event::Merge(json) => facts.judge_upsert(upsert(json), version, true),
             Event::Change(json) => facts.judge_change(format!("[{version},{json}]").as_bytes()),
+            Event::Copy(json, stamps) => {
+                let stored = Payload { id_text: "", json: &json.to_string() }.encode_with(stamps);
+                let row = Upsert { payload: stored.unwrap().into(), ..upsert(json) };
+                facts.judge_upsert(row, version, false)
+            }
             Event::Delete => facts.judge_delete(version),
         }? {
             Verdict::Intend(Resolved::Upsert(new)) => self.store(new.vector, new.payload),
@@ -147,6 +154,7 @@ fn in_order(feed: &[(u64, Event)]) -> Option<(u8, Value)> {
                 .iter()
                 .for_each(|(path, new)| set(&mut payload, path, new)),
             Event::Delete => (vector, payload) = (None, json!({})),
+            Event::Copy(..) => unreachable!("no feed has one"),
         }
     }
     vector.map(|vector| (vector, payload))
@@ -236,6 +244,27 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
         after(Form::Hashed, &[changed, relisted]),
         Some((6, json!({"p": 7, "q": 8, "t": 6})))
     );
+}
+
+#[test]
+fn the_copy_of_a_point_that_outlived_its_delete_is_no_delete() {
+    let row = json!({"p": 8});
+    let copy = (7, Event::Copy(row.clone(), r#"[1,[[[],5],[["p"],7]]]"#));
+    for form in [Form::Spelt, Form::Hashed] {
+        let mut plain = Id::new(form);
+        plain.store(vec![0].into(), Payload { id_text: "", json: r#"{"t":0}"# }.encode().into());
+        let [older, buried] = [Event::Upsert(json!({"t": 4})), Event::Delete].map(|event| {
+            let mut id = Id::new(form);
+            id.follow(vec![(4, event)]);
+            id
+        });
+        for mut id in [plain, older, buried] {
+            id.follow(vec![copy.clone(), copy.clone(), (3, Event::Upsert(json!({})))]);
+            assert_eq!(id.point(), Some((7, row.clone())));
+            id.follow(vec![(7, Event::Delete), copy.clone()]);
+            assert_eq!(id.point(), None);
+        }
+    }
 }
 
 #[test]

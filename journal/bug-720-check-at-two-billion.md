@@ -44,13 +44,15 @@ A tester's hold of 100M on ten machines showed it again. Beside 3,000 writes a s
 
 | Cause | Now |
 |---|---|
-| A replica that was still auditing an earlier aim missed the next, which doubled the lead and sent the others to work again, so that they missed the one after. The lead grew until it outlasted an audit: thousands of entries. A log that slowed to a trickle never got there, and never stood still either. | The check aims again only when every replica is idle. The lead is a time, 8 s at most, which the log's recent pace turns into entries. An aim that is not reached in twice that time is taken afresh (`check/comparison.rs`). |
+| Each election during an audit threw that census away, and doubled the lead, since the new leader had passed the aim. So the lead grew to thousands of entries. A log that then slowed to a trickle never got there, and never stood still either. | A census counts whichever aim it was for. The lead is a time, 8 s at most, which the log's recent pace turns into entries. An aim that is not reached in twice that time is taken afresh (`check/comparison.rs`). |
 | It waited without end for a replica that was up. | A follower has 30 s more than its leader, or three times as long, since its server's last inventory. It is then left out as a dead one is, and counted in `uncompared_replicas`. That server is asked for no more clones. |
 | A watch lived in one server's memory, so a move or a death of that replica started the whole check again. | In format 10 a watch is replicated state, begun and ended by log commands. Any leader answers for it. At rest too the check follows the leader. |
 | Any new layout started it again, even for a field. | Only another version of the cells does. |
 | The report, with its set of every slot filled meanwhile, was made on the control thread. So was the encoding of the protocol state, with all graves. | Both are jobs. |
 | A waiting check freed 1,024 slots in one command, booked as if they lay together. | It frees 256, booked at four times as much each. |
 | The comparison of named vectors' graphs kept [4203](bug-4203-stamps-make-small-reads-too-large.md)'s limit of 8 MiB. | Its reads may bring all that their points can hold. |
+
+We first blamed replicas that miss one aim while they audit the last. But slow audits, a late server and dwindling writes did not stall the old code in virtual time. Adding elections did, as the first guess had said.
 
 The two rows about the control thread are from reading. Elections do not show at the sizes that one host holds, so those rows have no test, and only a run at size can confirm them.
 

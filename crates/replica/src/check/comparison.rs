@@ -76,9 +76,11 @@ impl Comparison {
         }
     }
 
-    pub fn handle_digest(&mut self, replica: ServerId, digest: u64) {
-        self.seen = self.seen.max(self.entries);
-        self.digests.insert(replica, digest);
+    pub fn handle_digest(&mut self, replica: ServerId, entries: u64, digest: u64) {
+        self.seen = self.seen.max(entries);
+        if entries == self.entries {
+            self.digests.insert(replica, digest);
+        }
     }
 
     /// Has a replica take its inventory again.

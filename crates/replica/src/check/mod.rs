@@ -257,11 +257,10 @@ impl Check {
                 self.is_disturbed |= subject.comparison.entries < entries && !beside_writes;
                 return subject.comparison.handle_busy(from, entries);
             }
-            (CheckResult::Inventoried { digest, census }, Some(subject))
-                if subject.comparison.entries == entries =>
-            {
+            (CheckResult::Inventoried { digest, census }, Some(subject)) => {
                 self.laggards.note_delivery(from, cx.now);
-                subject.comparison.handle_digest(from, digest);
+                subject.comparison.handle_digest(from, entries, digest);
+                // One for an earlier aim will do. Otherwise each election would have the records read again.
                 subject.census = subject.census.take().or(census);
             }
             (CheckResult::Tallied(tally), Some(subject))

@@ -49,14 +49,18 @@ fn check_within(
 }
 
 #[test]
-fn a_check_ends_although_the_writes_dwindle_to_a_trickle() {
+fn a_check_ends_although_leaders_change_faster_than_audits_end_and_the_writes_then_dwindle() {
     for seed in 0..3 {
-        let write = |cluster: &mut Cluster, round: u32| {
-            if round < 15 * ROUNDS_PER_S || round.is_multiple_of(ROUNDS_PER_S / 4) {
+        let report = check_within(120, &mut cluster(seed, 10), |cluster, round| {
+            let is_busy = round < 60 * ROUNDS_PER_S;
+            if is_busy && round.is_multiple_of(20) {
+                cluster.move_a_leadership(round as usize / 20);
+            }
+            if is_busy || round.is_multiple_of(6) {
                 overwrite(cluster);
             }
-        };
-        assert_eq!(check_within(60, &mut cluster(seed, 5), write).uncompared_replicas, 0);
+        });
+        assert_eq!(report.uncompared_replicas, 0);
     }
 }
 

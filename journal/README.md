@@ -199,6 +199,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [two-billion.md](two-billion.md): what had to change before 2B could be imported on 144 machines.
 - [hundred-million-and-a-billion.md](hundred-million-and-a-billion.md): 100M on 10, 20 and 40 machines, and 1B on 64.
 - [separate-machines.md](separate-machines.md): what a message costs between machines, and 100M on 10, 20 and 40 of them.
+- [slow-servers-at-100m.md](slow-servers-at-100m.md): a starved server, a rolling restart and `check` beside writes, at 100M on separate machines.
 - [rivals.md](rivals.md): one graph compared with independent shards on the same engine, searching all shards or only the nearest.
 - [baseline.md](baseline.md): the throughput of the first complete version, and what limited it.
 - [where-it-stands.md](where-it-stands.md): what limits throughput now, and what to try next.

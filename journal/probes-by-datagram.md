@@ -92,7 +92,7 @@ What is left is to gather all servers' readings at one of them for each round, i
 That needs another argument for [moved vectors](moved-vectors.md), since a later holder's reading could then be older than the move.
 
 ## Leads from an independent review
-None was reproduced, and none is mended.
+All three are [mended](bug-5202-5204-probes-by-datagram.md).
 - A round's number comes from a clock reading made before `poll_round`. A machine that goes back to a moment between the two repeats the number, so a delayed answer could confirm a later visit.
 - An answerer that goes back with its memory can seal one round twice, with two readings and one nonce. A random nonce for each answer would end that.
 - After a link is closed or revoked, other threads honour its keys until its driver has run `forget`.

@@ -120,7 +120,7 @@ impl LeaseChecks {
 
     /// Notes that a visit has arrived, and returns the first round that can serve it.
     pub fn arrive(&self, collection: CollectionId, timers: &mut Timers, now: Moment) -> u64 {
-        let (first_round, due) = self.probes.arrive(collection);
+        let (first_round, due) = self.probes.arrive(collection, now);
         if due < Moment::NEVER {
             timers.hasten(Timer::Leases, due.max(now));
         }
@@ -132,8 +132,11 @@ impl LeaseChecks {
         if baton.visit.leases_used.is_empty() || baton.are_leases_confirmed() == Some(false) {
             return;
         }
-        let first_round = *baton.visit.first_round.get_or_insert_with(|| self.probes.next_round());
         let (mut rounds, search) = (self.probes.lock(), baton.query.ticket);
+        let first_round = *baton
+            .visit
+            .first_round
+            .get_or_insert_with(|| self.probes.first_round(&mut rounds, now));
         let (is_foreseen, mut worst) =
             (rounds.foresees(baton.query.collection), Standing::Confirmed);
         let mut claims = Vec::with_capacity(baton.visit.leases_used.len());

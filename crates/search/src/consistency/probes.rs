@@ -4,8 +4,9 @@
 //! A *probe* asks another server for a reading of its clock. Probes are sent in numbered rounds, and
 //! a visit notes the number of the next round as it arrives. Any answer to that round or a later one
 //! was read after the visit arrived, so it serves that visit, whichever thread asked for it.
-//! A round is numbered by the nanosecond at which it leaves. So a machine that has gone back with its
-//! memory does not repeat a number, and takes no late answer from its lost future for a new one.
+//! A round is numbered by the nanosecond at which it leaves, or at which its last visit arrived if its thread
+//! read the clock before that. So if a machine has gone back with its memory, no visit that has arrived since
+//! is served by a number from its lost future, to which an answer may still be on its way.
 //!
 //! A round is sent only when a visit needs one. It waits for company only if the last round had some,
 //! so an idle server sends none, a lone search's leaves at once, and a busy server's are milliseconds apart.
@@ -66,6 +67,7 @@ pub(crate) struct Rounds {
     served: usize,
     expected: usize,
     last_sent: Moment,
+    last_arrival: Moment,
     pub gap: Duration,
     /// How long probes take to be answered.
     trips: LatencyEstimate,
@@ -134,7 +136,7 @@ impl Probes {
     }
 
     /// Notes that a visit has arrived. Returns the first round that can serve it, and when that is due.
-    pub(crate) fn arrive(&self, collection: CollectionId) -> (u64, Moment) {
+    pub(crate) fn arrive(&self, collection: CollectionId, now: Moment) -> (u64, Moment) {
         let mut rounds = self.lock();
         if rounds.served >= BUSY {
             rounds.askers += 1;
@@ -142,7 +144,13 @@ impl Probes {
                 rounds.foreseen.push(collection);
             }
         }
-        (self.next_round(), rounds.next_due())
+        (self.first_round(&mut rounds, now), rounds.next_due())
+    }
+
+    /// The first round that can serve a visit. The clock must have been read after that arrived.
+    pub(crate) fn first_round(&self, rounds: &mut Rounds, now: Moment) -> u64 {
+        rounds.last_arrival = rounds.last_arrival.max(now);
+        self.next_round()
     }
 
     pub(crate) fn answers(&self) -> u64 {
@@ -164,7 +172,7 @@ impl Probes {
         if now < rounds.next_due() {
             return None;
         }
-        let round = self.next_round().max(self.origin + now.as_nanos());
+        let round = self.next_round().max(self.origin + now.max(rounds.last_arrival).as_nanos());
         self.next_round.store(round + 1, SeqCst);
         while let Some(id) = rounds.foreseen.pop() {
             let replicas = view.collections.get(&id).into_iter().flat_map(|it| it.local.values());

@@ -214,6 +214,7 @@ impl Links {
             // after the network had healed.
             SockRef::from(&*socket_of(&mut stream)).set_tcp_user_timeout(Some(STALL))?;
             let revocation = self.handle.transport.revocation(&stream);
+            link.keys.borrow_mut().revocation = revocation.clone();
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
                 biased;

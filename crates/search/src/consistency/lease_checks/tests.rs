@@ -39,7 +39,8 @@ impl Server {
         self.searches += 1;
         let mut baton = Baton::default();
         (baton.query.ticket, baton.progress.time_left) = (SearchTicket(self.searches), TICK);
-        baton.visit.first_round = Some(self.threads[0].probes.arrive(baton.query.collection).0);
+        baton.visit.first_round =
+            Some(self.threads[0].probes.arrive(baton.query.collection, self.now).0);
         baton
     }
 
@@ -113,6 +114,25 @@ fn a_machine_that_has_gone_back_takes_no_answer_from_its_lost_future() {
         let mut server = Server::new();
         let baton = server.visit(0, &[[1, 2]]);
         let (round, _) = server.probe_after(Duration::from_nanos(nanos));
+        (server, round, baton)
+    });
+    server.answer(lost, 2, GOOD_MS);
+    assert_eq!(baton.are_leases_confirmed(), None);
+    server.answer(round, 2, GOOD_MS);
+    assert_eq!(baton.are_leases_confirmed(), Some(true));
+}
+
+/// Bug 5202. Another thread takes a visit while this one is between its clock and its round.
+#[test]
+fn nor_does_one_that_goes_back_to_just_after_a_thread_has_read_its_clock() {
+    let [(_, lost, _), (mut server, round, baton)] = [0, 7].map(|nanos| {
+        let mut server = Server::new();
+        server.visit(0, &[[1, 2]]);
+        let read = server.now;
+        server.now += Duration::from_nanos(nanos);
+        let baton = server.visit(1, &[[1, 2]]);
+        let probes = &server.threads[0].probes;
+        let (round, _) = probes.poll_round(ServerId(0), &server.view, read).unwrap();
         (server, round, baton)
     });
     server.answer(lost, 2, GOOD_MS);

@@ -13,10 +13,11 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::net::lookup_host;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use trellis_search::{ProbeKey, ThreadId};
 use trellis_types::{ClockReading, Moment};
 
@@ -52,6 +53,8 @@ struct PortState {
     /// Both are by the id of the key. An asker has its peer's address once that has been looked up.
     askers: FxHashMap<u64, (Asker, Option<SocketAddr>)>,
     answerers: FxHashMap<u64, Answerer>,
+    /// What revokes each key. Its link ends only when the driver has a turn, and other threads must not wait for that.
+    revocations: FxHashMap<u64, CancellationToken>,
     next_look: Moment,
     /// The strays of this period, and when that ends.
     strays: (u32, Moment),
@@ -62,6 +65,8 @@ struct PortState {
 pub struct LinkKeys {
     sent: Option<u64>,
     received: Option<u64>,
+    /// Is cancelled when the certificate of the link's peer is revoked.
+    pub revocation: CancellationToken,
 }
 
 impl ProbePort {
@@ -81,7 +86,9 @@ impl ProbePort {
         let mut key = ProbeKey { id: getrandom::u64().ok()?, secret: [0; 32] };
         getrandom::fill(&mut key.secret).ok()?;
         keys.sent = Some(key.id);
-        self.state.lock().askers.insert(key.id, (Asker::new(&key, me, peer), None));
+        let mut state = self.state.lock();
+        state.askers.insert(key.id, (Asker::new(&key, me, peer), None));
+        state.revocations.insert(key.id, keys.revocation.clone());
         let this = self.clone();
         tokio::spawn(async move {
             let is_ipv6 = this.socket.local_addr().is_ok_and(|own| own.is_ipv6());
@@ -95,16 +102,16 @@ impl ProbePort {
 
     /// Answers the probes that are sealed with a key which has come on a link.
     pub fn accept_key(&self, keys: &mut LinkKeys, key: &ProbeKey) {
-        let answerers = &mut self.state.lock().answerers;
-        keys.received.replace(key.id).map(|former| answerers.remove(&former));
-        answerers.insert(key.id, Answerer::new(key));
+        let mut state = self.state.lock();
+        keys.received.replace(key.id).into_iter().for_each(|former| state.forget(former));
+        state.answerers.insert(key.id, Answerer::new(key));
+        state.revocations.insert(key.id, keys.revocation.clone());
     }
 
     /// Forgets the keys of a link that has ended, as one does when its peer's certificate is revoked.
     pub fn forget(&self, keys: LinkKeys) {
         let mut state = self.state.lock();
-        keys.sent.map(|id| state.askers.remove(&id));
-        keys.received.map(|id| state.answerers.remove(&id));
+        keys.sent.into_iter().chain(keys.received).for_each(|id| state.forget(id));
     }
 
     /// May send a probe to a link's peer. Returns whether the link is spared it.
@@ -153,7 +160,7 @@ impl ProbePort {
             if received.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
                 return true;
             }
-            let take = |(bytes, from)| self.take(&mut buffer[..bytes], from, server);
+            let take = |(bytes, from)| self.take(&buffer[..bytes], from, server);
             if received.ok().and_then(take).is_none() {
                 self.state.lock().count_stray(now());
             }
@@ -162,25 +169,37 @@ impl ProbePort {
     }
 
     /// Answers a probe, or passes an answer on. Returns `None` for anything else.
-    fn take(&self, datagram: &mut [u8], from: SocketAddr, server: &impl Prober) -> Option<()> {
+    fn take(&self, datagram: &[u8], from: SocketAddr, server: &impl Prober) -> Option<()> {
         let (id, now) = (Header::of(datagram)?.key_id, now());
         if let Ok(probe) = datagram.try_into() {
             let boot = server.boot_id();
-            let answer = self.state.lock().answerers.get_mut(&id)?.answer(probe, boot, now)?;
+            let answer = self.honouring(id)?.answerers.get_mut(&id)?.answer(probe, boot, now)?;
             // An answer that cannot be sent is asked for again on the link.
             _ = self.socket.send_to(&answer, from);
         } else {
             let answer = datagram.try_into().ok()?;
-            let (round, reading) = self.state.lock().askers.get_mut(&id)?.0.hear(answer)?;
+            let (round, reading) = self.honouring(id)?.askers.get_mut(&id)?.0.hear(answer)?;
             server.handle_reading(round, reading, now);
             static FIRST: Once = Once::new();
             FIRST.call_once(|| tracing::info!("leases are confirmed over UDP"));
         }
         Some(())
     }
+
+    /// The state, unless the key is unknown or revoked.
+    fn honouring(&self, id: u64) -> Option<MutexGuard<'_, PortState>> {
+        let state = self.state.lock();
+        (!state.revocations.get(&id)?.is_cancelled()).then_some(state)
+    }
 }
 
 impl PortState {
+    fn forget(&mut self, id: u64) {
+        self.askers.remove(&id);
+        self.answerers.remove(&id);
+        self.revocations.remove(&id);
+    }
+
     fn ask(&mut self, id: u64, round: u64) -> Option<(sealing::Ways, SocketAddr)> {
         let (asker, Some(address)) = self.askers.get_mut(&id)? else { return None };
         Some((asker.ask(round, now()), *address))
@@ -263,6 +282,23 @@ mod tests {
         answerer.look().await;
         assert!(!answerer.has_unread() && !asker.has_unread());
         assert!(!asker.port.probe(&asker.keys, 3), "the link was not used");
+    }
+
+    /// Bug 5204.
+    #[tokio::test]
+    async fn no_thread_honours_a_revoked_peers_keys_although_its_driver_has_had_no_turn() {
+        let [asker, answerer] = proven_pair().await;
+        asker.keys.revocation.cancel();
+        assert!(asker.port.probe(&asker.keys, 2));
+        answerer.look().await;
+        asker.look().await;
+        assert_eq!(*asker.heard.lock(), [1]);
+
+        let [asker, answerer] = proven_pair().await;
+        answerer.keys.revocation.cancel();
+        assert!(asker.port.probe(&asker.keys, 2));
+        answerer.look().await;
+        assert_eq!(answerer.port.state.lock().strays.0, 1);
     }
 
     #[tokio::test]

@@ -1,28 +1,28 @@
 //! The two ends of an exchange of probes by datagram, without the sockets.
 //!
 //! The asker draws a [`ProbeKey`], and sends it over its link to the peer. So a datagram is trusted
-//! exactly as far as that link is. Each is a header in the clear, and a body that is sealed together
-//! with it, by ChaCha20-Poly1305:
+//! exactly as far as that link is. It holds nothing secret, and is sealed with an HMAC-SHA256 of
+//! all its other bytes:
 //!
 //! | Bytes | Probe | Answer |
 //! |---|---|---|
 //! | 2, 2 | The receiver's thread, and the sender's | The same |
 //! | 8, 8 | The key's id, and the round | The same |
 //! | 8, 8 | | The sender's boot id, and its clock |
-//! | 16 | The tag | The tag |
+//! | 32 | The tag | The tag |
 //!
-//! The nonce is the round, and whether this is an answer. Each end seals only rising rounds, so no nonce
-//! is used twice and nothing can be replayed.
+//! Each end takes only rising rounds, so nothing can be replayed. The seal needs no nonce, since a machine that
+//! has gone back with its memory would use one twice, even one that it drew at random.
 
 use std::time::Duration;
 
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use ring::hmac::{self, HMAC_SHA256, Key};
 use trellis_search::{ProbeKey, ThreadId};
 use trellis_types::timing::TICK;
 use trellis_types::{ClockReading, Moment, ServerId};
 
 const HEADER_BYTES: usize = 20;
-const TAG_BYTES: usize = 16;
+const TAG_BYTES: usize = 32;
 pub(super) const PROBE_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 pub(super) const ANSWER_BYTES: usize = PROBE_BYTES + 16;
 
@@ -45,33 +45,23 @@ impl Header {
         Some(Self { threads: [[a, b], [c, d]].map(u16::from_be_bytes), key_id, round })
     }
 
-    fn nonce(&self, datagram_bytes: usize) -> Nonce {
-        let mut nonce = [u8::from(datagram_bytes == ANSWER_BYTES); 12];
-        nonce[..8].copy_from_slice(&self.round.to_be_bytes());
-        Nonce::assume_unique_for_key(nonce)
-    }
-
-    fn seal<const BYTES: usize>(&self, key: &LessSafeKey, body: &[u8]) -> [u8; BYTES] {
+    fn seal<const BYTES: usize>(&self, key: &Key, body: &[u8]) -> [u8; BYTES] {
         let mut datagram = [0; BYTES];
-        let (header, rest) = datagram.split_at_mut(HEADER_BYTES);
-        header[..4].copy_from_slice(self.threads.map(u16::to_be_bytes).as_flattened());
-        header[4..].copy_from_slice([self.key_id, self.round].map(u64::to_be_bytes).as_flattened());
-        let (sealed, tag) = rest.split_at_mut(body.len());
-        sealed.copy_from_slice(body);
-        let made = key.seal_in_place_separate_tag(self.nonce(BYTES), Aad::from(header), sealed);
-        tag.copy_from_slice(made.expect("the body is short").as_ref());
+        let (sealed, tag) = datagram.split_at_mut(BYTES - TAG_BYTES);
+        let numbers = [self.key_id, self.round].map(u64::to_be_bytes);
+        sealed[..4].copy_from_slice(self.threads.map(u16::to_be_bytes).as_flattened());
+        sealed[4..HEADER_BYTES].copy_from_slice(numbers.as_flattened());
+        sealed[HEADER_BYTES..].copy_from_slice(body);
+        tag.copy_from_slice(hmac::sign(key, sealed).as_ref());
         datagram
-    }
-
-    fn open<'a>(&self, key: &LessSafeKey, datagram: &'a mut [u8]) -> Option<&'a mut [u8]> {
-        let nonce = self.nonce(datagram.len());
-        let (header, sealed) = datagram.split_at_mut(HEADER_BYTES);
-        key.open_in_place(nonce, Aad::from(header), sealed).ok()
     }
 }
 
-fn cipher(key: &ProbeKey) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key.secret).expect("it has 32 bytes"))
+/// Returns the body of a genuine datagram.
+fn open<'a>(key: &Key, datagram: &'a [u8]) -> Option<&'a [u8]> {
+    let (sealed, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+    hmac::verify(key, sealed, tag).ok()?;
+    sealed.get(HEADER_BYTES..)
 }
 
 /// How a probe is to be sent.
@@ -83,7 +73,7 @@ pub(super) struct Ways {
 /// Probes one peer, by datagram for as long as each is answered before the next. Otherwise the link
 /// carries the probes, and now and then a datagram goes too, as a trial.
 pub(super) struct Asker {
-    cipher: LessSafeKey,
+    key: Key,
     server: ServerId,
     /// That of the last datagram sent.
     header: Header,
@@ -96,7 +86,7 @@ pub(super) struct Asker {
 impl Asker {
     pub fn new(key: &ProbeKey, me: ThreadId, peer: ThreadId) -> Self {
         Self {
-            cipher: cipher(key),
+            key: Key::new(HMAC_SHA256, &key.secret),
             server: peer.server,
             header: Header { threads: [peer.thread, me.thread], key_id: key.id, round: 0 },
             answered: None,
@@ -113,13 +103,13 @@ impl Asker {
         (self.header.round, self.next_trial) = (round, now + self.pause);
         let pause = if needs_link { self.pause * 2 } else { self.pause - self.pause / 256 };
         self.pause = pause.clamp(LEAST_PAUSE, MOST_PAUSE);
-        Ways { datagram: Some(self.header.seal(&self.cipher, &[])), needs_link }
+        Ways { datagram: Some(self.header.seal(&self.key, &[])), needs_link }
     }
 
     /// Returns the round and the reading in an answer, if that is genuine and new.
-    pub fn hear(&mut self, datagram: &mut [u8; ANSWER_BYTES]) -> Option<(u64, ClockReading)> {
+    pub fn hear(&mut self, datagram: &[u8; ANSWER_BYTES]) -> Option<(u64, ClockReading)> {
         let header = Header::of(datagram).filter(|it| Some(it.round) > self.answered)?;
-        let (&[boot, at], _) = header.open(&self.cipher, datagram)?.as_chunks() else {
+        let (&[boot, at], _) = open(&self.key, datagram)?.as_chunks() else {
             return None;
         };
         let [boot, at] = [boot, at].map(u64::from_be_bytes);
@@ -130,28 +120,28 @@ impl Asker {
 
 /// Answers one peer's probes.
 pub(super) struct Answerer {
-    cipher: LessSafeKey,
+    key: Key,
     answered: Option<u64>,
 }
 
 impl Answerer {
     pub fn new(key: &ProbeKey) -> Self {
-        Self { cipher: cipher(key), answered: None }
+        Self { key: Key::new(HMAC_SHA256, &key.secret), answered: None }
     }
 
     /// Answers a probe, if that is genuine and new. The clock must have been read after it was received.
     pub fn answer(
         &mut self,
-        probe: &mut [u8; PROBE_BYTES],
+        probe: &[u8; PROBE_BYTES],
         boot: u64,
         now: Moment,
     ) -> Option<[u8; ANSWER_BYTES]> {
         let mut header = Header::of(probe).filter(|it| Some(it.round) > self.answered)?;
-        header.open(&self.cipher, probe)?;
+        open(&self.key, probe)?;
         self.answered = Some(header.round);
         header.threads.reverse();
         let body = [boot, now.as_nanos()].map(u64::to_be_bytes);
-        Some(header.seal(&self.cipher, body.as_flattened()))
+        Some(header.seal(&self.key, body.as_flattened()))
     }
 }
 
@@ -181,23 +171,23 @@ mod tests {
         let (mut asker, mut answerer) = ends();
         let probe = asker.ask(9, NOW).datagram.unwrap();
         let mut stranger = Answerer::new(&ProbeKey { secret: [7; 32], ..KEY });
-        assert_eq!(stranger.answer(&mut { probe }, 7, NOW), None);
-        assert!(damaged(probe).all(|mut it| answerer.answer(&mut it, 7, NOW).is_none()));
-        let answer = answerer.answer(&mut { probe }, 7, NOW).unwrap();
-        assert_eq!(answerer.answer(&mut { probe }, 7, NOW), None);
+        assert_eq!(stranger.answer(&probe, 7, NOW), None);
+        assert!(damaged(probe).all(|it| answerer.answer(&it, 7, NOW).is_none()));
+        let answer = answerer.answer(&probe, 7, NOW).unwrap();
+        assert_eq!(answerer.answer(&probe, 7, NOW), None);
 
-        assert!(damaged(answer).all(|mut it| asker.hear(&mut it).is_none()));
+        assert!(damaged(answer).all(|it| asker.hear(&it).is_none()));
         let reading = ClockReading { server: ServerId(3), boot: 7, at: NOW };
-        assert_eq!(asker.hear(&mut { answer }), Some((9, reading)));
-        assert_eq!(asker.hear(&mut { answer }), None);
-        assert!(asker.ask(9, NOW).datagram.is_none(), "a nonce was used twice");
+        assert_eq!(asker.hear(&answer), Some((9, reading)));
+        assert_eq!(asker.hear(&answer), None);
+        assert!(asker.ask(9, NOW).datagram.is_none(), "a round was sent twice");
     }
 
     #[test]
     fn golden_bytes_are_unchanged() {
         let (mut asker, mut answerer) = ends();
         let probe = asker.ask(9, NOW).datagram.unwrap();
-        let answer = answerer.answer(&mut { probe }, 7, NOW).unwrap();
+        let answer = answerer.answer(&probe, 7, NOW).unwrap();
         trellis_golden::pin(
             "probe-datagrams",
             [("probe", probe.into()), ("answer", answer.into())],
@@ -210,9 +200,9 @@ mod tests {
         for round in 1..=20_000 {
             let now = Moment::from_nanos(round * 3_000_000);
             let Ways { datagram, needs_link } = asker.ask(round, now);
-            let answer = datagram.filter(|_| arrives(round)).and_then(|mut probe| {
-                asker.hear(&mut answerer.answer(&mut probe, 7, now).unwrap())
-            });
+            let answer = datagram
+                .filter(|_| arrives(round))
+                .and_then(|probe| asker.hear(&answerer.answer(&probe, 7, now).unwrap()));
             let happened = [datagram.is_some(), needs_link, answer.is_none() && !needs_link];
             counts.iter_mut().zip(happened).for_each(|(count, it)| *count += u32::from(it));
         }

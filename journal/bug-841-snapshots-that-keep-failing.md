@@ -1,11 +1,16 @@
-# Bug 841: a restarted server's snapshots keep failing (open)
+# Bug 841: a restarted server's snapshots kept failing
 
-**Found by** the simulator's [seed 90000835](long-runs-of-seeds.md#at-2d7b3099) at 2d7b3099. No write was lost and no answer was wrong.
+**Found by** the simulator's [seed 90000835](long-runs-of-seeds.md#at-2d7b3099) at 2d7b3099, and traced by an independent tester. No write was lost and no answer was wrong.
 
 **How it showed.** A restarted server was not ready after 10 s. Eight snapshots in a row failed, each for a blob that no peer had.
 
-**The likely cause, which was not confirmed.** Its peers took up to three checkpoints a second, so each offer was probably replaced before its blobs were pinned. No fix has been tried.
+**Cause.** A source pinned a checkpoint only at the receiver's first request. The receiver first inspected its own files, behind its other background jobs. Meanwhile the source had taken
+another checkpoint, often one that it had asked for in the very tick of the offer, and removed the blobs. A damaged replica's copy of a peer's checkpoint had the same gap.
 
-    cargo run -p trellis-sim -- 90000835 --log info
+**Fix** (`node/src/member/transfer/pins.rs`). A source pins a checkpoint for 2 s as it offers it. The receiver asks for the pin as soon as it takes the offer, and renews it during the inspection.
+With the second change alone, a receiver 200 ms away still never caught up. With the first alone, one whose jobs took 3 s needed twice as many of them.
 
-**Test,** expected to fail: `known_issue_841_*`. Any change to the protocol changes what a seed does, so it stages the case instead: the restarted server's background jobs take half a second, beside steady writes.
+**Cost.** A replaced checkpoint's files stay for up to 2 s longer while a member needs a snapshot.
+
+**The expected failure was wrong.** It kept a tail of 8 KiB in RAM, beside writes of a megabyte a second. Its snapshots were all installed, with or without the fix, but the tail had passed each by then. That is the
+tail's bound, 128 MiB at default settings, and not this bug. `a_restarted_server_catches_up_while_its_peers_keep_taking_checkpoints` has a tail of 512 KiB and fewer writes, adds a busier and a distant receiver, and fails without the pins.

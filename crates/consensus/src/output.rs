@@ -61,6 +61,8 @@ pub enum GroupEvent {
     CheckpointWanted { is_awaited: bool },
     /// The log now names this checkpoint durably, so the files of earlier ones may go.
     CheckpointSaved { index: u64, manifest: Bytes },
+    /// The latest checkpoint has been offered to a member. Keep its files until that has had time to ask for them.
+    Offered,
     /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this
     /// server. Repeated every second while it is needed, so it may be ignored while busy.
     Fetch { from: ServerId, snapshot: Snapshot },

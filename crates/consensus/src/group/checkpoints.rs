@@ -196,6 +196,7 @@ impl Group {
         for to in behind.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id)) {
             let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };
             self.send(to.id, GroupMessage::Offer(Box::new(snapshot)), effects);
+            effects.tell(self.id, GroupEvent::Offered);
         }
     }
 

@@ -26,6 +26,7 @@ use super::lone_disk::LoneWait;
 use super::marker::Branch;
 use super::messenger::Messenger;
 use super::sizes::PartitionSizes;
+use super::transfer::PinRequest;
 use super::unreadable::Unreadables;
 use crate::enrolment::Enrolment;
 use crate::job::JobResult;
@@ -63,6 +64,8 @@ pub struct MemberContext {
     pub loopback: VecDeque<Message>,
     pub outputs: Vec<Output>,
     pub disk_watch: DiskWatch,
+    /// Those of the fetches under way, by the owner of their blobs.
+    pub pin_requests: BTreeMap<PartitionId, PinRequest>,
     pub unreadables: Unreadables,
     /// Whether the member needs a refresh: something has changed that may affect the views or the
     /// heartbeat payload, or that lets a replica start.
@@ -97,6 +100,7 @@ impl MemberContext {
             loopback: VecDeque::new(),
             outputs: Vec::new(),
             disk_watch: DiskWatch::default(),
+            pin_requests: BTreeMap::new(),
             unreadables: Unreadables::new(me),
             is_stale: true,
             me,

@@ -14,7 +14,7 @@ use super::warming::Warming;
 use super::{Member, MemberEnding, admission, introductions, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::old_envelope::take_envelope;
-use crate::wire::{Change, Envelope, Header, Message, MetadataMessage};
+use crate::wire::{Change, Envelope, Header, Message, MetadataMessage, PeerCheckpointMessage};
 use crate::{Done, Error, Input, Reply, Request, RequestId};
 
 impl Member {
@@ -196,7 +196,12 @@ impl Member {
             Message::WithPass(pass, change) => self.screen_change(from, pass, change),
             Message::Metadata(what) => self.handle_metadata_message(from, what),
             Message::Transfer(what) => self.transfers.handle(cx, &self.replicas, from, what),
-            Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
+            Message::PeerCheckpoint(what) => {
+                if let PeerCheckpointMessage::Want { partition, .. } = what {
+                    self.transfers.pins.keep_offered(cx, partition);
+                }
+                self.replicas.handle_message(cx, from, what)
+            }
             Message::Growth(what) => self.grower.handle_message(cx, &mut self.routers, from, what),
             Message::Summaries(what) => self.summaries.handle_message(cx, from, what),
             Message::Refounding(what) => {
@@ -296,6 +301,9 @@ impl Member {
                     if self.lone_disk.is_given_up_unforked(cx) => {}
                 Event::Group(group, GroupEvent::Discarding { tip }) => self.keeper.keep(group, tip),
                 Event::Group(METADATA_GROUP, event) => self.handle_registry_event(event),
+                Event::Group(partition, GroupEvent::Offered) => {
+                    self.transfers.pins.keep_offered(cx, partition)
+                }
                 Event::Group(partition, event) => {
                     if let GroupEvent::Readable { read } = event {
                         self.summaries.handle_readable(partition, read);

@@ -5,10 +5,10 @@
 //! blob's name is its hash, so its chunks may come from all the peers that have it.
 
 mod chunks;
+mod pins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_replica::{Booking, Chore};
@@ -16,6 +16,8 @@ use trellis_store::{BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::chunks::{CHUNK_BYTES, Chunks};
+pub use self::pins::PinRequest;
+use self::pins::Pins;
 use super::replicas::Replicas;
 use super::{MemberContext, upkeep};
 use crate::job::JobResult;
@@ -25,10 +27,6 @@ use crate::{Channel, Lane};
 /// The most chunks that a source reads at once. Further requests are ignored, and their senders
 /// repeat them.
 const MAX_CHUNKS_BEING_READ: usize = 64;
-/// How long after a receiver's last request a source keeps its pin.
-const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(10);
-/// How often a receiver renews its pin.
-const RENEW_PIN_AFTER: Duration = Duration::from_secs(1);
 /// How many chunks a fetch may have on their way. A move can wait, so it keeps a slow link's queue short.
 const WINDOW_CHUNKS: u64 = 8;
 const MOVE_WINDOW_CHUNKS: u64 = 3;
@@ -75,28 +73,17 @@ pub struct Transfers {
     fetches: BTreeMap<PartitionId, Fetch>,
     finished: Vec<JobResult>,
     chunks_being_read: usize,
-    /// By the owner of the blobs, and the receiver.
-    pins: BTreeMap<(PartitionId, ServerId), Pin>,
-}
-
-/// The blobs that a source keeps for one receiver.
-#[derive(Default)]
-struct Pin {
-    blobs: BTreeSet<BlobId>,
-    until: Moment,
+    pub pins: Pins,
 }
 
 pub struct Fetch {
     purpose: TransferPurpose,
-    /// The server whose checkpoint this is, which must keep its blobs.
-    keeper: Option<ServerId>,
     chunks: Chunks,
     booking: Booking,
     may_link: bool,
     /// The blobs that are still to be copied. The last is the one being copied.
     missing: Vec<BlobId>,
     copied: Vec<BlobId>,
-    renew_pin_at: Moment,
     writer: Option<Box<BlobWriter>>,
     /// Whether a job is writing chunks or linking a blob.
     is_on_disk: bool,
@@ -116,6 +103,9 @@ pub fn fetch(
 ) {
     let mut seen = BTreeSet::from([cx.me]);
     sources.retain(|&source| seen.insert(source));
+    if let Some((&keeper, &first)) = sources.first().zip(wanted.last()) {
+        cx.pin_requests.insert(owner, PinRequest::new(keeper, first));
+    }
     let (blobs, mut may_link) = (cx.blobs(owner), cx.config.shared_dir.is_some());
     let lane = if purpose != TransferPurpose::Start { Lane::Slow } else { Lane::Transfer };
     cx.spawn(lane, move || {
@@ -130,13 +120,11 @@ pub fn fetch(
         let missing = Vec::from_iter(wanted.into_iter().filter(is_missing));
         let fetch = Fetch {
             purpose,
-            keeper: sources.first().copied(),
             chunks: Chunks::new(&sources, missing.last().map_or(0, |blob| blob.len)),
             booking: Booking::default(),
             may_link,
             missing,
             copied: Vec::new(),
-            renew_pin_at: Moment::ZERO,
             writer: None,
             is_on_disk: false,
             poll_at: Moment::ZERO,
@@ -147,22 +135,9 @@ pub fn fetch(
 }
 
 impl Transfers {
-    /// Those of this owner's blobs that peers are in the middle of copying.
+    /// Those of this owner's blobs that peers are copying, or may be about to.
     pub fn pinned(&self, owner: PartitionId) -> BTreeSet<BlobId> {
-        let pins = self.pins.range((owner, ServerId(0))..=(owner, ServerId(u32::MAX)));
-        pins.flat_map(|(_, pin)| &pin.blobs).copied().collect()
-    }
-
-    /// Renews a receiver's pin. A copy begins with the one blob that its checkpoint shares with no
-    /// other, so a blob outside the pin means that the receiver has begun again.
-    fn pin(&mut self, replicas: &Replicas, receiver: ServerId, blob: BlobId, now: Moment) {
-        let pin = self.pins.entry((blob.owner, receiver)).or_default();
-        pin.until = now + KEEP_FOR_RECEIVER;
-        if !pin.blobs.contains(&blob) {
-            let replica = replicas.all().get(&blob.owner);
-            let kept = replica.into_iter().flat_map(|replica| replica.checkpoints.kept_blobs());
-            pin.blobs = kept.chain([blob]).collect();
-        }
+        self.pins.of(owner)
     }
 
     /// Handles the result of a job. If a blob that a peer asked for could not be read, returns that
@@ -185,7 +160,7 @@ impl Transfers {
                 assert!(self.fetches.insert(of, fetch).is_none(), "two fetches for one owner")
             }
             Done::Written(Ok(writer)) => self.resume(of).advance(writer),
-            Done::Written(Err(error)) => self.finish(of, Err(TransferFailure::Disk(error))),
+            Done::Written(Err(error)) => self.finish(cx, of, Err(TransferFailure::Disk(error))),
             Done::Linked(true) => self.resume(of).advance(None),
             // Hard-linking failed, so the peer must be on another host or file system. Copy
             // instead.
@@ -206,7 +181,7 @@ impl Transfers {
         message: TransferMessage,
     ) {
         if let TransferMessage::Want { blob, .. } = message {
-            self.pin(replicas, from, blob, cx.now);
+            self.pins.renew(replicas, from, blob, cx.now);
         }
         match message {
             TransferMessage::Want { .. } if self.chunks_being_read >= MAX_CHUNKS_BEING_READ => {}
@@ -236,13 +211,17 @@ impl Transfers {
 
     /// Asks for the chunks that are due, and returns the fetches that have ended.
     pub fn poll(&mut self, cx: &mut MemberContext) -> Vec<JobResult> {
-        self.pins.retain(|_, pin| cx.now < pin.until);
+        self.pins.expire(cx.now);
         // Moves then share the repairs' pace, so that `--rebuild-rate` bounds the two together.
         let repairs = self.fetches.values().any(|fetch| fetch.purpose == TransferPurpose::Repair);
         let chore = if repairs { Chore::Repair } else { Chore::Move };
         let fetches = self.fetches.iter_mut();
         let ended = fetches.filter_map(|(&owner, fetch)| Some((owner, fetch.poll(cx, chore)?)));
-        Vec::from_iter(ended).into_iter().for_each(|(owner, result)| self.finish(owner, result));
+        for (owner, result) in Vec::from_iter(ended) {
+            self.finish(cx, owner, result);
+        }
+        let due = cx.pin_requests.values_mut().filter_map(|request| request.poll(cx.now));
+        Vec::from_iter(due).into_iter().for_each(|(keeper, want)| cx.send(keeper, want));
         std::mem::take(&mut self.finished)
     }
 
@@ -261,7 +240,13 @@ impl Transfers {
         fetch
     }
 
-    fn finish(&mut self, owner: PartitionId, result: Result<(), TransferFailure>) {
+    fn finish(
+        &mut self,
+        cx: &mut MemberContext,
+        owner: PartitionId,
+        result: Result<(), TransferFailure>,
+    ) {
+        cx.pin_requests.remove(&owner);
         if let Some(Fetch { then, copied, .. }) = self.fetches.remove(&owner) {
             self.finished.push(then(result.map_err(|why| FailedFetch { why, copied })));
         }
@@ -302,15 +287,8 @@ impl Fetch {
             }
         }
         let paid_at = self.ask(cx, blob, chore).err().unwrap_or(Moment::NEVER);
-        if cx.now >= self.renew_pin_at {
-            self.renew_pin_at = cx.now + RENEW_PIN_AFTER;
-            if let Some(keeper) = self.keeper {
-                // The answer to this is an empty chunk, which is ignored.
-                let want = TransferMessage::Want { blob, offset: blob.len, may_link: false };
-                cx.send(keeper, Message::Transfer(want));
-            }
-        }
-        self.poll_at = paid_at.min(self.renew_pin_at).min(self.chunks.next_timeout());
+        cx.pin_requests.entry(blob.owner).and_modify(|request| request.blob = blob);
+        self.poll_at = paid_at.min(self.chunks.next_timeout());
         None
     }
 
@@ -328,9 +306,6 @@ impl Fetch {
                     source,
                     Message::Transfer(TransferMessage::Want { blob, offset, may_link }),
                 );
-                if Some(source) == self.keeper {
-                    self.renew_pin_at = cx.now + RENEW_PIN_AFTER;
-                }
             }
             let Some(bytes) = self.chunks.next_in(window) else { return Ok(()) };
             if self.purpose != TransferPurpose::Start {

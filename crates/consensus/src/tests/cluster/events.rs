@@ -198,6 +198,7 @@ impl Cluster {
             GroupEvent::Removed { .. } => drop(self.process(server).replicas.remove(&group)),
             GroupEvent::Halted { .. } => self.counts.halts += 1,
             GroupEvent::CheckpointWanted { .. }
+            | GroupEvent::Offered
             | GroupEvent::CheckpointSaved { .. }
             | GroupEvent::Discarding { .. } => {}
         }

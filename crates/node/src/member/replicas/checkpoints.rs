@@ -93,7 +93,7 @@ pub struct WrittenCheckpoint {
     checkpoint: Result<Box<ReplicaCheckpoint>, Error>,
 }
 
-pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
+pub fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
     Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
 }
 

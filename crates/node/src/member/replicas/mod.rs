@@ -27,6 +27,7 @@ use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
 use self::arrival::{Arrival, Arrived, WaitingOffer};
+pub(super) use self::checkpoints::blobs_of;
 pub use self::last_room::LastRoom;
 use self::repair::DamagedBlob;
 pub use self::replica::LocalReplica;

@@ -17,11 +17,25 @@ of the log's oldest batch. A batch also waits for the sync ahead of it, so syncs
 
 **Rejected.** To add the disks' recent waits to the time-out. Idle disks have none, so the first election after a quiet time would always fail. To back off after every failed election would slow those that fail for a lost packet.
 
-**What is left.** With syncs of 0.7 s and a replica dead, a write's entries and their receipts take longer than its 5 s. It is applied, but ends unknown.
-
 **Cost.** None on quick disks, where no vote is unsynced for more than a tick. A split vote beside a voter whose disk has just stalled can take 3 s longer.
 
 **Tests.** `a_leader_is_elected_however_slow_all_disks_are`, with syncs of 0.3 to 2 s, and `a_disk_that_finishes_a_sync_every_second_has_not_hung`.
 
 **A voter's return.** On quick disks, an election that waited for notaries went on waiting after a missing voter had returned, although an election with all voters needs none. Service resumed
 up to 3.9 s after the return, depending on the moment, and `a_group_with_all_of_its_voters_elects_and_saves_without_any_notary` came to hit such a moment. The return now ends that wait.
+
+## Writes that ended unknown (in part)
+With a replica dead, an entry needs a sync, a notary's sync and a sync of its commit index. An insert has two entries, and so five syncs in a row, or six between two partitions. That fits in 5 s at 0.7 s each.
+But the disks are never idle, and each step came a few milliseconds after the next sync had begun, so most took two. A disk whose last two syncs took over 100 ms now waits for a part of that time before it begins the next.
+
+| Of 19 inserts, in virtual time, how many ended unknown | No wait | 1/32 | 1/16 | **1/8** |
+|---|--:|--:|--:|--:|
+| Syncs of 0.7 s | 11 | 3 | 4 | **0** |
+| Syncs of 0.8 s | 15 | 11 | 14 | **10** |
+
+**This only moves the edge,** and disks whose syncs vary will gain less, since they do not stay in step. It costs a lone sync on such a disk an eighth more, and quick disks nothing.
+
+**What is left (open).** An overwrite between partitions has six entries, which no schedule fits in 5 s on such disks. To wait longer would break the promise of an outcome within 5 s, and clients' time-outs.
+To refuse such writes would make them known, but stop service that now goes on. Each of the three syncs guards against an old disk, so none was removed.
+
+**Tests.** `two_very_slow_disks_save_inserts_in_time_beside_a_dead_server`, and `known_issue_1606_*`.

@@ -2,6 +2,9 @@
 //!
 //! A sync writes at least a page, however little it saves. So syncs that would not fill a page are
 //! spaced out, which bounds the bytes written under a steady stream of small writes.
+//!
+//! A record that just misses a sync waits for two. So on a very slow disk a sync first waits a moment, for
+//! whatever the last one has set off here and at the peers.
 
 use std::time::Duration;
 
@@ -24,6 +27,9 @@ const READ_BACK_PAUSE: Duration = Duration::from_secs(3);
 const SYNC_SPACING: Duration = Duration::from_millis(2);
 /// After a lull, this much spacing is waived, so that a lone write is not delayed at all.
 const SYNC_CREDIT_NANOS: u64 = 16_000_000;
+/// If the last two syncs have both taken this long, the next first waits for such a part of that time.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
+const GATHERING_DIVISOR: u32 = 8;
 
 /// A batch of the Raft groups is one record of the log, and its number is that record's position.
 #[derive(Default)]
@@ -41,6 +47,11 @@ pub struct LogWriter {
     paced_until: Moment,
     /// Until this time none does.
     held_until: Moment,
+    /// Until this time the records that wait are gathering others.
+    gathers_until: Option<Moment>,
+    /// When the last sync began, and how long the last two to end took.
+    began: Moment,
+    took: [Duration; 2],
     give_back_at: Moment,
     read_back_at: Moment,
     /// Whether the next sync is to leave the present files.
@@ -88,15 +99,21 @@ impl LogWriter {
         self.retry_at
             .unwrap_or(if fills_page { Moment::ZERO } else { self.paced_until })
             .max(self.held_until)
+            .max(self.gathers_until.unwrap_or(Moment::ZERO))
     }
 
     pub fn poll(&mut self, cx: &mut MemberContext, keeper: &Keeper) {
         self.held_until = cx.partitions.time_for_sync();
+        let usual = self.took[0].min(self.took[1]);
+        if usual >= SLOW_SYNC && self.log.is_some() && !self.waiting.is_empty() {
+            self.gathers_until.get_or_insert(cx.now + usual / GATHERING_DIVISOR);
+        }
         let is_short = cx.liveness.is_own_disk_full() && cx.now >= self.give_back_at;
         let gives_back = is_short && self.log.as_ref().is_some_and(Log::has_spare_room);
         let keeps = keeper.is_waiting() && self.retry_at.is_none_or(|at| cx.now >= at);
         let is_due = gives_back || keeps || cx.now >= self.next_timeout();
         let Some(mut log) = self.log.take_if(|_| is_due) else { return };
+        (self.began, self.gathers_until) = (cx.now, None);
         if gives_back {
             self.give_back_at = cx.now + TIDY_EVERY;
         }
@@ -207,6 +224,7 @@ impl LogWriter {
         done: Appended,
     ) -> Result<(), Error> {
         self.log = Some(done.log);
+        self.took = [cx.now - self.began, self.took[0]];
         done.kept.into_iter().for_each(|taken| keeper.handle_taken(taken, cx.now));
         if done.left_at.is_some() {
             (self.leaves_files, self.erasing_before) = (false, done.left_at);

@@ -44,6 +44,10 @@ pub struct Cluster {
     pub hung_quick: Option<&'static str>,
     /// The jobs that have hung, each with its server.
     pub hung_jobs: Vec<(String, Job)>,
+    /// How long every server's log takes to sync.
+    pub sync_time: Duration,
+    /// The syncs under way, each with when it ends and where.
+    pub syncing: Vec<(Moment, String, Job)>,
     /// How many log syncs the servers have finished.
     pub syncs: u64,
     /// A server whose messages, to it and from it, take this long.
@@ -184,6 +188,9 @@ impl Cluster {
         for (_, to, message) in Vec::from_iter(self.delayed.extract_if(.., |sent| sent.0 <= now)) {
             self.give(&to, Input::Message(message));
         }
+        for (_, at, job) in Vec::from_iter(self.syncing.extract_if(.., |sync| sync.0 <= now)) {
+            self.give(&at, Input::Done(job.run()));
+        }
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
             let host = self.hosts.get_mut(&address).unwrap();
             if let Some(waiver) = host.waiver.take_if(|_| host.api_view.is_some()) {
@@ -224,6 +231,8 @@ impl Cluster {
                             || job.lane() == Lane::Quick && hangs(self.hung_quick)
                         {
                             self.hung_jobs.push((address.clone(), job));
+                        } else if is_sync && !self.sync_time.is_zero() {
+                            self.syncing.push((now + self.sync_time, address.clone(), job));
                         } else {
                             self.syncs += u64::from(is_sync);
                             self.give(&address, Input::Done(job.run()));

@@ -163,3 +163,30 @@ fn a_move_goes_to_another_server_when_its_stalled_receiver_is_drained() {
         assert_eq!(cluster.stored("e", collection), [1, 2]);
     }
 }
+
+/// How many of 19 inserts are not saved in time, when two servers are left whose syncs take this long.
+fn unsaved_beside_a_dead_server(sync_ms: u64) -> usize {
+    let mut cluster = Cluster::of(&SERVERS);
+    let collection = cluster.create();
+    cluster.kill("c");
+    cluster.run_for(3);
+    cluster.sync_time = Duration::from_millis(sync_ms);
+    cluster.write("a", collection, upsert(0));
+    let is_unsaved = |&id: &u64| {
+        (0..id * 13 % 150).for_each(|_| cluster.step());
+        cluster.write("a", collection, upsert(id)) != WriteOutcome::Saved
+    };
+    (1..20).filter(is_unsaved).count()
+}
+
+/// Bug 1606. An insert then needs five syncs in a row, and has time for seven.
+#[test]
+fn two_very_slow_disks_save_inserts_in_time_beside_a_dead_server() {
+    assert_eq!(unsaved_beside_a_dead_server(700), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1606")]
+fn known_issue_1606_two_disks_whose_syncs_take_a_second_leave_no_write_unknown() {
+    assert_eq!(unsaved_beside_a_dead_server(1000), 0, "known issue 1606");
+}

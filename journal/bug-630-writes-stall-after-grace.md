@@ -33,4 +33,4 @@ Five failing seeds were replayed on the builds that they had failed on, with log
 | 80000206, and by its times 81007849 | A leadership went back to its preferred server 3 s after that had returned. A write that had been coalesced was not taken, and queued again behind later writes of its id. It took 868 ms where 830 are allowed, at 8 ms a hop. | Open. Such a return could wait until no write is queued, which under load is never. |
 | 70000366 | For 3 s after noise had ended, one gateway kept taking a leader for down, and asked the two followers in turn. | Open. The simulator's noise delivers messages up to 3 s late and out of order, which TCP does not. A late one from the dead server would make that a relay again. That last step was not confirmed. |
 
-So the guess above, that servers are excluded late, explains none of those. It does fit [a later seed](long-runs-of-seeds.md#at-2d7b3099), 90001097.
+So the guess above, that servers are excluded late, explains none of those. Nor does it explain 90001097, which was [5201](bug-5201-a-late-request-for-a-summary.md).

@@ -213,9 +213,12 @@ impl Leadership {
     /// Whether a server is too slow for writes to wait for it.
     fn shuns(&self, cx: &MemberContext, server: ServerId) -> bool {
         let was_late = self.late_at.get(&server).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
-        // A server that loses packets is seldom delayed, but its receipts keep stalling. If it has
-        // replicas, their groups are about to do without it, so no write need be late first.
-        cx.groups.keeps_spiking(server) && (was_late || cx.metadata.replicas_on(server) > 0)
+        // A server that has just been cut off passes for one that loses packets. Unless it has replicas, whose
+        // groups are about to do without it, a write must be late first.
+        if cx.groups.keeps_spiking(server) {
+            return was_late || cx.metadata.replicas_on(server) > 0;
+        }
+        server != cx.me && cx.groups.pace(server).is_slow()
             || was_late && cx.messenger.relay_routes.delayed.contains(&server)
     }
 

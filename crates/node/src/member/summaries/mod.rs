@@ -308,6 +308,11 @@ impl Summaries {
             asked < old.asked || tag.version < old.summary.version && asked <= old.received
         };
         if old.is_some_and(is_overtaken) || Some(asked) <= self.clock_stopped_at {
+            // The leader's notices name the last request that it got, however late, and a write waits for each.
+            let is_news = old.is_none_or(|old| old.summary.version <= tag.version);
+            if wants_receipt && is_news && !is_hint(cx, id) {
+                self.give_up_lease(cx, from, id, tag);
+            }
             return;
         }
         let same = old.map(|old| &old.summary.list).filter(|list| list.digest() == tag.digest);

@@ -68,6 +68,31 @@ fn nor_does_a_hand_over_whose_list_of_holders_comes_late() {
     assert!(cluster.now - began < LONG_HOLD, "{:?}", cluster.now - began);
 }
 
+/// Bug 5201.
+#[test]
+fn a_request_that_comes_very_late_makes_no_write_wait_for_the_lease_that_it_renews() {
+    let (mut cluster, collection) = cluster();
+    let leader = leader(&mut cluster);
+    let mut late = Vec::new();
+    cluster.slow = Some(("d", Duration::from_millis(1)));
+    for _ in 0..50 {
+        cluster.step();
+        late.extend(cluster.delayed.iter().filter(|sent| sent.1 == leader).map(|it| it.2.clone()));
+    }
+    cluster.slow = None;
+    cluster.run_for(2);
+    late.into_iter().for_each(|message| cluster.give(leader, Input::Message(message)));
+    let began = cluster.now;
+    assert_eq!(cluster.write(leader, collection, sized(5)), WriteOutcome::Saved);
+    let took = cluster.now - began;
+    assert_eq!(longest(&cluster, "d", collection).unwrap_or(5.0), 5.0);
+    cluster.run_for(2);
+    let began = cluster.now;
+    assert_eq!(cluster.write(leader, collection, sized(7)), WriteOutcome::Saved);
+    let usual = cluster.now - began;
+    assert!(took <= usual + Duration::from_millis(20), "{took:?}, and usually {usual:?}");
+}
+
 #[test]
 fn a_server_that_stops_in_good_order_makes_no_write_wait_for_its_lease() {
     let (mut cluster, collection) = cluster();

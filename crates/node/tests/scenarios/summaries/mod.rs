@@ -338,14 +338,13 @@ fn a_slow_server_without_a_replica_does_not_hold_up_every_long_vector() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A1")]
-fn known_issue_a1_a_slow_server_holds_up_no_long_vector_after_the_grace_period() {
+fn a_slow_server_holds_up_no_long_vector_after_the_grace_period() {
     let (mut cluster, collection) = cluster();
     cluster.slow = Some(("d", Duration::from_millis(300)));
     cluster.run_for(3);
     let began = cluster.now;
     save(&mut cluster, collection, 9.0);
-    assert!(cluster.now - began < LONG_HOLD, "known issue A1");
+    assert!(cluster.now - began < LONG_HOLD);
 }
 
 /// The first of the two cuts makes all the others late, though none of them is slow.

@@ -126,6 +126,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [marker.md](marker.md): a file on another device shows that a volume has gone back.
 - [salvage.md](salvage.md): getting points out of damaged directories with no cluster.
 - [copysets.md](copysets.md): fewer pairs of servers share a partition, against more hand-offs.
+- [fitness.md](fitness.md): one judgement of whether a server is slow, which every part uses.
 - [slow-servers.md](slow-servers.md): routing around a server that is slow, losing packets, partly cut off, or starting.
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
@@ -559,7 +560,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-820-import-ends-with-a-lost-sender.md](bug-820-import-ends-with-a-lost-sender.md): an import ended when a sender's machine was lost.
 - [bug-821-restart-drops-standing-replicas.md](bug-821-restart-drops-standing-replicas.md): servers that were still loading seemed too small for their read replicas.
 - [bug-840-a-start-behind-checkpoints.md](bug-840-a-start-behind-checkpoints.md): a restarted server served nothing while it saved its backlogs.
-- [bug-841-snapshots-that-keep-failing.md](bug-841-snapshots-that-keep-failing.md): open. A restarted server could not copy a checkpoint from peers that kept replacing it.
+- [bug-841-snapshots-that-keep-failing.md](bug-841-snapshots-that-keep-failing.md): a restarted server could not copy a checkpoint from peers that kept replacing it.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
 - [bug-830-floor-for-a-hundred.md](bug-830-floor-for-a-hundred.md): many searches for a hundred results took a rare hard kind's recall down to 0.94.
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.
@@ -682,6 +683,8 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
 - [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.
+- [bug-5201-a-late-request-for-a-summary.md](bug-5201-a-late-request-for-a-summary.md): a late request for a summary held up writes.
+- [bug-5202-5204-probes-by-datagram.md](bug-5202-5204-probes-by-datagram.md): a repeated round, a repeated nonce and a revoked key in the probes of leases.
 - [bug-5281-orphans-waited-for-minutes.md](bug-5281-orphans-waited-for-minutes.md): vectors that writes had cut off waited many minutes for an edge.
 - [bug-5282-5283-5284-leads-of-the-hold.md](bug-5282-5283-5284-leads-of-the-hold.md): a false alarm of `measured_recall`, mimalloc's error line, and slow repeats in `bench run`.
 - [bug-5103-an-import-erased-a-plain-change.md](bug-5103-an-import-erased-a-plain-change.md): an import with versions erased a change that had none.

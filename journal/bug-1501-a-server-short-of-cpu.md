@@ -12,7 +12,7 @@ Linking fell behind, and every gateway held the upserts back.
 | **The share of its time that is withheld** | Chosen. It names the cause, and lasts as long as the cause does. |
 
 Only the last was built. A server measures two things, over about 2 s: how often a sleep ends over 1 ms late, which shows a hypervisor or a quota, and how long its threads wait for cores that other programs have.
-It is *starved* if the larger share is over half, and 35 points above most servers' (`node/src/member/starvation.rs`). Those that are starved count as the worst, so they stay a minority.
+It is *starved* if the larger share is over half, and 35 points above most servers'. Those that are starved count as the worst, so they stay a minority.
 A starved server gives up its leaderships, and gets no linking, until it has been well for 5 s. That time doubles with each relapse, up to 320 s. The heartbeat's two new fields need format 10.
 
 Five servers of one thread shared six cores of a busy host, with 100,000 vectors, and one server ran for 3 ms in every 33. Each figure is of one run.
@@ -24,7 +24,17 @@ Five servers of one thread shared six cores of a busy host, with 100,000 vectors
 
 The finder's case is the first row, which this host was too quick to fail.
 
-**Left (open).** A starved server is still worse than a dead one. It keeps its leases, so writes wait for it to apply them, and clients still send it calls. Which of those failed the 770 writes was not traced.
-It was not tried under real steal.
+## Its leases and its calls
+That left a starved server worse than a dead one. It kept its leases, so every write waited for it, and clients still called it.
+Now [one verdict](fitness.md) makes its groups do without it, and takes it out of the routes. That page has the present measure and waits.
 
-**Tests.** `a_starved_server_gives_up_its_leaderships_for_longer_each_time` and `servers_that_are_all_short_of_cpu_keep_their_leaderships`.
+| In virtual time, with a tenth of every 100 ms | A write's p95 |
+|---|---|
+| If it keeps its leases | 273 ms |
+| Now | 86 ms |
+| With that server dead | 83 ms |
+
+Five real servers then took 1,000 inserts and 200 deletes a second for 30 s, in one run on a host with a load average of 130. With one running for 3 ms in every 33, all 36,000 writes were saved, and p99 was 216 ms.
+With it dead, 60 were refused, and p99 was 574 ms, which shows mostly the host's noise. The victim was found within 2.3 s, and none of the other four was ever taken for slow. It has not been tried under real steal.
+
+**Tests.** `a_server_that_is_short_of_cpu_slows_other_clients_no_more_than_a_dead_one`, `a_starved_server_holds_a_lease_only_while_its_group_needs_it`, `a_starved_server_gives_up_its_leaderships_for_longer_each_time` and `servers_that_are_all_short_of_cpu_keep_their_leaderships`.

@@ -20,7 +20,7 @@ const MEASURED_AFTER: Duration = Duration::from_secs(3);
 /// work, and come back with it at once. Only such a relapse lengthens the wait, which costs the cluster a server.
 const TO_SERVE: Terms = Terms {
     first: Duration::from_secs(4),
-    longest: Duration::from_secs(64),
+    longest: Duration::from_secs(24),
     relapse_within: Duration::from_secs(10),
 };
 /// How long it is given no leadership after any sign. Each return delays writes, and waiting costs little.

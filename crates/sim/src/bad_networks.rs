@@ -1,5 +1,5 @@
 //! How well a cluster serves while servers or links lose packets, a link is broken, or a server
-//! keeps pausing.
+//! keeps pausing or is short of CPU.
 //!
 //! Random runs check that no answer is wrong under these faults. The runs here hold one fault for
 //! long enough to count the requests that fail after the grace period.
@@ -17,7 +17,7 @@ use crate::nemesis::GRACE;
 use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
 use crate::scenario::Scenario;
-use crate::world::{Stall, World};
+use crate::world::{Stall, Starvation, World};
 
 const SERVERS: usize = 5;
 const SEEDS: u64 = 20;
@@ -138,6 +138,7 @@ fn record(
     world.network.link_loss.clear();
     world.network.cuts.clear();
     world.network.slow = None;
+    world.machines.iter_mut().for_each(|machine| machine.starvation = None);
     wait_until_whole(&mut world).unwrap();
     let operations = world.history.operations.into_iter();
     (began, operations.filter(|o| !excused.contains(&o.server)).collect())
@@ -197,6 +198,42 @@ fn the_other_servers_searches_are_full_while_one_server_is_a_few_milliseconds_aw
     });
     let (searches, _) = tally(Trial { seeds: SEEDS / 2, ..trial });
     assert!(searches.is_within_a_thousandth());
+}
+
+/// Bug 1501.
+#[test]
+fn a_server_that_is_short_of_cpu_slows_other_clients_no_more_than_a_dead_one() {
+    let starve = |world: &mut World, victim| {
+        world.starve(victim, Starvation { period: Duration::from_millis(100), withheld: 0.9 });
+        vec![victim]
+    };
+    let kill = |world: &mut World, victim| {
+        world.crash(victim);
+        vec![victim]
+    };
+    let run = |world: &mut World, victim| {
+        world.run_for(3 * GRACE);
+        world.workload.is_running = false;
+        world.start(victim).unwrap();
+    };
+    // The time within which 19 of 20 searches ended, and the same for writes.
+    let times = |fault| {
+        let trial = Trial { has_old_builds: false, run, ..Trial::of(fault) };
+        let operations: Vec<_> = (0..3).into_par_iter().flat_map(|s| hold(s, trial)).collect();
+        [false, true].map(|is_write| {
+            let of_kind = operations.iter().filter(|operation| match operation.call {
+                ClientCall::Search { .. } => !is_write,
+                ClientCall::Write(_) => is_write,
+                _ => false,
+            });
+            let mut times = Vec::from_iter(of_kind.map(|it| it.response().unwrap().0 - it.sent));
+            times.sort_unstable();
+            times[times.len() * 19 / 20]
+        })
+    };
+    let (starved, dead) = (times(starve), times(kill));
+    println!("{starved:?} beside a starved server, and {dead:?} beside a dead one");
+    assert!(starved.iter().zip(dead).all(|(&starved, dead)| starved < dead * 3 / 2));
 }
 
 /// Asserts that at most one request in a thousand fails or stalls.

@@ -119,6 +119,10 @@ impl Scenario {
         if scenario.stalls_stop_clocks && scenario.growth.is_some() {
             scenario.fault_kinds.push(Fault::Stall(Stall::Everything));
         }
+        // Before an upgrade is finalized, a server cannot tell the others that it is short of CPU.
+        if seed % 37 >= 25 && !(gentle && scenario.upgrades) {
+            scenario.fault_kinds.push(Fault::ShortOfCpu);
+        }
         if scenario.displaces_data {
             // A server on another volume counts as not having returned, and some restarts wait for that.
             let is_needed = scenario.servers == 3 || scenario.require_witness;

@@ -6,9 +6,11 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
+
 /// Search threads that wait for a core for this share of the time that they run are fully strained.
 const MOST_WAITING: f32 = 0.6;
-/// They count as running for at least this share of a core, so that a few late wake-ups are no strain.
+/// Threads count as running for at least this share of a core, so that a few late wake-ups are no strain.
 const LEAST_RUNNING: f32 = 0.2;
 
 /// Heartbeats and beats take about this share of a core however few writes there are, so it does not count as theirs.
@@ -23,6 +25,8 @@ struct Taken {
     searches_waiting: Duration,
     /// How long the control thread and the link threads have waited for a core.
     writes_waiting: Duration,
+    /// The CPU time of the whole process.
+    all: Duration,
 }
 
 /// Each of these is from 0 to 1.
@@ -60,7 +64,8 @@ impl StrainMeter {
 
 impl Taken {
     fn read() -> Self {
-        let mut taken = Self::default();
+        let all = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        let mut taken = Self { all, ..Self::default() };
         for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
             let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
             let sums = match read("comm").trim_end() {
@@ -93,8 +98,8 @@ impl Taken {
         let running = cores(|it| it.control + it.linking + it.searching);
         let waiting = cores(|it| it.searches_waiting + it.writes_waiting);
         // The threads of a server that has all its cores wait only for each other.
-        let unused = 1.0 - running / search_threads as f32;
-        (waiting / (running + waiting).max(f32::EPSILON)).min(unused).max(0.0)
+        let unused = 1.0 - cores(|it| it.all) / search_threads as f32;
+        (waiting / (running.max(LEAST_RUNNING) + waiting)).min(unused).max(0.0)
     }
 
     fn strain_since(&self, before: &Self, span: Duration, search_threads: usize) -> f32 {
@@ -114,12 +119,14 @@ mod tests {
 
     #[test]
     fn a_server_is_crowded_by_other_programs_and_not_by_its_own_threads() {
-        let percent = |ms: [u64; 2]| {
-            let [linking, writes_waiting] = ms.map(Duration::from_millis);
-            let taken = Taken { linking, writes_waiting, ..Taken::default() };
+        let percent = |ms: [u64; 3]| {
+            let [linking, writes_waiting, all] = ms.map(Duration::from_millis);
+            let taken = Taken { linking, writes_waiting, all, ..Taken::default() };
             (100.0 * taken.crowding_since(&Taken::default(), Duration::from_secs(1), 4)).round()
         };
-        assert_eq!([[0, 0], [400, 1600], [4000, 8000]].map(percent), [0.0, 80.0, 0.0]);
+        assert_eq!([[0; 3], [400, 1600, 400], [4000, 8000, 4000]].map(percent), [0.0, 80.0, 0.0]);
+        assert_eq!(percent([400, 1600, 4000]), 0.0, "beside its own import");
+        assert_eq!(percent([5, 50, 5]), 20.0, "late wake-ups of an idle server");
     }
 
     #[test]

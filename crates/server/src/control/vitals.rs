@@ -13,12 +13,15 @@ use trellis_search::View;
 use super::strain::{Measured, StrainMeter};
 use crate::Handle;
 use crate::host::clock::now;
+use crate::host::cpu_times::runnable_time;
 use crate::writes::throttle::Period;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_PER_STRAIN: u64 = 3;
 /// About how many looks the withheld time is averaged over, so that one pause counts for little.
-const LOOKS_AVERAGED: f32 = 20.0;
+const LOOKS_AVERAGED: f32 = 10.0;
+/// The time between looks is slept in so many naps, each of which samples whether the server can run.
+const NAPS_PER_LOOK: u64 = 3;
 const LATE: Duration = Duration::from_millis(1);
 /// Segments are preloaded unasked while all of a server's records fit in this share of the cache's budget.
 const EXPECTED_SHARE: f64 = 0.5;
@@ -28,7 +31,8 @@ pub fn keep_watch(handle: &Handle) {
     let (mut lateness, mut crowding) = (0.0f32, 0.0);
     let (cache, mut were_cold) = (&handle.memory.cache, Vec::new());
     for look in 1u64.. {
-        lateness += (f32::from(sleeps_late(look)) - lateness) / LOOKS_AVERAGED;
+        let late = (0..NAPS_PER_LOOK).filter(|nap| naps_late(look * NAPS_PER_LOOK + nap)).count();
+        lateness += (late as f32 / NAPS_PER_LOOK as f32 - lateness) / LOOKS_AVERAGED;
         crowding += (measured.crowding - crowding) / LOOKS_AVERAGED;
         // This comes first, so that the view has all the replicas that are to be warmed.
         let is_asked_to_warm = handle.api_view().is_ok_and(|api_view| api_view.is_warming);
@@ -71,14 +75,21 @@ pub fn keep_watch(handle: &Handle) {
     }
 }
 
-/// Sleeps until the next look, and says whether it woke late. How often that happens is the share of the time
-/// that a hypervisor or a quota withholds, which no thread's own statistics show.
-fn sleeps_late(look: u64) -> bool {
-    // The length varies, or the looks could keep step with a quota's period.
-    let pause = LOOK_EVERY.mul_f64(0.5 + (look as f64 * GOLDEN_RATIO).fract());
-    let began = Instant::now();
+/// Sleeps, and says whether it woke late. How often that happens is the share of the time that a hypervisor or a
+/// quota withholds, which no thread's own statistics show. A wait for a core does not count here, since the
+/// server's own threads may have had them all.
+fn naps_late(nap: u64) -> bool {
+    // The length varies, or the naps could keep step with a quota's period.
+    let pause =
+        LOOK_EVERY.mul_f64(0.5 + (nap as f64 * GOLDEN_RATIO).fract()) / NAPS_PER_LOOK as u32;
+    let queued = || {
+        let schedstat = std::fs::read_to_string("/proc/thread-self/schedstat").ok();
+        schedstat.and_then(|text| runnable_time(&text)).unwrap_or_default()
+    };
+    let (queued_before, began) = (queued(), Instant::now());
     std::thread::sleep(pause);
-    began.elapsed() > pause + LATE
+    let slept = began.elapsed();
+    slept > pause + LATE && slept > pause + LATE + queued().saturating_sub(queued_before)
 }
 
 fn most_unlinked(view: &View) -> usize {

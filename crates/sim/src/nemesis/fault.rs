@@ -8,7 +8,7 @@ use trellis_store::{Disk, Faults, MemoryDisk};
 
 use super::Nemesis;
 use crate::checks::Breach;
-use crate::world::{Stall, World};
+use crate::world::{Stall, Starvation, World};
 
 const MAX_SERVERS: usize = 7;
 const OTHER_COLLECTION: &str = "other";
@@ -21,6 +21,8 @@ pub enum Fault {
     /// A power cut to every server at once.
     Blackout,
     Stall(Stall),
+    /// One server runs only in short slices.
+    ShortOfCpu,
     /// One server can neither send nor receive.
     Isolation,
     /// The network splits into two sides. The cut may be in only one direction.
@@ -140,6 +142,11 @@ impl Nemesis {
                     world.begin_searches_at(server);
                 }
                 world.set_stall(server, Some(stall));
+            }
+            Fault::ShortOfCpu => {
+                let period = Duration::from_millis(world.rng.pick(&[10, 33, 100]));
+                let withheld = world.rng.real(0.8..0.95) as f32;
+                world.starve(server, Starvation { period, withheld });
             }
             Fault::Isolation => {
                 world.network.cuts.extend(links.filter(|&(a, b)| (a == server) != (b == server)));
@@ -262,6 +269,7 @@ pub(crate) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
             (0..world.scenario.servers).try_for_each(|s| restart(world, s))?
         }
         Fault::Stall(_) => world.set_stall(server, None),
+        Fault::ShortOfCpu => world.machines[server].starvation = None,
         Fault::Isolation | Fault::Split | Fault::BrokenLinks => world.network.cuts.clear(),
         Fault::Noise => world.network.noise = 0.0,
         Fault::PacketLoss => world.network.packet_loss.clear(),

@@ -140,6 +140,7 @@ impl World {
         let process = self.machines[server].process.as_mut()?;
         process.operations.insert(operation);
         let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
+        let stalled = stalled || self.machines[server].starvation.is_some();
 
         let step = self.scenario.network_delay + self.scenario.disk_delay;
         let is_any_down = self.machines.iter().any(|machine| machine.process.is_none());

@@ -18,6 +18,8 @@ pub enum WorldEvent {
     Server { server: usize, boot: Option<u32>, server_event: ServerEvent },
     /// The replicas' graphs are checked for dangling edges.
     Inspection,
+    /// A server that is or was short of CPU measures that.
+    Vitals { server: usize },
     /// Some client makes a request.
     Client,
     /// The consumer of a feed takes its replies, and sends a write.

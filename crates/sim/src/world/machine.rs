@@ -12,6 +12,7 @@ use trellis_types::timing::GRANT;
 use trellis_types::{Moment, ServerId};
 
 use super::event_queue::ServerEvent;
+use super::starvation::Starvation;
 use crate::history::Time;
 use crate::rng::SeededRng;
 
@@ -28,6 +29,9 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// Every job takes exactly its usual time, so that this machine never stands out as slow.
     pub is_steady: bool,
+    pub starvation: Option<Starvation>,
+    /// The share of its time that its host finds withheld, while that is any.
+    pub measured_withheld: Option<f32>,
     pub clock: Clock,
     /// When the last to arrive of the messages that it has sent does so. That may be after its death.
     pub heard_until: Time,
@@ -45,6 +49,8 @@ impl Machine {
             displaced: None,
             disk_delay,
             is_steady: false,
+            starvation: None,
+            measured_withheld: None,
             clock,
             heard_until: Time::ZERO,
             boots: 0,

@@ -15,6 +15,7 @@ mod owner;
 mod reshaping;
 mod search;
 mod snapshots;
+mod starvation;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ use self::network::{Retransmission, SimConnection, SimNetwork};
 use self::owner::Owner;
 pub use self::owner::{LifeCycles, SECOND_NAME};
 pub use self::reshaping::Reshaping;
+pub use self::starvation::Starvation;
 use crate::checks::{Breach, Rule, ZoneSpread, no_dangling_edge};
 use crate::history::{History, Time};
 use crate::rng::SeededRng;
@@ -138,11 +140,18 @@ impl World {
         while let Some(event) = self.event_queue.next(limit) {
             self.events += 1;
             match event {
+                WorldEvent::Server { server, .. }
+                    if let Some(wait) =
+                        self.machines[server].starvation.and_then(|it| it.wait(self.now())) =>
+                {
+                    self.event_queue.add(wait, event)
+                }
                 WorldEvent::Server { server, boot, server_event } => {
                     if boot.is_none_or(|boot| boot == self.machines[server].boots) {
                         self.dispatch(server, server_event);
                     }
                 }
+                WorldEvent::Vitals { server } => self.report_vitals(server),
                 WorldEvent::Inspection => self.inspect(),
                 WorldEvent::Client => self.act_as_client(),
                 WorldEvent::Family => self.write_to_family(),

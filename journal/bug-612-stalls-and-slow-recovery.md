@@ -38,6 +38,7 @@ The other five were run again and still fail. No change was tried for them.
 
 Since then, a slow server under `dot` has been fixed too. It gets no lease on a summary once [the verdict](fitness.md) is against it, where each leader had to see it be late every 10 s
 (`a_slow_server_holds_up_no_long_vector_after_the_grace_period`, which was an expected failure).
+At first it was not sent hints either, and then missed an outlier that had been acknowledged.
 
 ## Very slow links (tried, and open)
 See [H5](bug-H5-unbounded-traffic.md). This is how long small writes failed after a burst, in one run each. Each row adds to the one above.

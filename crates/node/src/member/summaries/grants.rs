@@ -218,7 +218,8 @@ impl Leadership {
         if cx.groups.keeps_spiking(server) {
             return was_late || cx.metadata.replicas_on(server) > 0;
         }
-        server != cx.me && cx.groups.pace(server).is_slow()
+        // Without a lease it stops answering. Without a hint it would miss an outlier, so that is given a chance.
+        self.is_leased && server != cx.me && cx.groups.pace(server).is_slow()
             || was_late && cx.messenger.relay_routes.delayed.contains(&server)
     }
 

@@ -30,8 +30,16 @@ by itself, and left no room for the work. The collection was also rebalancing, a
 | Before, again | 3 of 2,202 | 85 of 1,541 | 1,539 MiB |
 | After | 2 of 2,271 | 0 of 1,825 | 1,489 MiB |
 
-The failed searches had waited at the gate while entries were applied. How much of that was the host's load was not traced.
-
 **Cost.** A field that does not fit has an eighth fewer of its points in RAM. At a start, a build knows only of the replicas that are loading with it, so the first can take more than the lower limit.
 
-**Tests.** `columns_take_all_the_room_only_if_they_then_fit`. `test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls` takes minutes, so it runs only if `IDLE_HOST` is set.
+## Installing columns held the gate
+
+The searches that still failed had waited at the gate for over 50 ms, while the control thread computed.
+
+**A wrong guess** was the rewriting of a slab's largest segment of lists. A profile of one such wait showed keys being removed one by one instead.
+
+**Cause.** A build took all the changes that it had missed under one lock, as it was installed. Those are all the writes and moves of some seconds.
+
+**Fix.** It takes them in slices of 2,048 keys, or of one change more than have come since the last, and lets searches in between any two. The former columns serve meanwhile.
+
+**Tests.** `columns_take_all_the_room_only_if_they_then_fit` and `built_columns_take_the_changes_that_they_missed_a_few_at_a_time_and_outrun_new_ones`. `test_declaring_a_text_field_that_does_not_fit_fails_no_other_calls` takes minutes, so it runs only if `IDLE_HOST` is set.

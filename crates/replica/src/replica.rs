@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use trellis_consensus::Groups;
 use trellis_graph::DEFAULT_MAX_DEGREE;
-use trellis_store::{Located, SharedIndex};
+use trellis_store::{ColumnCatchUp, Located, SharedIndex};
 use trellis_types::format::Unreadable;
 use trellis_types::{Address, Moment, PartitionId};
 
@@ -53,6 +53,8 @@ pub(crate) struct Replica {
     auditor: Auditor,
     /// The number of the build of columns that is under way.
     column_build: Option<u64>,
+    /// Its columns, once it has read the payloads.
+    built_columns: Option<ColumnCatchUp>,
     /// Whether the columns may be for other fields than the layout's.
     are_fields_new: bool,
     column_refill: ColumnRefill,
@@ -112,6 +114,7 @@ impl Replica {
             fetches: 0,
             auditor: Auditor::default(),
             column_build: None,
+            built_columns: None,
             are_fields_new: true,
             column_refill: ColumnRefill::default(),
             revivals: 0,
@@ -234,6 +237,7 @@ impl Replica {
         self.saver.poll(cx, &self.state);
         self.memory_gauge.poll(cx, &self.state);
         self.unpacker.poll(cx, &self.state);
+        self.catch_up_columns(cx);
         self.follow_fields(cx);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.poll(cx, &self.state);
@@ -264,6 +268,22 @@ impl Replica {
             self.column_build = Some(number);
             cx.spawn(*partition, Lane::Slow, move || Product::Columns(number, build.run()));
         }
+    }
+
+    /// Gives built columns a slice of the changes that they missed, and installs them once they have all.
+    fn catch_up_columns(&mut self, cx: &mut WriteContext) {
+        if self.built_columns.is_none() {
+            return;
+        }
+        let index = &self.state.index;
+        match self.built_columns.take_if(|built| built.run_slice(index)) {
+            Some(built) => {
+                self.column_build = None;
+                let _former = index.write().install_columns(built.columns);
+            }
+            None => cx.resume_soon(),
+        }
+        cx.gate.open();
     }
 
     /// Answers a gateway that asks for the vector that it has located.
@@ -317,9 +337,9 @@ impl Replica {
                 }
             }
             Product::Columns(number, columns) => {
-                if self.column_build.take_if(|build| *build == number).is_some() {
-                    let _former = self.state.index.write().install_columns(columns);
-                    cx.gate.open();
+                if self.column_build == Some(number) {
+                    self.built_columns = Some(ColumnCatchUp::new(columns));
+                    self.catch_up_columns(cx);
                 }
             }
             Product::Visited(..) | Product::Reported(..) | Product::Several(_) => {

@@ -30,7 +30,7 @@ mod tiers;
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
-pub use columns::{ColumnBuild, ColumnRoom, Columns, Matcher, SlotMask, Verdict};
+pub use columns::{ColumnBuild, ColumnCatchUp, ColumnRoom, Columns, Matcher, SlotMask, Verdict};
 pub use directory_share::directory_share;
 pub use directory_writes::{DirectoryWrites, FinishedWrite, LogSpan, WriteWatch};
 pub use disk::{

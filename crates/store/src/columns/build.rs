@@ -12,7 +12,10 @@ use super::grades::Grades;
 use super::room::{KEY_BYTES, Unread};
 use super::{ColumnRoom, Columns};
 use crate::records::RecordCursor;
-use crate::{Records, VectorIndex};
+use crate::{Records, SharedIndex, VectorIndex};
+
+/// Moving so many keys takes a few milliseconds.
+const KEYS_PER_SLICE: usize = 2048;
 
 /// A replica as it was when a build began.
 pub struct ColumnBuild {
@@ -36,21 +39,58 @@ impl ColumnChanges {
         self.columns.set(address, stored);
     }
 
+    /// Gives the built columns one vertex's present keys. Returns how many that took out and put in.
+    fn copy(&self, address: Address, built: &mut Columns) -> usize {
+        let (had, (slab, slot)) = (built.key_count(address), SlabId::of(address));
+        match self.columns.numbers.get(&slab) {
+            None => built.set(address, &[]),
+            Some(&own) => {
+                let mut columns = self.columns.fields.iter().map(|it| &it.columns[own as usize]);
+                let number = built.number(slab);
+                built.set_keys(number, slot, |_, keys| columns.next()?.keys_of(slot, keys));
+            }
+        }
+        had + built.key_count(address)
+    }
+
     fn move_to(mut self, built: &mut Columns) {
-        let Columns { fields, numbers, share, .. } = &mut self.columns;
+        let Columns { fields, share, .. } = &mut self.columns;
         share.resize(0);
         built.share.refused_slots += share.refused_slots;
         built.share.refused_keys += share.refused_keys;
         built.fields.iter_mut().zip(&*fields).for_each(|(to, from)| to.shapes.join(from.shapes));
-        for address in self.addresses {
-            let (slab, slot) = SlabId::of(address);
-            let Some(&own_number) = numbers.get(&slab) else {
-                built.set(address, &[]);
-                continue;
-            };
-            let mut columns = fields.iter().map(|field| &field.columns[own_number as usize]);
-            let number = built.number(slab);
-            built.set_keys(number, slot, |_, keys| columns.next()?.keys_of(slot, keys));
+        self.addresses.iter().for_each(|&address| _ = self.copy(address, built));
+    }
+}
+
+/// Columns that have been built, and are being given the changes that they missed. Those can be all the writes
+/// of many seconds, and searches would wait for as long as it took to install them at once.
+pub struct ColumnCatchUp {
+    pub columns: Columns,
+    /// How many changes the last slice left.
+    left: usize,
+}
+
+impl ColumnCatchUp {
+    pub fn new(columns: Columns) -> Self {
+        Self { columns, left: usize::MAX }
+    }
+
+    /// Takes a few changes more than have come since the last slice. Returns whether none is left.
+    pub fn run_slice(&mut self, index: &SharedIndex) -> bool {
+        let mut keys = 0;
+        loop {
+            // Each change takes the lock anew, so that waiting searches are let in.
+            let mut index = index.write();
+            let changes = index.changes_since_build.as_mut().expect("a build has begun");
+            let changes = Arc::make_mut(changes);
+            if keys >= KEYS_PER_SLICE && changes.addresses.len() < self.left {
+                self.left = changes.addresses.len();
+                return self.left == 0;
+            }
+            let Some(address) = changes.addresses.pop_first() else { return true };
+            keys += 1 + changes.copy(address, &mut self.columns);
+            changes.columns.set(address, &[]);
         }
     }
 }

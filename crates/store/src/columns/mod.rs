@@ -21,8 +21,8 @@ use trellis_filter::{Document, Filter, Shapes, coarse_key, loose_path};
 use trellis_graph::SlabId;
 use trellis_types::{Address, FieldType, Fields};
 
-pub use self::build::ColumnBuild;
 pub(crate) use self::build::ColumnChanges;
+pub use self::build::{ColumnBuild, ColumnCatchUp};
 use self::column::Column;
 use self::grades::Grades;
 pub use self::mask::SlotMask;

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use trellis_filter::{Dialect, Filter};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
 use trellis_store::{
-    Blobs, BlockCache, ColumnRoom, Manifest, Matcher, MemoryDisk, PAGE_BYTES, Record,
-    SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
+    Blobs, BlockCache, ColumnCatchUp, ColumnRoom, Manifest, Matcher, MemoryDisk, PAGE_BYTES,
+    Record, SegmentWriter, SharedIndex, SlabMatches, VectorIndex, Verdict,
 };
 use trellis_types::payload::Payload;
 use trellis_types::{Address, CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
@@ -129,12 +129,20 @@ proptest! {
         let mut fields = Fields::from_iter(KEYS.map(String::from).into_iter().zip(kinds));
         fields.extend(RICH_KEYS.map(String::from).into_iter().zip([FieldType::Datetime, FieldType::Geo, FieldType::Text]));
         let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
-        let (mut model, mut build) = (BTreeMap::new(), None);
+        let (mut model, mut build, mut built) = (BTreeMap::new(), None, None);
         for (step, (action, which, stored)) in steps.into_iter().enumerate() {
             if step == begins {
                 build = Some(index.begin_columns(&fields));
             } else if step == ends {
-                index.install_columns(build.take().unwrap().run());
+                built = build.take().map(|build| ColumnCatchUp::new(build.run()));
+            }
+            if let Some(catch_up) = built.as_mut().filter(|_| step % 5 == 0 || step == 299) {
+                let shared = SharedIndex::new(index);
+                let is_done = catch_up.run_slice(&shared);
+                index = shared.read().clone();
+                if is_done || step == 299 {
+                    index.install_columns(built.take().unwrap().columns);
+                }
             }
             let record = Record::new(1.into(), 1, &VECTOR, &stored);
             match (action, model.keys().nth(which % model.len().max(1)).copied()) {
@@ -356,6 +364,27 @@ fn what_changes_during_a_build_is_kept_within_the_room() {
     assert_eq!(verdicts, [Verdict::Yes, Verdict::Maybe]);
     assert!(index.columns.lacking_bytes() > 0);
     assert_eq!(index.columns.memory_bytes() + room.free_bytes(), 100_000);
+}
+
+#[test]
+fn built_columns_take_the_changes_that_they_missed_a_few_at_a_time_and_outrun_new_ones() {
+    let empty = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+    let (index, mut numbers) = (SharedIndex::new(empty), 0..);
+    let mut built = ColumnCatchUp::new(index.write().begin_columns(&tags()).run());
+    let mut add = |count| {
+        numbers.by_ref().take(count).for_each(|n| _ = add_tagged(&mut index.write(), n));
+    };
+    add(100);
+    let mut counts = vec![0];
+    while !built.run_slice(&index) {
+        counts.push(built.columns.field_counts()[0]);
+        assert!(counts.len() < 100, "it never catches up");
+        add(12);
+    }
+    assert!(counts.len() > 10 && counts.windows(2).all(|it| it[1] - it[0] <= 13), "{counts:?}");
+    let mut index = index.write();
+    index.install_columns(built.columns);
+    assert_eq!(index.columns.field_counts(), [index.graph.counts().live() as u64]);
 }
 
 #[test]

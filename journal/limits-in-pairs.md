@@ -10,4 +10,7 @@ with as many items as its body has room for. `tests/test_limits.py` has a seed c
 - **A call that is refused as invalid fails the test,** or a mistake in spelling it would go unseen.
 - Callers hang up after 2 s, so what they began goes on beside the next calls.
 
+**What it found.** Nothing new. Two other samples and about 110 chosen calls kept servers of 256 and 384 MiB within their memory, and the other key lost no search or write. Its longest wait was 2.4 s, once, on a busy host,
+and otherwise 0.6 s. The collections are small, so the server is never nearly full.
+
 **What it lacks.** String ids, sparse vectors, versions and Qdrant's examples are not among the sizes, and it has one server.

@@ -131,6 +131,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers still serve, and making a 404 linearizable.
+- [reads-from-leaseholders.md](reads-from-leaseholders.md): how searches read points and scan sparse vectors with no leader, and wait for no write.
 - [named-vectors.md](named-vectors.md): why a point's further vectors are in hidden collections, and sparse ones in columns.
 - [qdrant-grpc.md](qdrant-grpc.md): serving Qdrant's gRPC API by rewriting its requests.
 - [qdrant-api.md](qdrant-api.md): serving Qdrant's REST API, what its clients showed, and listing every match of a filter.
@@ -593,7 +594,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1009-early-change-refused-for-good.md](bug-1009-early-change-refused-for-good.md): a change that came early was refused as if for good.
 - [bug-1010-graves-passed-memory.md](bug-1010-graves-passed-memory.md): graves took a server to nearly twice its `--memory`.
 - [bug-1011-1912-2205-points-with-no-vector.md](bug-1011-1912-2205-points-with-no-vector.md): a flag had to be set before a point could lack its vector.
-- [bug-1104-1206-sparse-searches-are-counts.md](bug-1104-1206-sparse-searches-are-counts.md): a sparse search needs all that a count needs (open).
+- [bug-1104-1206-sparse-searches-are-counts.md](bug-1104-1206-sparse-searches-are-counts.md): a sparse search needs all that a count needs.
 - [bug-1202-1203-missing-groups.md](bug-1202-1203-missing-groups.md): missing groups.
 - [bug-1204-1911-dates-and-polygons-that-differ-from-qdrants.md](bug-1204-1911-dates-and-polygons-that-differ-from-qdrants.md): dates and polygons that Qdrant reads otherwise.
 - [bug-1208-idf-counted-empty-vectors.md](bug-1208-idf-counted-empty-vectors.md): the IDF counted empty vectors.
@@ -640,11 +641,11 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-2106-2107-retired-replicas-stay.md](bug-2106-2107-retired-replicas-stay.md): retired read replicas are not deleted.
 - [bug-2109-fourth-collection-never-spreads.md](bug-2109-fourth-collection-never-spreads.md): a fourth collection never spreads.
 - [bug-2201-text-searches-scan-everything.md](bug-2201-text-searches-scan-everything.md): some searches of real text scan the whole collection (open).
-- [bug-2202-long-lists-of-ids.md](bug-2202-long-lists-of-ids.md): a search among a long list of ids is always partial (open).
+- [bug-2202-long-lists-of-ids.md](bug-2202-long-lists-of-ids.md): a search among a long list of ids is always partial.
 - [bug-2203-searches-for-over-300.md](bug-2203-searches-for-over-300.md): a search for 301 results took the fallback.
 - [bug-2204-scans-in-slices.md](bug-2204-scans-in-slices.md): the scans that measure recall failed searches in bursts.
 - [bug-2301-2302-named-searches-of-the-rust-client.md](bug-2301-2302-named-searches-of-the-rust-client.md): the Rust client's named searches fail beside a slow server.
-- [bug-2303-2309-reads-keep-to-a-slow-server.md](bug-2303-2309-reads-keep-to-a-slow-server.md): sparse and by-id searches keep going to a slow server (open).
+- [bug-2303-2309-reads-keep-to-a-slow-server.md](bug-2303-2309-reads-keep-to-a-slow-server.md): sparse and by-id searches keep going to a slow server.
 - [bug-2304-2305-2310-damaged-survivor.md](bug-2304-2305-2310-damaged-survivor.md): a damaged survivor could not be mended.
 - [bug-2306-a-dict-of-versions.md](bug-2306-a-dict-of-versions.md): Python took a dict's keys for versions.
 - [bug-2307-2308-empty-sparse-queries-and-f16-pages.md](bug-2307-2308-empty-sparse-queries-and-f16-pages.md): an empty sparse query, and a page of `f16` vectors.

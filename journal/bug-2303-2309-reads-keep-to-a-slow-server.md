@@ -1,9 +1,16 @@
-# Bugs 2303 and 2309: sparse and by-id searches keep going to a slow server (open)
+# Bugs 2303 and 2309: sparse and by-id searches keep going to a slow server
 
 **Found by** an independent test of clients under faults. With one server of five 12 ms away, all sparse searches through the others failed (2303), and 38 to 42% of those by `id` (2309). With that server dead, at most 0.2% did.
 
-**Likely cause,** from reading the code. A scan takes the first serving replica, and never hedges (`server/src/reads/match_scan.rs`). A search by `id` reads its point from two leaders (`server/src/query/fetch.rs`), and a server that is only this slow stays leader.
+**Cause.** A scan took the first serving replica, and never hedged. A search by `id` read its point from two leaders, and a server that is only this slow stays leader.
+So did searches among listed ids, and those that fetch vectors or large payloads.
 
-**No fix has been tried.** Rank replicas by distance, [as batons do](bug-221-distant-server.md), and let any holder of a lease give the point.
+**Fix,** from format 10. Searches [read from any replicas with leases](reads-from-leaseholders.md). All scans and such reads choose servers in one place (`server/src/reads/attempt.rs`), which avoids the slow and the distant as batons do.
+A search's are also hedged, with the coordinator's detector, budget and delays (`server/src/reads/hedging.rs`). Counts, facets and scrolls get the choice in any format.
 
-**Test,** expected to fail: `test_searches_go_round_a_server_with_a_slow_link`.
+**What failed.** An ejected server first ranked with one that is known to be slow. A saturated host ejects sound servers often, and searches then went to the slow one. It now counts for less.
+
+**What remains.** A client's get still goes to leaders, so a leader that is distant but not unfit adds its round trips. So does a search's read of a point that has just been written.
+
+**Tests.** `test_searches_go_round_a_server_with_a_slow_link` timed its searches. It now counts those whose bytes cross the link, and allows 3 of 60. Before the fix, 18 by `id` crossed in every round, and about 130 messages of sparse ones.
+`test_searches_are_hedged_at_a_server_that_seems_well_and_never_answers` guards the hedges. The old code passes that one, since it gave such a server up after a second.

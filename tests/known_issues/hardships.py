@@ -71,6 +71,8 @@ class SlowLink:
         self.delay_s = 0.0
         # Nothing passes while a test holds this lock.
         self.stalled = threading.Lock()
+        # It counts the pieces that have `marker`. If it `swallows`, their connections then hang.
+        self.marker, self.marked, self.swallows = b"no marker", 0, False
         self.port = 26_000 + server
         self.address = f"127.0.0.1:{self.port}"
         listener = lab.cleanup.enter_context(socket.create_server(("127.0.0.1", self.port)))
@@ -104,6 +106,10 @@ class SlowLink:
         def take() -> None:
             with contextlib.suppress(OSError):
                 while chunk := source.recv(1 << 16):
+                    if self.marker in chunk:
+                        self.marked += 1
+                        while self.swallows and source.recv(1 << 16):
+                            pass
                     held.put((time.monotonic() + self.delay_s, chunk))
             held.put((time.monotonic() + self.delay_s, b""))
 

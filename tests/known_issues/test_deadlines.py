@@ -9,17 +9,7 @@ import pytest
 from hardships import is_full_reply, random_points, repeating
 from lab import Lab, known_issue, promised, run
 
-from harness import TRELLIS, eventually, random_vectors
-
-
-@known_issue(2202, needs_a_race=True)
-def test_a_search_among_as_many_listed_ids_as_are_allowed_is_full(lab: Lab) -> None:
-    lab.up(3)
-    lab.load(random_vectors(10_000))
-    search = {"vector": [1] * 8, "filter": {"must": [{"has_id": list(range(10_000))}]}}
-    eventually(lambda: is_full_reply(lab, search | {"deadline_ms": 30_000}))
-    full = sum(is_full_reply(lab, search) for _ in range(10))
-    promised(full == 10, f"{full} of 10 are full")
+from harness import TRELLIS
 
 
 @pytest.mark.skipif("TEXT_EMBEDDINGS" not in os.environ, reason="it needs an idle host, and data")

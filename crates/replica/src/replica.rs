@@ -83,6 +83,7 @@ impl Replica {
         for (&id, intent) in &protocol.intents {
             index.directory_writes.begin(id, intent.old.map(|old| old.address));
         }
+        index.directory_writes.set_last_version(protocol.last_version);
         let events = Vec::new();
         let mut state = PartitionState {
             partition,
@@ -237,6 +238,7 @@ impl Replica {
         self.saver.poll(cx, &self.state);
         self.memory_gauge.poll(cx, &self.state);
         self.unpacker.poll(cx, &self.state);
+        self.state.directory.tend_copy(cx, self.state.partition);
         self.catch_up_columns(cx);
         self.follow_fields(cx);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));

@@ -58,6 +58,8 @@ pub enum Operation {
     Graves(PartitionId),
     /// Lists the absent ids of which a write has begun, as this server's replica of a partition has them.
     Inserts(PartitionId),
+    /// Looks ids up in this server's replicas of their directories.
+    Locate(crate::IdsByDirectory),
 }
 
 /// The points that a read is for.
@@ -337,6 +339,8 @@ pub enum WritePathReply {
     /// They come with the version of the replica's layout, and the partitions that share the directory in it.
     Graves(Graves, LayoutVersion, Vec<PartitionId>),
     Inserts(Vec<PointKey>),
+    /// One for each directory that was named, which is `None` if there is no replica with a lease.
+    Located(Vec<Option<crate::Lookups>>),
 }
 
 /// Why a request failed, in words that say what to change.

@@ -27,6 +27,10 @@ const RELAPSE_WITHIN: Duration = MIN_EJECTION.saturating_mul(20);
 /// A server counts as late for this long after a request was overdue there.
 const LATE_FOR: Duration = MIN_EJECTION.saturating_mul(4);
 
+/// How much longer a coordinator avoids an ejected server if nothing is heard from it. It sends no probes, so it has
+/// to retry the server with real requests. A single one that is overdue ejects the server again.
+const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
+
 /// What one client, or one search thread, has seen of the servers.
 pub struct FailureDetector {
     servers: BTreeMap<ServerId, ServerRecord>,
@@ -72,6 +76,10 @@ impl FailureDetector {
     pub fn new(silence_extends_by: Duration) -> Self {
         let (servers, calm_at, heard, stalls, paces) = Default::default();
         Self { servers, silence_extends_by, calm_at, heard, stalls, paces }
+    }
+
+    pub fn of_coordinator() -> Self {
+        Self::new(RETRY_SILENT_AFTER)
     }
 
     /// Records a message from a server, with the backlog that it reports. Every baton and every

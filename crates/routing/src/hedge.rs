@@ -6,15 +6,25 @@
 
 use std::time::Duration;
 
-use crate::Diagnosis;
+use crate::{Diagnosis, LatencyEstimate};
 
 /// If a hedge's timer fires more than this late, the caller itself was kept from running. The
 /// server may then not be to blame: its answer may be waiting unread in the caller's socket.
 pub const OWN_PAUSE: Duration = Duration::from_millis(3);
+/// The shortest wait after which a coordinator's request is overdue, however quick others have been.
+pub const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
+/// The longest, however slow they have become.
+pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
+const COORDINATORS_BURST: u32 = 24;
 /// In the long run, one request in this many may be hedged.
 const REQUESTS_PER_HEDGE: u32 = 20;
 /// Under congestion a hedge seldom helps and always costs, so the burst shrinks to this.
 const CONGESTED_BURST: u32 = 2;
+
+/// How long a coordinator waits before it hedges an ordinary request, if others have had this `latency`.
+pub fn usual_hedge_delay(latency: &LatencyEstimate) -> Duration {
+    latency.bound(1.5, 5.0).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+}
 
 pub struct Hedger {
     /// How many hedges may be sent at once.
@@ -26,6 +36,10 @@ pub struct Hedger {
 impl Hedger {
     pub fn new(burst: u32) -> Self {
         Self { burst, debt: 0 }
+    }
+
+    pub fn of_coordinator() -> Self {
+        Self::new(COORDINATORS_BURST)
     }
 
     /// Counts a new request, whether or not it will ever finish.

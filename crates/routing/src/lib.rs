@@ -18,7 +18,7 @@ mod server_gains;
 mod stalls;
 
 pub use detector::{Diagnosis, FailureDetector};
-pub use hedge::{Hedger, OWN_PAUSE};
+pub use hedge::{Hedger, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY, OWN_PAUSE, usual_hedge_delay};
 pub use latency::LatencyEstimate;
 pub use layout::{
     CellRanking, FormerLayout, NEAR_CELLS, NearCell, Route, RoutingLayout, ServingReplicas,

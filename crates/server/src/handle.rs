@@ -321,6 +321,7 @@ impl Handle {
             Operation::Graves(_) | Operation::Inserts(_) | Operation::BeginFill(_) => {
                 REQUEST_TIMEOUT
             }
+            Operation::Locate(_) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
         let timeout = timeout.saturating_sub(spent);

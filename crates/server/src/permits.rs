@@ -55,7 +55,8 @@ impl Permits {
                 _,
                 Operation::Get(_)
                 | Operation::Read { wanted: Wanted::Points(_) | Wanted::PointsWithin(..), .. }
-                | Operation::List(_),
+                | Operation::List(_)
+                | Operation::Locate(_),
                 _,
             )
             | Request::Lookup { .. }

@@ -12,6 +12,7 @@ use crate::admin::maps::Maps;
 use crate::admin::rounds::Rounds;
 use crate::gateway::key_ring::KeyRing;
 use crate::query::BareScores;
+use crate::reads::hedging::ReadHedging;
 use crate::reads::paid_reads::UsualPayloads;
 use crate::reports::counts::Metrics;
 use crate::reports::usage::UsageClients;
@@ -24,6 +25,7 @@ pub struct Service {
     pub maps: Maps,
     pub alias_lookups: AliasLookups,
     pub usual_payloads: UsualPayloads,
+    pub read_hedging: ReadHedging,
     pub bare_scores: BareScores,
     pub bare_records: Rounds<CollectionId, ()>,
     pub checks: Rounds<CollectionId, CheckReport>,
@@ -39,6 +41,7 @@ impl Service {
             maps: Maps::default(),
             alias_lookups: AliasLookups::default(),
             usual_payloads: UsualPayloads::default(),
+            read_hedging: ReadHedging::default(),
             bare_scores: BareScores::default(),
             bare_records: Rounds::default(),
             checks: Rounds::default(),

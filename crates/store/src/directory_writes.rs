@@ -36,6 +36,7 @@ struct State {
     unfinished: BTreeMap<PointKey, Option<Address>>,
     watches: Vec<Weak<WriteWatch>>,
     log: LogSpan,
+    last_version: u64,
 }
 
 /// Collects writes for as long as it exists.
@@ -58,6 +59,16 @@ impl DirectoryWrites {
         let mut state = self.0.lock();
         state.unfinished.remove(&write.id);
         state.watches.retain(|watch| watch.upgrade().inspect(|watch| watch.note(write)).is_some());
+    }
+
+    /// Call this after [beginning](Self::begin) the write that has that version.
+    pub fn set_last_version(&self, version: u64) {
+        self.0.lock().last_version = version;
+    }
+
+    /// Every write with this version or a lower one has begun here. Ask before making a watch.
+    pub fn last_version(&self) -> u64 {
+        self.0.lock().last_version
     }
 
     pub fn set_log(&self, log: LogSpan) {

@@ -14,8 +14,8 @@ use trellis_vector::Space;
 use crate::checkpoint::SavedLayers;
 use crate::columns::ColumnChanges;
 use crate::{
-    Columns, DirectoryWrites, ForwardingPointers, Gate, InlineGrantors, Located, NoGate, Records,
-    RevokedEdges,
+    Arrivals, Columns, DirectoryWrites, ForwardingPointers, Gate, InlineGrantors, Located, Move,
+    NoGate, Records, RevokedEdges,
 };
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
@@ -108,6 +108,7 @@ pub struct SharedIndex {
     space: OnceLock<Arc<Space>>,
     pub forwarding_pointers: ForwardingPointers,
     pub directory_writes: DirectoryWrites,
+    pub arrivals: Arrivals,
 }
 
 impl SharedIndex {
@@ -116,6 +117,7 @@ impl SharedIndex {
         Self {
             forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
             directory_writes: DirectoryWrites::default(),
+            arrivals: Arrivals::default(),
             index: Apart(RwLock::new(index)),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),
@@ -191,6 +193,11 @@ impl SharedIndex {
 
     pub fn provisional(&self, id: PointKey, version: u64) -> Option<Provisional> {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
+    }
+
+    /// The overwrites whose new vertices are here, and provisional.
+    pub fn provisional_moves(&self) -> Vec<Move> {
+        self.provisional.read().iter().map(|(&id, mark)| (id, mark.replaces)).collect()
     }
 
     /// The log index that is known here to have settled: no replica will ever again answer a search

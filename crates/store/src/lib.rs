@@ -6,6 +6,7 @@
 //! fetch those through the [`BlockCache`] and a [`Reader`]. All of this is built on the [`Disk`]
 //! trait, so that a simulator can cut the power.
 
+mod arrivals;
 mod blob;
 mod cache;
 mod checkpoint;
@@ -27,6 +28,7 @@ mod revoked_edges;
 mod small_file;
 mod tiers;
 
+pub use arrivals::{Arrival, ArrivalWatch, Arrivals, Move, Reassignment};
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};

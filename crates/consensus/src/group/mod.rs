@@ -250,6 +250,12 @@ impl Group {
         self.leases.applied()
     }
 
+    /// The entries that this replica has after `index`, unless it no longer has them all in RAM.
+    pub fn entries_after(&self, index: u64) -> Option<impl Iterator<Item = &bytes::Bytes>> {
+        let tail = self.node.store();
+        (tail.before().0 <= index).then(|| tail.after(index).map(|entry| &entry.data))
+    }
+
     pub fn last_index(&self) -> u64 {
         self.node.raft.raft_log.last_index()
     }

@@ -372,6 +372,11 @@ impl Groups {
         Some((given.unwrap_or(replica.applied()), replica.last_index()))
     }
 
+    /// The entries of the local replica's log that the host has yet to be given. They may never be committed.
+    pub fn unapplied(&self, group: GroupId) -> Option<impl Iterator<Item = &Bytes>> {
+        self.groups.get(&group)?.entries_after(self.log_span(group)?.0)
+    }
+
     /// Marks the log position of a new checkpoint. The host must capture its state at the same
     /// time. Returns `None` if the host has yet to poll some of the group's entries, or the replica
     /// has halted.

@@ -39,7 +39,6 @@ use self::patches::patched;
 use self::payloads::places;
 use self::rewrites::Rewrites;
 use self::versions::{Resolved, Versioning};
-use super::table_cache::TableCache;
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
 use crate::declared_fields::Places;
@@ -192,7 +191,6 @@ pub(super) struct DirectoryOwner {
     framing: Framing,
     rewrites: Rewrites,
     filter_tests: FilterTests,
-    pub table: TableCache,
     /// When the graves are next to be aged, if there are any.
     grave_tick: Option<Moment>,
     /// In a sibling: the id that each read of the head is for.
@@ -315,7 +313,6 @@ impl DirectoryOwner {
         if self.waiting_requests > 0 && turn.cx.due(self.next_expiry) {
             self.expire(turn.cx, turn.state);
         }
-        self.table.poll(turn);
         self.resume_tests(turn);
         self.resume_changes(turn);
         self.age_graves(turn);
@@ -402,7 +399,7 @@ impl DirectoryOwner {
                 return None;
             }
             queue.coalesce();
-            match self.table.lookup(turn, id) {
+            match turn.state.directory.lookup(id).or_in_copy(id) {
                 DirectoryLookup::Known(dir_entry) => {
                     if self.must_wait(turn, id, dir_entry) {
                         return None;

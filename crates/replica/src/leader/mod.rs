@@ -42,14 +42,13 @@ mod reclaim_scheduler;
 mod relisting;
 mod renewer;
 mod siblings;
-mod table_cache;
 mod watch_keeper;
 
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_graph::LinkCandidate;
-use trellis_store::{BlobId, Error, Result, WholeRecord};
+use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, PointKey};
 
 use self::anchor_eraser::AnchorEraser;
@@ -121,8 +120,6 @@ pub(crate) enum LeaderEvent {
     BackEdge(BackEdge),
     /// An id, and what the directory's table on disk has for it.
     LookedUp(PointKey, Result<Option<DirectoryEntry>>),
-    /// The whole of that table, unless it is damaged.
-    TableRead(BlobId, Option<Vec<u8>>),
     Fetched(WholeRecord),
     Unfetched(Unfetched),
     /// A gateway wants the record that this entry of an id names, if it is still in place.
@@ -339,7 +336,6 @@ impl Leader {
             }
             LeaderEvent::BackEdge(back_edge) => back_edges::receive(turn, back_edge),
             LeaderEvent::LookedUp(id, found) => owner.handle_looked_up(turn, id, found),
-            LeaderEvent::TableRead(table, contents) => owner.table.handle_read(table, contents),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
             LeaderEvent::Unfetched(record) => owner.handle_unfetched(turn, record),
             LeaderEvent::Vouch(ticket, id, dir_entry) => {

@@ -89,7 +89,7 @@ impl Peeks {
             return Peeked::MustQueue;
         }
         let Some(intent) = state.protocol.intents.get(&id) else {
-            return match state.directory.lookup(id) {
+            return match state.directory.lookup(id).or_in_copy(id) {
                 DirectoryLookup::Known(entry) => Peeked::Now(ItemResponse::Located(entry)),
                 DirectoryLookup::OnDisk(table) => {
                     read(turn, ticket, move || Ok(Some(ItemResponse::Located(table.find(id)?))))

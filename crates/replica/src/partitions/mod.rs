@@ -42,6 +42,8 @@ pub struct Partitions {
     gateway: Gateway,
     linker: Linker,
     checks: Vec<Check>,
+    /// This turn's requests to locate ids.
+    locating: Vec<(crate::RequestId, crate::IdsByDirectory)>,
     /// How much may be unsaved before the disk lacks the room to save it.
     savable_bytes: u64,
     saving_until: Moment,
@@ -61,6 +63,7 @@ impl Partitions {
             gateway: Gateway::default(),
             linker: Linker::default(),
             checks: Vec::new(),
+            locating: Vec::new(),
             savable_bytes: u64::MAX,
             saving_until: Moment::ZERO,
         }
@@ -478,6 +481,7 @@ impl Partitions {
         for reassign_batch in std::mem::take(&mut self.cx.reassign_batches) {
             self.gateway.reassign(&mut self.cx, reassign_batch);
         }
+        self.locate(groups);
         self.begin_own_requests();
         self.gateway.poll(&mut self.cx);
         self.checks.retain_mut(|check| {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use trellis_consensus::Groups;
 use trellis_types::payload::MAX_REPLY_BYTES;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{CollectionId, Moment};
@@ -13,7 +14,7 @@ use crate::check::Check;
 use crate::context::OwnRequest;
 use crate::gateway::Listing;
 use crate::request::AcceptedRequest;
-use crate::{Error, Operation, RequestId, Wanted};
+use crate::{Error, Lookups, Operation, RequestId, Wanted};
 
 const MAX_CHECKS: usize = 16;
 
@@ -75,10 +76,25 @@ impl Partitions {
                     inserts.map(crate::WritePathReply::Inserts).ok_or_else(Error::not_served),
                 )
             }
+            Operation::Locate(shares) => {
+                self.locating.push((id, shares));
+                cx.resume_soon();
+            }
             Operation::Check if self.checks.len() >= MAX_CHECKS => {
                 cx.reply(id, Err(Error::Overloaded))
             }
             Operation::Check => self.checks.push(Check::new(cx, request)),
+        }
+    }
+
+    /// Answers the requests to locate ids, which need the groups' logs.
+    pub(super) fn locate(&mut self, groups: &Groups) {
+        for (request, shares) in std::mem::take(&mut self.locating) {
+            let begin = |(partition, ids)| {
+                Lookups::begin(&self.replicas.get(&partition)?.state, groups, ids, self.cx.now)
+            };
+            let lookups = shares.into_iter().map(begin).collect();
+            self.cx.reply(request, Ok(crate::WritePathReply::Located(lookups)));
         }
     }
 

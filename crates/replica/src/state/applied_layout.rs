@@ -69,6 +69,9 @@ impl PartitionState {
             self.protocol.writes_in_generation = 0;
             self.protocol.handover = Handover::default();
         }
+        if applied_layout.version.phase == Phase::Stable {
+            self.index.arrivals.forget_reassignments();
+        }
         let mut index = self.index.write();
         index.generation = applied_layout.version.generation;
         opened.into_iter().for_each(|(cell, centroid)| index.graph.open_cell(cell, centroid));

@@ -336,7 +336,7 @@ impl PartitionState {
         for (number, message) in self.protocol.mailboxes.inbox(sender).open(batch) {
             match message {
                 OutboxMessage::Put(put) => {
-                    let address = self.put(put);
+                    let address = self.put(sender, put);
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
                 }
                 OutboxMessage::Amend { address, record } => {

@@ -15,7 +15,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{
-    FinishedWrite, ForwardingPointer, LogPosition, LogPositions, Provisional, Record, WholeRecord,
+    Arrival, FinishedWrite, ForwardingPointer, LogPosition, LogPositions, Provisional,
+    Reassignment, Record, WholeRecord,
 };
 use trellis_types::format::Since;
 use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
@@ -231,6 +232,7 @@ impl PartitionState {
 
     fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {
         self.index.directory_writes.begin(id, intent.old.map(|old| old.address));
+        self.index.directory_writes.set_last_version(self.protocol.last_version);
         self.enqueue(intent.owner, message);
         self.events.extend(intent.tickets().map(|ticket| StateEvent::Intended { ticket, id }));
         let earlier = self.protocol.intents.insert(id, intent);
@@ -267,7 +269,7 @@ impl PartitionState {
     }
 
     /// At the home cell's partition: stores the vector, as a fresh vertex.
-    pub(super) fn put(&mut self, put: Put) -> Address {
+    pub(super) fn put(&mut self, directory: PartitionId, put: Put) -> Address {
         let Put { id, version, cell, vector, replaces, is_provisional, payload } = put;
         assert_eq!(self.owner(cell), self.partition);
         let point = self.space().point_of_stored(&vector);
@@ -282,6 +284,10 @@ impl PartitionState {
             let address = index.graph.insert(cell, &point, place);
             index.records.set_last_address(address);
             index.note_payload(address, &payload);
+            let reassigned = replaces.filter(|_| !is_provisional);
+            let reassignment =
+                reassigned.map(|old| Reassignment { moved: (id, old), directory, version });
+            self.index.arrivals.note(Arrival { id, address, replaces, payload }, reassignment);
             address
         };
         if let Some(reanchoring) = &mut self.protocol.reanchoring {
@@ -378,7 +384,7 @@ mod tests {
             ticket: ItemTicket { gateway: ServerId(1), number: 1 },
             owner: DIRECTORY,
             layout_version: LayoutVersion::default(),
-            old: Some(DirectoryEntry { address: old.put(put.clone()), version: 1 }),
+            old: Some(DirectoryEntry { address: old.put(DIRECTORY, put.clone()), version: 1 }),
             new: Some(DirectoryEntry { address: Address { cell, slot: 9 }, version: 2 }),
             removes_in: Some(OLD),
             coalesced_in: BTreeSet::new(),

@@ -45,12 +45,15 @@ pub(crate) enum Waiter {
     Baton(u64),
     /// Its coordinator, which has or will get results that name it.
     Coordinator,
+    /// The host, which has read the replicas itself.
+    Host,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Waiters {
     pub baton: Option<u64>,
     pub coordinator: Option<ThreadId>,
+    pub host: bool,
 }
 
 pub(crate) struct Decided {
@@ -189,6 +192,7 @@ impl LeaseChecks {
         let waiters = &mut self.checks.get_mut(&number)?.waiters;
         match waiter {
             Waiter::Baton(visit) => waiters.baton = Some(visit),
+            Waiter::Host => waiters.host = true,
             Waiter::Coordinator => waiters.coordinator = Some(baton.query.coordinator),
         }
         Some(CheckId { holder: self.me, number })

@@ -3,16 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trellis_store::BlockCache;
-use trellis_types::{ClockReading, Moment, ServerId};
+use trellis_store::{BlockCache, InlineGrantors};
+use trellis_types::timing::LEASE;
+use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
 
 use super::Engine;
 use super::load::Load;
 use crate::baton::Baton;
 use crate::baton::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
-use crate::consistency::lease_checks::{Decided, LeaseChecks};
+use crate::consistency::lease_checks::{Decided, LeaseChecks, Waiter};
 use crate::consistency::probes::Probes;
 use crate::io::{Output, WorkCounts};
+use crate::request::{Answer, SearchError};
 use crate::schedule::coordinator::{Coordinator, Overdue};
 use crate::schedule::job::Job;
 use crate::schedule::scheduler::{Scheduler, State};
@@ -128,6 +130,30 @@ impl Engine {
         true
     }
 
+    /// Confirms the leases of replicas that the host reads by itself, in the same rounds of probes as visits do.
+    /// Exactly one [`Output::Answer`] with the returned ticket will follow, which is an error unless they were good.
+    pub fn confirm_leases(
+        &mut self,
+        view: &View,
+        collection: CollectionId,
+        leases: Vec<InlineGrantors>,
+        now: Moment,
+    ) -> SearchTicket {
+        let (mut baton, ticket) = (Baton::default(), self.issue_ticket(KeyTag::default()));
+        (baton.query.ticket, baton.query.collection) = (ticket, collection);
+        (baton.visit.leases_used, baton.progress.time_left) = (leases, LEASE);
+        self.lease_checks.add(&mut baton, view, &mut self.scheduler.timers, now);
+        if self.lease_checks.await_check(&baton, Waiter::Host).is_none() {
+            self.tell_host(ticket, true);
+        }
+        ticket
+    }
+
+    fn tell_host(&mut self, ticket: SearchTicket, has_passed: bool) {
+        let result = has_passed.then(Answer::default).ok_or(SearchError::DeadlineExceeded);
+        self.outputs.push_back(Output::Answer { ticket, result });
+    }
+
     /// The connection to `server` has broken, so batons that it held are unlikely to come back.
     pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
         self.coordinator.record_lost(server, &mut self.scheduler.timers, now);
@@ -152,6 +178,9 @@ impl Engine {
     /// Releases what has waited for checks that are now decided, and sends a round if one is due.
     fn review_leases(&mut self, view: &View, now: Moment) {
         for Decided { id, search, waiters, has_passed } in self.lease_checks.review(view, now) {
+            if waiters.host {
+                self.tell_host(search, has_passed);
+            }
             if let Some(coordinator) = waiters.coordinator {
                 let news =
                     if has_passed { News::Confirmed(id) } else { News::Abandoned(self.me.server) };

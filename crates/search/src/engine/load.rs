@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_routing::MIN_HEDGE_DELAY;
 use trellis_routing::OWN_PAUSE;
 use trellis_types::{Moment, ServerId};
 
@@ -11,7 +12,6 @@ use crate::baton::Baton;
 use crate::handoff::route::divert;
 use crate::request::EngineRequest;
 use crate::rerank::Reranking;
-use crate::schedule::coordinator::MIN_HEDGE_DELAY;
 use crate::schedule::fair_queue::Class;
 use crate::schedule::shares::{KeyTag, has_room};
 use crate::schedule::shedding::Shedder;

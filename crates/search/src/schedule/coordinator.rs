@@ -9,7 +9,10 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use trellis_routing::{Diagnosis, FailureDetector, Hedger, LatencyEstimate, OWN_PAUSE};
+use trellis_routing::{
+    Diagnosis, FailureDetector, Hedger, LatencyEstimate, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY,
+    usual_hedge_delay,
+};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
@@ -20,16 +23,6 @@ use crate::request::SearchError;
 use crate::schedule::timers::{Timer, Timers};
 use crate::schedule::tracking::Tracking;
 use crate::view::View;
-
-/// The shortest wait after which a baton is overdue, however quick other searches have been.
-pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
-/// The longest wait after which a client's baton is overdue, however slow searches have become.
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-const HEDGE_BURST: u32 = 24;
-/// How much longer an ejected server is avoided if nothing is heard from it. A coordinator sends no
-/// probes, so it has to retry the server with real batons. It is still tracking by then, so a
-/// single overdue baton ejects the server again.
-const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Coordinator {
     me: ServerId,
@@ -76,8 +69,7 @@ pub(crate) type Ended = (Box<Baton>, Result<ResultSet, SearchError>);
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
         let (searches, tracking, latency) = Default::default();
-        let (detector, hedger) =
-            (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
+        let (detector, hedger) = (FailureDetector::of_coordinator(), Hedger::of_coordinator());
         Self { me, searches, detector, hedger, may_hedge: true, tracking, latency }
     }
 
@@ -302,10 +294,9 @@ impl Coordinator {
         if baton.query.is_shadow || !self.may_hedge {
             return baton.deadline();
         }
-        let usual = self.latency.bound(1.5, 5.0);
+        let usual = usual_hedge_delay(&self.latency);
         // A search with a wide beam takes longer than most, so it is given more time.
-        (usual.max(MIN_HEDGE_DELAY) * (1 + baton.progress.walk.effort.width as u32 / 64))
-            .min(MAX_HEDGE_DELAY)
+        (usual * (1 + baton.progress.walk.effort.width as u32 / 64)).min(MAX_HEDGE_DELAY)
     }
 }
 

@@ -140,3 +140,17 @@ fn no_list_of_long_vectors_is_used_after_its_lease_has_ended_by_the_other_clocks
         assert_eq!(answer.is_ok_and(|answer| !answer.partial), at == Moment::NEVER);
     }
 }
+
+#[test]
+fn a_host_that_reads_replicas_itself_learns_whether_their_leases_were_good() {
+    for (ends_at, is_good) in [(Moment::NEVER, true), (Moment::ZERO, false)] {
+        let (mut rig, me) = (rig_with_grants(ends_at), ServerId(1));
+        let replicas = rig.views[&me].collections[&COLLECTION].local.values();
+        let leases = replicas.map(|replica| replica.inline_grantors()).collect();
+        let engine = rig.engines.get_mut(&me).unwrap();
+        let ticket = engine.confirm_leases(&rig.views[&me], COLLECTION, leases, rig.now);
+        rig.fire_timers();
+        assert_eq!(rig.finish(me, ticket).is_ok(), is_good);
+        assert!(rig.messages_sent > 0);
+    }
+}

@@ -63,6 +63,11 @@ impl<'a> Collector<'a> {
         self.groups.as_ref().map_or(self.hits.len() == self.query.k, Groups::is_done)
     }
 
+    /// How many more hits it wants, unless that depends on their groups.
+    pub fn lacking(&self) -> Option<usize> {
+        self.groups.is_none().then(|| self.query.k - self.hits.len())
+    }
+
     /// Whether a candidate may be a hit, as far as can be told without its payload.
     pub fn wants(&self, hit: &EngineHit) -> bool {
         hit.distance <= self.query.max_distance && !self.plan.excluded.contains(&hit.id)

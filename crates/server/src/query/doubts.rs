@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use trellis_api::Result;
 use trellis_filter::Filter;
-use trellis_replica::Wanted;
 use trellis_search::{Answer, EngineHit};
 
 use super::memory::Reservation;
@@ -35,9 +34,9 @@ impl Finder<'_> {
         let patience = self.patience(head, doubted.len().div_ceil(POINTS_PER_READ))?;
         for part in doubted.chunks(POINTS_PER_READ) {
             let hits = BTreeMap::from_iter(part.iter().map(|hit| (hit.id, hit)));
-            let wanted = Wanted::PointsWithin(hits.keys().copied().collect(), patience());
+            let sought = Vec::from_iter(hits.keys().map(|&id| (id, None)));
             let Some(Read { points, unanswered }) =
-                self.read_from(head, wanted, held_bytes, memory).await?
+                self.peek((head, &sought), patience(), held_bytes, memory).await?
             else {
                 answer.partial = true;
                 break;

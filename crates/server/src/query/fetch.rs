@@ -16,6 +16,7 @@ use trellis_types::{CollectionId, PointKey};
 use super::memory::Reservation;
 use super::rounds::Finder;
 use crate::reads::by_filter::held_bytes;
+use crate::reads::leased_reads::Sought;
 use crate::reads::paced_filter::PacedFilter;
 use crate::reads::paid_reads::{PaidReads, Read};
 use crate::reads::{BYTES_PER_ID, POINTS_PER_READ, bytes_to_read};
@@ -49,6 +50,8 @@ impl Finder<'_> {
         let mut candidates = VecDeque::from_iter(wanted.copied());
         let (mut filter, mut fetched) = (PacedFilter::new(filter, self.ends_at), Fetched::new());
         let mut offered = Offered::All;
+        // A scan's candidates are read by their ids, and it has some to spare. So one that has changed is just left out.
+        let has_spares = self.terms.is_some() && self.plan.target.peeks_at_head();
         while !self.collector.is_full()
             && let Some(&hit) = candidates.front()
         {
@@ -61,8 +64,10 @@ impl Finder<'_> {
                 self.pay_to_trim(stored).await;
                 self.collector.offer(&hit, stored, Vec::new())?;
             } else {
-                if !fetched.contains_key(&hit.id) {
-                    self.fetch_next(&candidates, answer, &mut fetched, memory).await?;
+                if !fetched.contains_key(&hit.id)
+                    && !self.fetch_next(&candidates, answer, &mut fetched, memory).await?
+                {
+                    offered = Offered::Some;
                 }
                 candidates.pop_front();
                 let now = match fetched.remove(&hit.id).flatten() {
@@ -85,55 +90,73 @@ impl Finder<'_> {
                         candidates.insert(place, EngineHit { distance, ..hit });
                         fetched.insert(hit.id, Some(point));
                     }
+                    _ if has_spares && Instant::now() < self.ends_at => {}
                     _ if may_repeat() => return Ok(Offered::UntilOneChanged),
                     _ => offered = Offered::Some,
                 }
             }
             memory.hold(self.collector.memory_bytes(), 0)?;
         }
-        Ok(offered)
+        let is_short =
+            has_spares && cut_at.is_some() && self.collector.lacking().is_some_and(|it| it > 0);
+        Ok(match offered {
+            Offered::All if is_short && !answer.partial && may_repeat() => Offered::UntilOneChanged,
+            Offered::All if is_short => Offered::Some,
+            offered => offered,
+        })
     }
 
     async fn pay_to_trim(&self, stored: &[u8]) {
         self.searches.call.pay(self.query.selection.cost(stored.len())).await;
     }
 
-    /// Reads the next few of the candidates that are not at hand.
+    /// Reads the next few of the candidates that are not at hand. Returns false if a scan's could not all be read.
     async fn fetch_next(
         &self,
         candidates: &VecDeque<EngineHit>,
         answer: &Answer,
         fetched: &mut Fetched,
         memory: &mut Reservation<'_>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let lacks = |hit: &&EngineHit| {
             !fetched.contains_key(&hit.id) && self.collector.at_hand(hit, answer).is_none()
         };
-        let next = Vec::from_iter(candidates.iter().filter(lacks).take(POINTS_PER_READ));
-        fetched.extend(next.iter().map(|hit| (hit.id, None)));
-        let found = if self.plan.reads_points(self.query) {
-            self.whole_points(next.iter().map(|hit| hit.id).collect(), memory).await?
+        let count =
+            self.collector.lacking().map_or(POINTS_PER_READ, |it| it.clamp(1, POINTS_PER_READ));
+        let next = candidates.iter().filter(lacks).take(count);
+        let mut next = Vec::from_iter(next.map(|hit| (hit.id, hit.payload)));
+        fetched.extend(next.iter().map(|&(id, _)| (id, None)));
+        let (target, mut is_whole) = (&self.plan.target, true);
+        let found = if self.terms.is_some() && target.peeks_at_head() {
+            let patience = self.patience(target.id, 1)?();
+            let read = self.peek((target.id, &next), patience, 0, memory).await?;
+            is_whole = read.as_ref().is_some_and(|read| read.unanswered.is_empty());
+            read.map_or_else(Vec::new, |read| read.points)
+        } else if self.plan.reads_points(self.query) {
+            // Only the head has whole points, so a sibling's vertices are of no use.
+            next.iter_mut().for_each(|(_, at)| *at = at.filter(|_| target.graph == target.id));
+            self.whole_points(&next, memory).await?
         } else {
-            let hits = next.iter().filter_map(|it| Some((it.id, it.payload?))).collect();
-            self.read(Wanted::Payloads(hits), 0, memory).await?.ok_or_else(late_read)?.points
+            self.payloads_of(&next, memory).await?.ok_or_else(late_read)?.points
         };
         fetched.extend(found.into_iter().map(|point| (point.id, Some(point))));
-        Ok(())
+        Ok(is_whole)
     }
 
-    /// Those of these points that exist. A get would wait for any siblings, so it is only for those that a peek lacks.
+    /// Those of these points that exist. A get would wait for their writes, so it is only for those that a peek lacks.
     async fn whole_points(
         &self,
-        mut ids: Vec<PointKey>,
+        sought: &[Sought],
         memory: &mut Reservation<'_>,
     ) -> Result<Vec<StoredVector>> {
-        let mut points = Vec::new();
-        if self.plan.target.has_doubting_siblings() {
+        let (head, mut points) = (self.plan.target.id, Vec::new());
+        if self.plan.target.peeks_at_head() {
             let patience = self.ends_at.saturating_duration_since(Instant::now());
-            let peek = self.read(Wanted::PointsWithin(ids.clone(), patience), 0, memory).await?;
-            points = peek.ok_or_else(late_read)?.points;
-            ids.retain(|&id| points.iter().all(|point| point.id != id));
+            points =
+                self.peek((head, sought), patience, 0, memory).await?.ok_or_else(late_read)?.points;
         }
+        let ids = sought.iter().map(|&(id, _)| id);
+        let ids = Vec::from_iter(ids.filter(|&id| points.iter().all(|point| point.id != id)));
         if !ids.is_empty() {
             let held_bytes = points.iter().map(held_bytes).sum();
             let read = self.read(Wanted::Points(ids), held_bytes, memory).await?;
@@ -179,13 +202,14 @@ impl Finder<'_> {
     pub async fn example(&self, id: &Id, memory: &mut Reservation<'_>) -> Result<StoredVector> {
         let key = id.key(self.plan.target.id_type)?;
         let patience = self.ends_at.saturating_duration_since(Instant::now());
-        // Only the second can show that a point is absent, and only if no partition has been lost.
-        for wanted in [Wanted::PointsWithin(vec![key], patience), Wanted::Points(vec![key])] {
-            if let Some(point) =
-                self.read(wanted, 0, memory).await?.ok_or_else(late_read)?.points.pop()
-            {
-                return Ok(point);
-            }
+        let sought = (self.plan.target.peeked(), &[(key, None)][..]);
+        let mut read = self.peek(sought, patience, 0, memory).await?.ok_or_else(late_read)?;
+        // Only a get can show that a point is absent, and only if no partition has been lost.
+        if read.points.is_empty() {
+            read = self.read(Wanted::Points(vec![key]), 0, memory).await?.ok_or_else(late_read)?;
+        }
+        if let Some(point) = read.points.pop() {
+            return Ok(point);
         }
         let metadata = self.searches.service.handle.metadata()?;
         if metadata.partitions_of(self.plan.target.id).any(|id| metadata.losses(id) > 0) {
@@ -201,7 +225,8 @@ impl Finder<'_> {
         let grouped = self.query.grouping.as_ref().map(|it| it.by.outside(&[]));
         let mut pace = PacedFilter::new(grouped.as_ref(), self.ends_at);
         for ids in self.plan.earlier_hits.chunks(POINTS_PER_READ) {
-            for point in self.whole_points(ids.into(), memory).await? {
+            let sought = Vec::from_iter(ids.iter().map(|&id| (id, None)));
+            for point in self.whole_points(&sought, memory).await? {
                 pace.pay_for(&point.payload).await.ok_or_else(late_read)?;
                 self.collector.groups.iter_mut().for_each(|it| it.leave_out(&point.payload));
             }

@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | resolve | `target`, `plan` | finds the collection, and checks the [`Query`] against it |
 //! | reserve | `memory` | charges what the query is expected to take |
-//! | search | `rounds`, `listed_ids`, `doubts` | asks the engine for candidates |
-//! | fetch | `fetch` | reads whatever the answer did not carry |
+//! | search | `rounds`, `listed_ids`, `terms`, `doubts` | asks the engine for candidates |
+//! | fetch | `fetch`, `peeks` | reads whatever the answer did not carry |
 //! | collect | `collector` | chooses the hits, and keeps their selected parts |
 //!
 //! Most searches need one walk of the graph, whose answer carries their string ids and payloads. That is
@@ -19,6 +19,7 @@ mod doubts;
 mod fetch;
 mod listed_ids;
 mod memory;
+mod peeks;
 mod plan;
 pub mod reply_memory;
 mod rounds;

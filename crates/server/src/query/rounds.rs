@@ -9,6 +9,7 @@ use std::time::Instant;
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_query::{Near, Query};
 use trellis_search::Answer;
+use trellis_types::PartitionId;
 
 use super::collector::{Collector, sort_payloads};
 use super::doubts::is_doubted;
@@ -29,6 +30,8 @@ const TRIES_IF_PARTIAL: usize = 3;
 /// A round that doubted hits have left short asks for so many more for each.
 const SPARE_PER_DOUBT: usize = 4;
 
+const UNFINISHED: &str = "the search could not be finished; try again, or raise `timeout`";
+
 /// Makes one search's rounds, until its collector has all the hits that there are.
 pub struct Finder<'a> {
     pub searches: &'a Searches,
@@ -38,6 +41,8 @@ pub struct Finder<'a> {
     pub collector: Collector<'a>,
     /// Present in a search by a sparse vector.
     pub terms: Option<Terms>,
+    /// The partitions whose points the weights of the terms leave out.
+    pub unweighed: Vec<PartitionId>,
 }
 
 /// How often the present round has been made in vain.
@@ -65,8 +70,9 @@ impl Searches {
                 memory.reserve(&self.call, self.time_left(query)).await?;
             }
             let (ends_at, collector) = (self.began + query.time, Collector::new(query, plan));
+            let (terms, unweighed) = Default::default();
             let mut finder =
-                Finder { searches: self, query, plan, ends_at, collector, terms: None };
+                Finder { searches: self, query, plan, ends_at, collector, terms, unweighed };
             let last = finder.run(first.take(), &mut memory).await;
             if !memory.is_short() {
                 let kept_bytes = if last.is_ok() { finder.collector.memory_bytes() } else { 0 };
@@ -84,8 +90,10 @@ impl Finder<'_> {
         memory: &mut Reservation<'_>,
     ) -> Result<Answer> {
         let query = self.query;
-        if let Some(sparse) = self.plan.sparse {
-            self.terms = Some(Box::pin(self.terms(sparse.idf, memory)).await?);
+        if let Some(sparse) = self.plan.sparse
+            && !Box::pin(self.take_terms(sparse.idf, memory)).await?
+        {
+            return self.given_up();
         }
         let vector = match &query.near {
             Near::Vector(vector) => Cow::from(vector),
@@ -112,8 +120,26 @@ impl Finder<'_> {
                 Err(error) => return Err(error),
             }
         }
+        self.given_up()
+    }
+
+    fn given_up(&self) -> Result<Answer> {
         let answer = Answer { partial: true, ..Answer::default() };
-        if query.may_be_partial { Ok(answer) } else { Err(unfinished(&answer)) }
+        if self.query.may_be_partial { Ok(answer) } else { Err(self.unfinished(&answer)) }
+    }
+
+    /// The error in place of a partial answer.
+    fn unfinished(&self, answer: &Answer) -> Error {
+        let missing = Vec::from_iter(answer.missing_partitions.iter().map(|partition| partition.0));
+        match missing.is_empty() {
+            true if self.plan.sparse.is_some() && Instant::now() >= self.ends_at => {
+                Error::timed_out(UNFINISHED)
+            }
+            true => Error::unavailable(UNFINISHED),
+            false => Error::unavailable(format!(
+                "the search needs partitions {missing:?}, which are out of reach"
+            )),
+        }
     }
 
     /// Returns the answer if no other round is needed.
@@ -130,17 +156,33 @@ impl Finder<'_> {
         let (needed, round) = (round.1 + plan.excluded.len(), (round.0, round.1 + tries.spare));
         let request = plan.request(query, vector, round, searches.time_left(query));
         let asked = request.k;
-        let (mut answer, is_cut) = match (walked, &plan.listed) {
-            (Some(walked), _) => (walked.map_err(refusal)?, false),
-            _ if let Some(terms) = &self.terms => {
-                (Box::pin(self.find_by_terms(terms, &request)).await?, false)
-            }
-            (None, Some(ids)) => Box::pin(self.find_among(ids, &request, memory)).await?,
-            (None, None) => (searches.walk(request, memory.charge).await.map_err(refusal)?, false),
+        // If an answer is full, a point beyond its last hit may have been left out.
+        let with_cut = |answer: Answer, is_cut| {
+            let last = answer.hits.last().filter(|_| answer.hits.len() == asked || is_cut);
+            (last.map(|hit| hit.distance), answer, is_cut)
         };
-        // If the answer was full, a point beyond its last hit may have been left out.
-        let last = answer.hits.last().filter(|_| answer.hits.len() == asked || is_cut);
-        let cut_at = last.map(|hit| hit.distance).filter(|&at| at <= query.max_distance);
+        let (cut_at, mut answer, is_cut) = match (walked, &plan.listed, &self.terms) {
+            (Some(walked), ..) => with_cut(walked.map_err(refusal)?, false),
+            (None, Some(ids), _) => {
+                let (answer, is_cut) = Box::pin(self.find_among(ids, &request, memory)).await?;
+                with_cut(answer, is_cut)
+            }
+            (None, None, Some(terms)) => {
+                let (answer, cut_at) = Box::pin(self.find_by_terms(terms, &request)).await?;
+                (cut_at, answer, false)
+            }
+            (None, None, None) => {
+                with_cut(searches.walk(request, memory.charge).await.map_err(refusal)?, false)
+            }
+        };
+        let cut_at = cut_at.filter(|&at| at <= query.max_distance);
+        if !self.unweighed.is_empty() {
+            let missing = &mut answer.missing_partitions;
+            missing.extend(&self.unweighed);
+            missing.sort_unstable();
+            missing.dedup();
+            answer.partial = true;
+        }
         let may_repeat = |tries: &Tries| {
             tries.changed + 1 < TRIES_IF_CHANGED && Instant::now() + 2 * began.elapsed() < ends_at
         };
@@ -161,7 +203,7 @@ impl Finder<'_> {
             return if tries.partial < TRIES_IF_PARTIAL {
                 Ok(None)
             } else {
-                Err(unfinished(&answer))
+                Err(self.unfinished(&answer))
             };
         }
         sort_payloads(&mut answer);
@@ -175,6 +217,9 @@ impl Finder<'_> {
             Offered::All => *tries = Tries::default(),
             Offered::UntilOneChanged => {
                 tries.changed += 1;
+                if self.terms.is_some() && self.collector.groups.is_none() {
+                    tries.spare += asked;
+                }
                 return Ok(None);
             }
             Offered::Some if query.may_be_partial => answer.partial = true,
@@ -200,13 +245,4 @@ impl Finder<'_> {
         }
         Ok(Some(answer))
     }
-}
-
-/// The error in place of a partial answer.
-fn unfinished(answer: &Answer) -> Error {
-    let missing = Vec::from_iter(answer.missing_partitions.iter().map(|partition| partition.0));
-    Error::unavailable(match missing.is_empty() {
-        true => "the search could not be finished; try again, or raise `timeout`".into(),
-        false => format!("the search needs partitions {missing:?}, which are out of reach"),
-    })
 }

@@ -12,6 +12,7 @@ use trellis_cluster::Metadata;
 use trellis_filter::Filter;
 use trellis_search::Answer;
 use trellis_security::Key;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, Fields, IdType, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -58,6 +59,13 @@ impl Target {
 
     pub fn has_doubting_siblings(&self) -> bool {
         self.metadata.as_ref().is_some_and(|metadata| metadata.has_doubting_siblings(self.id))
+    }
+
+    /// Whether a search may read whole points without waiting for their writes. Until format 10, that could run ahead of a sibling.
+    pub fn peeks_at_head(&self) -> bool {
+        self.metadata
+            .as_ref()
+            .is_some_and(|metadata| metadata.format() >= FormatVersion::WHOLE_WRITES)
     }
 
     /// The collection in which a search reads points without waiting for writes. That must not run ahead of a later walk.

@@ -106,8 +106,9 @@ impl Service {
         field.spans = vec![Span { first: ends[0].min(ends[1]), last: ends[0].max(ends[1]) }];
 
         let mut matches = Matches::of((self, call), &name, filter, None, deadline_ms).await?;
-        let mut ranked =
-            Vec::from_iter(matches.summarise(&field, Sought::Order(order)).await?.ranked);
+        let mut ranked = Vec::from_iter(
+            matches.summarise(&field, Sought::Order(order)).await?.ranked.into_keys(),
+        );
         let mut next = ranked.get(limit as usize).copied();
         ranked.truncate(limit as usize);
         let (mut found, mut bytes, mut held) = (OrderedPage::default(), 0, 0);

@@ -3,15 +3,20 @@
 //! A sparse vector's column has a key for each term, of its index and then its value. So a query's terms are spans of
 //! keys, and no record is read but those of the best. The scans have [threads of their own](super::scan_threads).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
 use trellis_api::{Error, ErrorCode, GivenFilter, Result};
 use trellis_filter::{FieldKeys, Filter, term_of};
+use trellis_search::EngineHit;
 use trellis_store::SlotKey;
-use trellis_types::{CollectionId, Fields, IdType, PointKey, vectors};
+use trellis_types::format::FormatVersion;
+use trellis_types::payload::PayloadRef;
+use trellis_types::{CollectionId, Fields, IdType, PartitionId, PointKey, vectors};
 
-use super::match_scan::Sought;
+use super::leased_reads::UNKNOWN_REVISION;
+use super::match_scan::{Scanned, Sought};
 use super::matches::Matches;
 use super::summary::Order;
 use crate::gateway::call::Call;
@@ -90,18 +95,34 @@ pub struct TermScans<'a> {
     pub ends_at: Instant,
 }
 
+/// The best points of a scan, nearest first. Each has yet to be read, and may prove to have changed.
+#[derive(Default)]
+pub struct Candidates {
+    pub hits: Vec<EngineHit>,
+    /// Any match that was left out is at least this far.
+    pub cut_at: Option<f32>,
+    pub missing: Vec<PartitionId>,
+    pub is_cut_short: bool,
+}
+
 impl TermScans<'_> {
     /// Multiplies each weight by its term's inverse document frequency, among the matches that have any term.
-    pub async fn weigh(&self, terms: &mut Terms, corpus: Option<&Filter>) -> Result<()> {
-        let frequencies = async {
-            let field = FieldKeys::of_terms(self.name, &terms.indices);
-            self.matches(corpus.cloned()).await?.summarise(&field, Sought::Frequencies).await
+    /// Returns the partitions that it had to leave out, or `None` if time ran out.
+    pub async fn weigh(
+        &self,
+        terms: &mut Terms,
+        corpus: Option<&Filter>,
+    ) -> Result<Option<Vec<PartitionId>>> {
+        let field = FieldKeys::of_terms(self.name, &terms.indices);
+        let having = corpus.cloned().unwrap_or_default().and(Filter::has_terms(self.name));
+        let (Some(frequencies), Some(all)) = futures::try_join!(
+            self.scan(corpus, Some(&field), Sought::Frequencies, None),
+            self.scan(Some(&having), None, Sought::Count, None)
+        )?
+        else {
+            return Ok(None);
         };
-        let documents = async {
-            let having = corpus.cloned().unwrap_or_default().and(Filter::has_terms(self.name));
-            self.matches(Some(having)).await?.count().await
-        };
-        let (frequencies, documents) = futures::try_join!(frequencies, documents)?;
+        let documents = all.unnamed;
         for (&index, weight) in terms.indices.iter().zip(&mut terms.weights) {
             // Points may be written between the two counts.
             let having =
@@ -109,48 +130,71 @@ impl TermScans<'_> {
                     as f64;
             *weight *= ((documents as f64 - having + 0.5) / (having + 0.5)).ln_1p() as f32;
         }
-        Ok(())
+        Ok(Some([frequencies.missing, all.missing].concat()))
     }
 
-    /// The `k` matches that score best, of those that share a term with the query.
+    /// The `most` matches that score best, of those that share a term with the query, or the best so far at `cutoff`.
     pub async fn best(
         &self,
         terms: &Terms,
         filter: Option<&Filter>,
-        k: usize,
-    ) -> Result<Vec<(PointKey, f32)>> {
-        let order = Order {
-            is_descending: true,
-            lists_each_value: false,
-            first: (0, PointKey::FIRST),
-            most: k,
+        most: usize,
+        cutoff: Instant,
+    ) -> Result<Candidates> {
+        let first = (0, PointKey::FIRST);
+        let order = Order { is_descending: true, lists_each_value: false, first, most };
+        let field = FieldKeys::of_terms(self.name, &terms.indices);
+        let wanted = Sought::Best(order, Arc::new(terms.clone()));
+        let Some(Scanned { ranked, last_rank, missing, is_cut_short, .. }) =
+            self.scan(filter, Some(&field), wanted, Some(cutoff)).await?
+        else {
+            return Ok(Candidates { is_cut_short: true, ..Candidates::default() });
         };
-        let (field, wanted) = (
-            FieldKeys::of_terms(self.name, &terms.indices),
-            Sought::Best(order, Arc::new(terms.clone())),
-        );
-        let ranked = self.matches(filter.cloned()).await?.summarise(&field, wanted).await?.ranked;
-        Ok(ranked.into_iter().map(|(rank, id)| (id, score_of(order.rank_of(rank)))).collect())
+        let last_kept = ranked.keys().nth(most - 1).map(|&(rank, _)| rank);
+        let last_rank = last_rank.or(last_kept);
+        let (distance, mut ids) = (|rank| -score_of(order.rank_of(rank)), BTreeSet::new());
+        // A point that is being overwritten may be there twice.
+        let is_due =
+            |&((rank, id), _): &_| last_rank.is_none_or(|last| rank <= last) && ids.insert(id);
+        let hit = |((rank, id), vertex): (_, Option<_>)| {
+            let payload = vertex.map(|address| PayloadRef { address, revision: UNKNOWN_REVISION });
+            EngineHit { id, distance: distance(rank), payload }
+        };
+        let hits = ranked.into_iter().filter(is_due).map(hit).collect();
+        Ok(Candidates { hits, cut_at: last_rank.map(distance), missing, is_cut_short })
     }
 
-    async fn matches(&self, filter: Option<Filter>) -> Result<Matches<'_>> {
-        let cells = self
-            .service
-            .handle
-            .view()
-            .collections
-            .get(&self.collection)
-            .map(|it| it.layout.router.cells_in_use());
-        if cells.is_some_and(|cells| cells > MAX_CELLS)
-            && filter.as_ref().and_then(Filter::listed_ids).is_none()
-        {
+    /// Scans for the matches that have a key of `field`, or counts all if there is none. `None` if time runs out.
+    async fn scan(
+        &self,
+        filter: Option<&Filter>,
+        field: Option<&FieldKeys>,
+        wanted: Sought,
+        cutoff: Option<Instant>,
+    ) -> Result<Option<Scanned>> {
+        let Self { service, call, collection, ends_at, .. } = *self;
+        let (view, lists_ids) =
+            (service.handle.view(), filter.and_then(Filter::listed_ids).is_some());
+        let cells = view.collections.get(&collection).map(|it| it.layout.router.cells_in_use());
+        if cells.is_some_and(|cells| cells > MAX_CELLS) && !lists_ids {
             let advice = "the collection is too large to search by a sparse vector, except among a list of ids";
             return Err(Error::new(ErrorCode::TooLarge, advice));
         }
-        let left_ms =
-            self.ends_at.saturating_duration_since(Instant::now()).as_millis().max(1) as u32;
-        let name = format!("@{}", self.collection.0);
-        Matches::of((self.service, self.call), &name, &Parsed(filter), None, Some(left_ms)).await
+        if !lists_ids && service.handle.metadata()?.format() >= FormatVersion::WHOLE_WRITES {
+            let having = field.map(FieldKeys::filter).unwrap_or_default();
+            let filter = filter.cloned().unwrap_or_default().and(having);
+            return service
+                .scan_for_search(call, (collection, &filter), &wanted, (cutoff, ends_at))
+                .await;
+        }
+        // Older servers have only the scan of counts, and a corpus that lists its ids is cheaper to get.
+        let left_ms = ends_at.saturating_duration_since(Instant::now()).as_millis().max(1) as u32;
+        let (name, filter) = (format!("@{}", collection.0), Parsed(filter.cloned()));
+        let mut matches = Matches::of((service, call), &name, &filter, None, Some(left_ms)).await?;
+        Ok(Some(match field {
+            Some(field) => matches.summarise(field, wanted).await?,
+            None => Scanned { unnamed: matches.count().await?, ..Scanned::default() },
+        }))
     }
 }
 

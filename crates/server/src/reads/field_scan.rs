@@ -19,9 +19,10 @@ use trellis_types::Address;
 
 use super::by_terms::{Terms, key_of};
 use super::match_scan::BYTES_PER_KEY;
-use super::replica_scan::{begin_slice, failure, pack_keys};
+use super::replica_scan::{begin_slice, failure, pack_address, pack_keys};
 use super::scan_threads::ScanThreads;
-use super::summary::{BestValues, MOST_VALUES, Order, Position};
+use super::search_watch::{Cutoff, LateMatch};
+use super::summary::{BestValues, MOST_VALUES, Order, Ranked};
 use crate::gateway::call::Call;
 use crate::query::reply_memory::ReplyMemory;
 
@@ -33,6 +34,7 @@ pub struct FieldScan {
     /// Present if the field is a sparse vector, with the API key whose turns it takes.
     pub threads: Option<(Arc<ScanThreads>, KeyTag)>,
     pub memory: ScanMemory,
+    pub cutoff: Cutoff,
 }
 
 /// All that a scan holds. The thread that allocates for it asks first, and keeps a clone until it has stopped.
@@ -71,6 +73,9 @@ type Tools<'a> = ((&'a Filter, &'a FieldKeys), &'a BlockCache, &'a dyn Fn() -> b
 
 impl FieldScan {
     pub async fn leave_out(&mut self, call: &Call, moved: BTreeSet<Address>) -> Result<()> {
+        if moved.is_empty() {
+            return Ok(());
+        }
         let leave_out = |moved: &mut BTreeSet<Address>, slab: &mut SlabKeys, _: Tools| {
             slab.leave_out(moved);
             Ok(true)
@@ -78,12 +83,13 @@ impl FieldScan {
         self.each_slab(call, moved, leave_out).await.map(drop)
     }
 
-    /// The first positions of the vertices' scores under these `weights`.
+    /// The first positions of the vertices' scores under these `weights`, and those of all `late` matches.
     pub async fn rank_scores(
         &mut self,
         call: &Call,
         order: Order,
         weights: Vec<f32>,
+        late: Vec<LateMatch>,
     ) -> Result<ScanReply> {
         let indices = Vec::from_iter(self.field.spans.iter().map(|span| term_of(span.first).0));
         if weights.len() != indices.len() {
@@ -94,11 +100,11 @@ impl FieldScan {
             Ok(true)
         };
         let terms = Arc::new(self.each_slab(call, Terms { indices, weights }, add_up).await?);
-        self.rank(call, order, move |keys| {
+        let add_up = move |keys: &mut Vec<u64>| {
             let score = terms.score(keys.drain(..).map(term_of));
             keys.extend(score.map(key_of));
-        })
-        .await
+        };
+        self.rank(call, order, add_up, late).await
     }
 
     /// `work` is given a test of whether it must pause.
@@ -114,7 +120,7 @@ impl FieldScan {
     }
 
     /// Counts the keys, or a sparse vector's indices. The slabs keep each key once, so that it can be named.
-    pub async fn count(&mut self, call: &Call) -> Result<ScanReply> {
+    pub async fn count(&mut self, call: &Call, late: Vec<LateMatch>) -> Result<ScanReply> {
         let (is_for_terms, memory) = (self.threads.is_some(), self.memory.clone());
         let counted = move |key| if is_for_terms { term_of(key).0.into() } else { key };
         let in_columns = move |counts: &mut Counts, slab: &mut SlabKeys, _: Tools| {
@@ -127,11 +133,15 @@ impl FieldScan {
         let memory = self.memory.clone();
         let counts = self.each_slab(call, counts, move |counts, slab, (wanted, cache, is_over)| {
             let had = slab.keys.len();
-            let add = |_, keys: &mut Vec<u64>| keys.retain(|&key| counts.add(counted(key), 1));
+            let add = |_, _, keys: &mut Vec<u64>| keys.retain(|&key| counts.add(counted(key), 1));
             let is_done = slab.settle(wanted, cache, is_over, add).map_err(failure)?;
             memory.grow((slab.keys.len() - had) * BYTES_PER_KEY).map(|()| is_done)
         });
-        let (field_keys, counts) = counts.await?.0.into_iter().unzip();
+        let mut counts = counts.await?;
+        late.into_iter()
+            .flat_map(|(.., keys)| keys)
+            .for_each(|key| _ = counts.add(counted(key), 1));
+        let (field_keys, counts) = counts.0.into_iter().unzip();
         Ok(ScanReply { field_keys, counts, ..ScanReply::default() })
     }
 
@@ -169,6 +179,7 @@ impl FieldScan {
         call: &Call,
         order: Order,
         convert: impl Fn(&mut Vec<u64>) + Clone + Send + 'static,
+        late: Vec<LateMatch>,
     ) -> Result<ScanReply> {
         self.memory.grow(order.most * BYTES_PER_KEY)?;
         let later_ranks = self.each_slab(call, Vec::new(), move |later, slab, _| {
@@ -186,27 +197,43 @@ impl FieldScan {
         });
         let mut later_ranks = later_ranks.await?;
         later_ranks.sort_unstable();
-        let wanted = order.first.0..=later_ranks.get(order.most - 1).copied().unwrap_or(u64::MAX);
-        let best = self.each_slab(call, BTreeSet::new(), move |best, slab, (_, cache, _)| {
+        let last_wanted = later_ranks.get(order.most - 1).copied();
+        let wanted = order.first.0..=last_wanted.unwrap_or(u64::MAX);
+        let best = self.each_slab(call, Ranked::new(), move |best, slab, (_, cache, _)| {
             let keys: Vec<SlotKey> =
                 slab.keys.iter().filter(|it| wanted.contains(&it.key)).copied().collect();
-            slab.read(keys, (cache, false), |rank, id, _| order.offer((rank, id), best))
-                .map(|()| true)
-                .map_err(failure)
+            slab.read(keys, (cache, false), |rank, (id, at), _| {
+                order.offer((rank, id), Some(at), best)
+            })
+            .map(|()| true)
+            .map_err(failure)
         });
-        let best = best.await?;
-        let in_payloads =
-            move |best: &mut BTreeSet<Position>, slab: &mut SlabKeys, tools: Tools| {
-                let offer = |id, keys: &mut Vec<u64>| {
-                    convert(keys);
-                    let ranks = order.ranks_of(keys.drain(..));
-                    ranks.into_iter().for_each(|rank| order.offer((rank, id), best));
-                };
-                slab.settle(tools.0, tools.1, tools.2, offer).map_err(failure)
-            };
-        let best = self.each_slab(call, best, in_payloads);
-        let (field_keys, ids): (_, Vec<_>) = best.await?.into_iter().unzip();
-        Ok(ScanReply { field_keys, keys: pack_keys(ids), ..ScanReply::default() })
+        let mut best = best.await?;
+        let offer = move |id, at, keys: &mut Vec<u64>, best: &mut Ranked| {
+            convert(keys);
+            let ranks = order.ranks_of(keys.drain(..));
+            ranks.into_iter().for_each(|rank| order.offer((rank, id), Some(at), best));
+        };
+        late.into_iter().for_each(|(id, at, mut keys)| offer(id, at, &mut keys, &mut best));
+        let cutoff = self.cutoff.clone();
+        let in_payloads = move |best: &mut Ranked, slab: &mut SlabKeys, tools: Tools| {
+            let must_pause = || tools.2() || cutoff.has_passed();
+            let settled =
+                slab.settle(tools.0, tools.1, must_pause, |id, at, keys| offer(id, at, keys, best));
+            Ok(settled.map_err(failure)? || cutoff.cuts_short())
+        };
+        let best = self.each_slab(call, best, in_payloads).await?;
+        let last_kept = best.keys().nth(order.most - 1).map(|&(rank, _)| rank);
+        let last_rank = last_kept.into_iter().chain(last_wanted).min();
+        let addresses = best.values().flatten().copied().map(pack_address).collect();
+        let (field_keys, ids): (_, Vec<_>) = best.into_keys().unzip();
+        Ok(ScanReply {
+            field_keys,
+            keys: pack_keys(ids),
+            addresses,
+            last_rank,
+            ..ScanReply::default()
+        })
     }
 
     /// Works on each slab until `work` says that it is done, on another thread and a slice of time at once.

@@ -10,28 +10,30 @@
 //!
 //! The caller gets each moved id that no server has named, and puts the filter to it. A facet or an order
 //! [finishes](super::field_scan) in its own way, and a facet then asks for the values of its commonest keys.
+//!
+//! A search's scan takes the same steps, but [learns of moves](super::search_watch) without waiting for them to finish.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::channel::mpsc::{UnboundedSender, unbounded};
-use futures::future::try_join_all;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use rustc_hash::FxHashMap;
-use tokio::time::timeout;
-use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Select, Step};
-use trellis_api::proto::{Empty, ScanReply, ScanStep};
-use trellis_api::{Error, ErrorCode, Result};
+use trellis_api::proto::scan_step::{self, Begin, Finish, Name, Search, Select, Step};
+use trellis_api::proto::{Empty, ScanReply};
+use trellis_api::{Error, Result};
 use trellis_filter::Filter;
+use trellis_node::Error as NodeError;
+use trellis_search::{CollectionView, RoutingLayout};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
-use trellis_types::{CollectionId, PointKey, ServerId, format};
+use trellis_types::{CollectionId, PartitionId, PointKey, ServerId, format};
 
+use super::attempt::{Attempt, Detours, Failure, Part};
 use super::by_terms::Terms;
-use super::replica_scan::{self, pack_keys, unpack_keys};
-use super::summary::{Facet, Order, Position};
+use super::hedging::ReadKind;
+use super::replica_scan::{pack_keys, unpack_address, unpack_keys};
+use super::summary::{Facet, Order, Ranked};
 use crate::gateway::call::Call;
+use crate::handle::from_node;
 use crate::query::reply_memory::ReplyMemory;
 use crate::service::Service;
 
@@ -40,8 +42,6 @@ pub const MOST_KEYS: usize = 20_000;
 /// The memory for a key in a reply and in a set.
 pub(super) const BYTES_PER_KEY: usize = 64;
 const TRIES: usize = 4;
-/// How often a server that is reading is checked for being down.
-const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, PartialEq)]
 pub enum Sought {
@@ -69,7 +69,12 @@ pub struct Scanned {
     /// Where the keys begin that a listing had no room for.
     pub rest: Option<PointKey>,
     pub facet: Facet,
-    pub ranked: BTreeSet<Position>,
+    pub ranked: Ranked,
+    /// Points beyond this rank may have been left out.
+    pub last_rank: Option<u64>,
+    /// For a search: the partitions that it could not reach, and whether its time ran out.
+    pub missing: Vec<PartitionId>,
+    pub is_cut_short: bool,
 }
 
 impl Scanned {
@@ -79,21 +84,6 @@ impl Scanned {
         if let Some(&cut) = self.keys.iter().nth(most - 1) {
             self.keys.split_off(self.rest.insert(cut));
         }
-    }
-}
-
-struct Part {
-    server: ServerId,
-    steps: UnboundedSender<ScanStep>,
-    replies: BoxStream<'static, Result<ScanReply>>,
-}
-
-/// The server that a scan failed at, and its refusal if it had no room.
-struct Failure(ServerId, Option<Error>);
-
-impl Failure {
-    fn of(server: ServerId, error: Error) -> Self {
-        Self(server, (error.code == ErrorCode::Overloaded).then_some(error))
     }
 }
 
@@ -107,23 +97,29 @@ impl Service {
         wanted: Sought,
     ) -> Result<Option<Scanned>> {
         self.await_replicas(id).await;
-        let (mut failed, mut full, mut refusal) = (Vec::new(), Vec::new(), None);
+        let (mut detours, mut full, mut refusal) = (Detours::default(), Vec::new(), None);
         for _ in 0..TRIES {
-            let Some(parts) = self.share_out(call, (id, filter), &wanted, &failed)? else { break };
-            if parts.iter().any(|part| full.contains(&part.server)) {
+            let attempt = Attempt::new(self, call, &detours)?;
+            let Some(open) = attempt.view.collections.get(&id) else { break };
+            let shares = attempt.share_among_voters(&open.layout)?;
+            if shares.keys().any(|server| full.contains(server)) {
                 break;
             }
-            match self.run_scan(call, parts, wanted.clone()).await {
+            let scan = async {
+                let parts = attempt.begin((id, &open.layout, filter), &wanted, shares, None)?;
+                attempt.run_scan(parts, wanted.clone()).await
+            };
+            match scan.await {
                 Ok(scanned) => {
                     let keys =
                         scanned.keys.len() + scanned.moved.len() + scanned.facet.counts.len();
                     call.new_charge().resize(keys * BYTES_PER_KEY)?;
                     return Ok(Some(scanned));
                 }
-                Err(Failure(server, no_room)) => {
-                    failed.push(server);
-                    full.extend(no_room.is_some().then_some(server));
-                    refusal = no_room.or(refusal);
+                Err(failure) => {
+                    detours.note(&failure);
+                    full.extend(failure.no_room.is_some().then_some(failure.server));
+                    refusal = failure.no_room.or(refusal);
                 }
             }
         }
@@ -144,20 +140,30 @@ impl Service {
         self.handle.await_view(has_all).await
     }
 
-    /// Gives each partition to a likely voter that has failed the least, and sends the first step. The
-    /// placement says only who should vote, so a replica that has no vote refuses.
-    fn share_out(
+    /// A search's scan, which waits for no write and leaves out the partitions that it cannot reach. A ranking makes
+    /// do with what it has at its `cutoff`. `None` if time runs out. Since format 10.
+    pub(super) async fn scan_for_search(
         &self,
         call: &Call,
         (id, filter): (CollectionId, &Filter),
         wanted: &Sought,
-        failed: &[ServerId],
-    ) -> Result<Option<Vec<Part>>> {
-        let (view, metadata, me) = (self.handle.view(), self.handle.metadata()?, self.handle.id()?);
-        let Some(layout) = view.collections.get(&id).map(|open| &open.layout) else {
-            return Ok(None);
-        };
-        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        (cutoff, ends_at): (Option<Instant>, Instant),
+    ) -> Result<Option<Scanned>> {
+        let view = self.handle.view();
+        let first = view.collections.get(&id).ok_or_else(|| from_node(NodeError::not_served()))?;
+        let kind = if cutoff.is_some() { ReadKind::Best } else { ReadKind::Frequencies };
+        let run = |attempt| Attempt::scan_for_search(attempt, (id, first, filter), wanted, cutoff);
+        self.hedged(call, kind, ends_at, run).await
+    }
+}
+
+/// The partitions that each server is to scan.
+type Shares = BTreeMap<ServerId, Vec<u32>>;
+
+impl Attempt<'_> {
+    /// Gives each partition to a likely voter. The placement says only who should vote, so a replica that has no vote refuses.
+    fn share_among_voters(&self, layout: &RoutingLayout) -> Result<Shares> {
+        let (metadata, mut shares) = (&self.api_view.metadata, Shares::new());
         for partition in layout.partitions_in_use() {
             let non_voters = metadata.non_voters(partition.id);
             let mut likely = partition.servers.clone();
@@ -166,10 +172,7 @@ impl Service {
             if likely.is_empty() && !partition.servers.is_empty() {
                 likely = metadata.placement(partition.id).to_vec();
             }
-            let failures = |server| failed.iter().filter(|&other| other == server).count();
-            let Some(&server) =
-                likely.iter().min_by_key(|&server| (failures(server), *server != me))
-            else {
+            let Some(server) = self.choose(&likely, |_| ()) else {
                 return Err(Error::unavailable(format!(
                     "partition {} is out of reach; try again when its servers are back",
                     partition.id
@@ -177,52 +180,72 @@ impl Service {
             };
             shares.entry(server).or_default().push(partition.id.0);
         }
-        let api_view = self.handle.api_view()?;
-        let (transport, generation) =
-            (&self.handle.transport, layout.version.searched_generation());
-        let part = |(server, partitions)| {
-            let (steps, sent) = unbounded();
-            let (filter, is_count) =
-                (format::encode(filter).into(), !matches!(wanted, Sought::KeysFrom(..)));
-            let by_field = is_count && *wanted != Sought::Count;
-            let (collection, is_facet) = (id.0, matches!(wanted, Sought::Facet { .. }));
-            let is_for_terms = matches!(wanted, Sought::Frequencies | Sought::Best(..));
-            let begin = Begin {
-                collection,
-                generation,
-                partitions,
-                filter,
-                is_count,
-                by_field,
-                is_facet,
-                is_for_terms,
-                key_tag: call.searcher().key().0.into(),
-            };
-            steps.unbounded_send(ScanStep { step: Some(Step::Begin(begin)) }).ok()?;
-            if server == me {
-                let replies = replica_scan::serve(self.handle.clone(), call.clone(), sent);
-                return Some(Part { server, steps, replies });
-            }
-            let url = transport.url(api_view.endpoint_of(server)?);
-            let mut client = self.peers.client(transport, &url)?;
-            let opened = async move {
-                Ok::<_, tonic::Status>(client.scan_replicas(sent).await?.into_inner())
-            };
-            let replies = opened.try_flatten_stream().map_err(Error::from).boxed();
-            Some(Part { server, steps, replies })
-        };
-        Ok(shares.into_iter().map(part).collect())
+        Ok(shares)
     }
 
-    async fn run_scan(
-        &self,
-        call: &Call,
-        mut parts: Vec<Part>,
-        wanted: Sought,
+    /// `first` is the collection as the search first saw it, which serves if it has been dropped since.
+    async fn scan_for_search(
+        self,
+        (id, first, filter): (CollectionId, &CollectionView, &Filter),
+        wanted: &Sought,
+        cutoff: Option<Instant>,
     ) -> Result<Scanned, Failure> {
+        let layout = &self.view.collections.get(&id).unwrap_or(first).layout;
+        let (mut shares, mut missing) = (Shares::new(), Vec::new());
+        for partition in layout.partitions_in_use() {
+            match self.choose(&self.usable(partition.id, &partition.servers), |_| ()) {
+                Some(server) => shares.entry(server).or_default().push(partition.id.0),
+                None => missing.push(partition.id),
+            }
+        }
+        let time_left = cutoff.map(|at| at.saturating_duration_since(Instant::now()));
+        let search = Search { time_left_us: time_left.map(|left| left.as_micros() as u64) };
+        let mut parts = self.begin((id, layout, filter), wanted, shares, Some(search))?;
+        let scanned = match wanted {
+            // A ranking has nothing to pass between servers, so they need only all have selected before any goes on.
+            Sought::Best(order, terms) => {
+                self.take_step(&mut parts, Some(Step::Select(Select::default())), Duration::MAX)
+                    .await?;
+                parts.iter_mut().for_each(|part| part.send(Step::Moves(Empty {})));
+                let finish = Finish { weights: terms.weights.clone(), ..Finish::default() };
+                self.finish_order(&mut parts, finish, *order).await?
+            }
+            _ => self.run_scan(parts, wanted.clone()).await?,
+        };
+        Ok(Scanned { missing, ..scanned })
+    }
+
+    /// Sends each server the first step.
+    fn begin(
+        &self,
+        (id, layout, filter): (CollectionId, &RoutingLayout, &Filter),
+        wanted: &Sought,
+        shares: Shares,
+        search: Option<Search>,
+    ) -> Result<Vec<Part>, Failure> {
+        let is_count = !matches!(wanted, Sought::KeysFrom(..));
+        let begin = Begin {
+            collection: id.0,
+            generation: layout.version.searched_generation(),
+            partitions: Vec::new(),
+            filter: format::encode(filter).into(),
+            is_count,
+            by_field: is_count && *wanted != Sought::Count,
+            is_facet: matches!(wanted, Sought::Facet { .. }),
+            is_for_terms: matches!(wanted, Sought::Frequencies | Sought::Best(..)),
+            key_tag: self.call.searcher().key().0.into(),
+            search,
+        };
+        let step = |partitions| Step::Begin(Begin { partitions, ..begin.clone() });
+        shares.into_iter().map(|(server, partitions)| self.open(server, step(partitions))).collect()
+    }
+
+    async fn run_scan(&self, mut parts: Vec<Part>, wanted: Sought) -> Result<Scanned, Failure> {
         let begun = self.take_step(&mut parts, None, LEASE).await?;
         let keys = begun.iter().flat_map(|reply| &reply.keys).copied().collect();
-        let select = Some(Step::Select(Select { keys, addresses: addresses_in(&begun) }));
+        let last_versions = begun.iter().flat_map(|reply| reply.last_versions.clone()).collect();
+        let select =
+            Some(Step::Select(Select { keys, addresses: addresses_in(&begun), last_versions }));
         let selected = self.take_step(&mut parts, select, 2 * REQUEST_TIMEOUT).await?;
         let moves = Some(Step::Moves(Empty {}));
         let moves = self.take_step(&mut parts, moves, 2 * REQUEST_TIMEOUT).await?;
@@ -241,10 +264,10 @@ impl Service {
         let moved = BTreeSet::from_iter(moves.iter().flat_map(|reply| unpack_keys(&reply.keys)));
         let by_field = match wanted {
             Sought::Facet { limit, has_hashes } => {
-                self.finish_facet(call, &mut parts, finish, limit, has_hashes).await?
+                self.finish_facet(&mut parts, finish, limit, has_hashes).await?
             }
             Sought::Order(order) => self.finish_order(&mut parts, finish, order).await?,
-            Sought::Frequencies => self.finish_facet(call, &mut parts, finish, 0, false).await?,
+            Sought::Frequencies => self.finish_facet(&mut parts, finish, 0, false).await?,
             Sought::Best(order, terms) => {
                 let finish = Finish { weights: terms.weights.clone(), ..finish };
                 self.finish_order(&mut parts, finish, order).await?
@@ -256,14 +279,13 @@ impl Service {
 
     async fn finish_facet(
         &self,
-        call: &Call,
         parts: &mut [Part],
         finish: Finish,
         limit: usize,
         has_hashes: bool,
     ) -> Result<Scanned, Failure> {
         let (mut facet, mut holders) = (Facet::default(), FxHashMap::default());
-        let mut memory = ReplyMemory::of(call);
+        let mut memory = ReplyMemory::of(self.call);
         for (at, reply) in self
             .take_step(parts, Some(Step::Finish(finish)), Duration::MAX)
             .await?
@@ -287,11 +309,7 @@ impl Service {
                 field_keys.push(key);
                 counts.push(count);
             }
-            for (part, name) in parts.iter().zip(wanted) {
-                part.steps
-                    .unbounded_send(ScanStep { step: Some(Step::Name(name)) })
-                    .map_err(|_| Failure(part.server, None))?;
-            }
+            parts.iter_mut().zip(wanted).for_each(|(part, name)| part.send(Step::Name(name)));
             for ScanReply { field_keys, values, .. } in
                 self.take_step(parts, None, Duration::MAX).await?
             {
@@ -319,12 +337,17 @@ impl Service {
             order: Some(sent),
             ..finish
         };
-        let mut ranked = BTreeSet::new();
+        let mut scanned = Scanned::default();
         for reply in self.take_step(parts, Some(Step::Finish(finish)), Duration::MAX).await? {
-            let positions = reply.field_keys.into_iter().zip(unpack_keys(&reply.keys));
-            positions.for_each(|position| order.offer(position, &mut ranked));
+            let mut vertices = reply.addresses.into_iter().map(unpack_address);
+            for position in reply.field_keys.into_iter().zip(unpack_keys(&reply.keys)) {
+                order.offer(position, vertices.next(), &mut scanned.ranked);
+            }
+            scanned.last_rank = scanned.last_rank.into_iter().chain(reply.last_rank).min();
+            scanned.is_cut_short |= reply.is_cut_short;
         }
-        Ok(Scanned { ranked, ..Scanned::default() })
+        let last_kept = scanned.ranked.keys().nth(most - 1).map(|&(rank, _)| rank);
+        Ok(Scanned { last_rank: last_kept.into_iter().chain(scanned.last_rank).min(), ..scanned })
     }
 
     async fn finish_matches(
@@ -344,32 +367,6 @@ impl Service {
             |key: &&PointKey| **key >= first && scanned.rest.is_none_or(|rest| **key < rest);
         scanned.moved = moved.difference(&scanned.keys).filter(is_due).copied().collect();
         Ok(scanned)
-    }
-
-    async fn take_step(
-        &self,
-        parts: &mut [Part],
-        step: Option<Step>,
-        patience: Duration,
-    ) -> Result<Vec<ScanReply>, Failure> {
-        let step = &step;
-        let replies = parts.iter_mut().map(|Part { server, steps, replies }| async move {
-            if step.is_some() {
-                steps
-                    .unbounded_send(ScanStep { step: step.clone() })
-                    .map_err(|_| Failure(*server, None))?;
-            }
-            let mut waited = Duration::ZERO;
-            while waited < patience && self.handle.view().loads.contains_key(server) {
-                match timeout(CHECK_PERIOD, replies.next()).await {
-                    Ok(Some(reply)) => return reply.map_err(|error| Failure::of(*server, error)),
-                    Ok(None) => break,
-                    Err(_) => waited += CHECK_PERIOD,
-                }
-            }
-            Err(Failure(*server, None))
-        });
-        try_join_all(replies).await
     }
 }
 

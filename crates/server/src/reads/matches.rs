@@ -192,11 +192,11 @@ impl<'a> Matches<'a> {
                             .score(terms())
                             .map(|score| order.rank_of(by_terms::key_of(score)));
                         rank.into_iter()
-                            .for_each(|rank| order.offer((rank, id), &mut scanned.ranked))
+                            .for_each(|rank| order.offer((rank, id), None, &mut scanned.ranked))
                     }
                     Sought::Order(order) => {
                         let ranks = order.ranks(field, &payload).into_iter();
-                        ranks.for_each(|rank| order.offer((rank, id), &mut scanned.ranked))
+                        ranks.for_each(|rank| order.offer((rank, id), None, &mut scanned.ranked))
                     }
                     _ => scanned.facet.add_point(field, &payload),
                 }

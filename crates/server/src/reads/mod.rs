@@ -1,17 +1,24 @@
 //! Getting points by their ids, and listing the ids.
 
+mod attempt;
 mod by_field;
 pub mod by_filter;
 pub mod by_terms;
 pub mod exports;
 mod field_scan;
 mod filters;
+pub mod hedging;
+pub mod leased_reads;
 mod match_scan;
 pub mod matches;
+mod nearest;
 pub mod paced_filter;
 pub mod paid_reads;
+mod places;
+mod replica_reads;
 pub mod replica_scan;
 pub mod scan_threads;
+mod search_watch;
 mod summary;
 
 use std::future::ready;

@@ -19,6 +19,8 @@ use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
 use super::field_scan::{FieldScan, ScanMemory};
+use super::replica_reads::{self, leased};
+use super::search_watch::{Cutoff, LateMatch, SearchWatch};
 use super::summary::Order;
 use crate::backup::catch_up;
 use crate::gateway::call::Call;
@@ -42,6 +44,9 @@ struct ReplicaScan {
     /// For a facet or an order it takes the place of `slabs`.
     by_field: Option<FieldScan>,
     memory: ScanMemory,
+    /// In a search's scan it takes the place of `watches`.
+    search: Option<SearchWatch>,
+    cutoff: Cutoff,
 }
 
 /// Replies to each step, until one fails.
@@ -58,13 +63,23 @@ pub fn serve(
     )| async move {
         let Some(ScanStep { step }) = steps.next().await else { return Ok(None) };
         let reply = match (step, &mut scan) {
+            (Some(Step::Locate(ids)), None) => replica_reads::locate(&handle, &call, ids).await?,
+            (Some(Step::Read(points)), None) => replica_reads::read(&handle, &call, points).await?,
+            (
+                Some(Step::Begin(Begin { search: Some(_), collection, ref partitions, .. })),
+                None,
+            ) if let Err(declined) =
+                leased(&handle, CollectionId(collection), partitions.iter().copied()) =>
+            {
+                *declined
+            }
             (Some(Step::Begin(begin)), None) => {
                 scan.insert(ReplicaScan::begin(&handle, &call, begin).await?).inherited()
             }
             (Some(Step::Select(inherited)), Some(scan)) => {
                 scan.select(&handle, &call, inherited).await?
             }
-            (Some(Step::Moves(_)), Some(scan)) => scan.moves(&handle).await?,
+            (Some(Step::Moves(_)), Some(scan)) => scan.moves(&handle, &call).await?,
             (Some(Step::Finish(finish)), Some(scan)) => scan.finish(&handle, &call, finish).await?,
             (Some(Step::Name(name)), Some(ReplicaScan { by_field: Some(scan), .. })) => {
                 scan.name(&call, name).await?
@@ -88,6 +103,7 @@ impl ReplicaScan {
             is_facet,
             is_for_terms,
             key_tag,
+            search,
         } = begin;
         let partitions = Vec::from_iter(partitions.into_iter().map(PartitionId));
         let (id, view) = (CollectionId(collection), handle.view());
@@ -97,9 +113,12 @@ impl ReplicaScan {
             Arc::new(format::decode(&filter).map_err(|bad| Error::invalid(bad.to_string()))?);
         let replicas = partitions.iter().map(|id| open.local.get(id).cloned());
         let replicas: Vec<_> = replicas.collect::<Option<_>>().ok_or_else(absent)?;
-        if replicas.iter().any(|replica| replica.applied() == u64::MAX) {
+        if search.is_none() && replicas.iter().any(|replica| replica.applied() == u64::MAX) {
             return Err(Error::unavailable("a sealed collection may have two vectors of an id"));
         }
+        let time_left_us = search.and_then(|search| search.time_left_us);
+        let watch = |_| SearchWatch::begin(call, id, &replicas, time_left_us.is_none());
+        let (search, cutoff) = (search.map(watch).transpose()?, Cutoff::after(time_left_us));
         let memory = ScanMemory::of(call);
         let by_field = FieldKeys::ending(&filter).filter(|_| by_field).map(|field| FieldScan {
             filter: filter.clone(),
@@ -108,6 +127,7 @@ impl ReplicaScan {
             slabs: Vec::new(),
             threads: is_for_terms.then(|| (handle.scan_threads.clone(), KeyTag(key_tag as u16))),
             memory: memory.clone(),
+            cutoff: cutoff.clone(),
         });
         let mut scan = Self {
             filter,
@@ -120,15 +140,19 @@ impl ReplicaScan {
             partitions,
             by_field,
             memory,
+            search,
+            cutoff,
         };
-        // A replica that lags would report old writes, whose slots other points may have by now.
-        scan.catch_up(handle).await?;
-        scan.watches = scan.replicas.iter().map(|it| it.directory_writes.watch()).collect();
+        if scan.search.is_none() {
+            // A replica that lags would report old writes, whose slots other points may have by now.
+            scan.catch_up(handle).await?;
+            scan.watches = scan.replicas.iter().map(|it| it.directory_writes.watch()).collect();
+        }
         Ok(scan)
     }
 
     /// Asks for the leases at once, which would otherwise wait for the next heartbeat.
-    async fn catch_up(&self, handle: &Handle) -> Result<()> {
+    async fn catch_up(&mut self, handle: &Handle) -> Result<()> {
         let renew = async { handle.inbox.input(Input::RenewLeases(self.partitions.clone())) };
         futures::join!(catch_up(&self.replicas), renew).0.map_err(failure)
     }
@@ -136,13 +160,24 @@ impl ReplicaScan {
     /// For a count: the ids and the old vertices of the writes that were under way as it began.
     fn inherited(&self) -> ScanReply {
         let watches = self.watches.iter().filter(|_| self.is_count);
-        let (ids, old): (Vec<_>, Vec<_>) = watches.flat_map(|watch| watch.inherited()).unzip();
+        let directories =
+            self.partitions.iter().zip(&self.replicas).filter(|_| self.search.is_some());
+        let last_versions =
+            directories.map(|(id, it)| (id.0, it.directory_writes.last_version())).collect();
+        let of_search = self.search.iter().flat_map(|search| search.under_way(&self.replicas));
+        let (ids, old): (Vec<_>, Vec<_>) =
+            watches.flat_map(|watch| watch.inherited()).chain(of_search).unzip();
         let addresses = old.into_iter().map(pack_address).collect();
-        ScanReply { keys: pack_keys(ids), addresses, ..ScanReply::default() }
+        ScanReply { keys: pack_keys(ids), addresses, last_versions, ..ScanReply::default() }
     }
 
     /// Those of such vertices whose slots other ids have by now.
-    async fn reused(&self, call: &Call, Select { keys, addresses }: Select) -> Result<Vec<u64>> {
+    async fn reused(
+        &mut self,
+        handle: &Handle,
+        call: &Call,
+        Select { keys, addresses, .. }: Select,
+    ) -> Result<Vec<u64>> {
         let (mut reused, mut on_disk) = (Vec::new(), Vec::new());
         for index in self.replicas.iter().map(|replica| replica.read()) {
             for (id, &address) in unpack_keys(&keys).zip(&addresses) {
@@ -153,6 +188,12 @@ impl ReplicaScan {
                 }
             }
         }
+        let mut buffer = Vec::new();
+        on_disk.retain(|&((id, address), ref record)| {
+            let cached = handle.memory.cache.get(record, &mut buffer);
+            reused.extend(cached.filter(|record| record.id != id).map(|_| address));
+            cached.is_none()
+        });
         if on_disk.is_empty() {
             return Ok(reused);
         }
@@ -171,8 +212,15 @@ impl ReplicaScan {
         call: &Call,
         inherited: Select,
     ) -> Result<ScanReply> {
-        self.catch_up(handle).await?;
-        let addresses = self.reused(call, inherited).await?;
+        match &mut self.search {
+            Some(search) => {
+                let old = inherited.addresses.iter().copied().map(unpack_address);
+                let under_way = unpack_keys(&inherited.keys).zip(old).collect();
+                search.hear_of(&self.replicas, &under_way, &inherited.last_versions)
+            }
+            None => self.catch_up(handle).await?,
+        }
+        let addresses = self.reused(handle, call, inherited).await?;
         let field = self.by_field.as_ref().map(|scan| scan.field.clone());
         let slabs_of = |(at, replica): (usize, &Arc<SharedIndex>)| {
             let ids = Vec::from_iter(replica.read().graph.all_slabs().map(|slab| slab.id()));
@@ -181,6 +229,7 @@ impl ReplicaScan {
         let mut ids = VecDeque::from_iter(self.replicas.iter().enumerate().flat_map(slabs_of));
         let Self { is_count, is_facet, .. } = *self;
         while !ids.is_empty() {
+            let cutoff = self.cutoff.clone();
             let (replicas, filter, field, memory) =
                 (self.replicas.clone(), self.filter.clone(), field.clone(), self.memory.clone());
             let slice = move |is_over: &dyn Fn() -> bool| {
@@ -204,6 +253,9 @@ impl ReplicaScan {
                             slabs.extend(found)
                         }
                     }
+                    if cutoff.has_passed() {
+                        break;
+                    }
                 }
                 Ok::<_, Error>((ids, slabs, keyed))
             };
@@ -216,12 +268,22 @@ impl ReplicaScan {
             if let Some(scan) = &mut self.by_field {
                 scan.slabs.extend(keyed);
             }
+            if !ids.is_empty() && self.cutoff.cuts_short() {
+                break;
+            }
         }
         Ok(ScanReply { addresses, ..ScanReply::default() })
     }
 
-    /// The ids that these directories have moved, and for a count all of their vertices.
-    async fn moves(&self, handle: &Handle) -> Result<ScanReply> {
+    /// The ids that these directories have moved, and for a count all of their vertices. A search names only vertices.
+    async fn moves(&mut self, handle: &Handle, call: &Call) -> Result<ScanReply> {
+        if let Some(search) = &mut self.search {
+            let addresses =
+                search.end(call, &self.replicas)?.into_iter().map(pack_address).collect();
+            return self
+                .check_generation()
+                .map(|()| ScanReply { addresses, ..ScanReply::default() });
+        }
         self.catch_up(handle).await?;
         let (mut ids, mut reply) = (BTreeSet::new(), ScanReply::default());
         await_intents(&self.replicas).await?;
@@ -230,11 +292,8 @@ impl ReplicaScan {
             if !self.is_count {
                 ids.extend(unfinished);
             }
-            let index = replica.read();
-            if index.generation > self.generation {
-                return Err(Error::unavailable("the collection has new partitions"));
-            }
         }
+        self.check_generation()?;
         for watch in &self.watches {
             // Only then is the new vertex's address known.
             wait_until(|| !self.is_count || !watch.is_waiting()).await?;
@@ -248,24 +307,49 @@ impl ReplicaScan {
         Ok(ScanReply { keys: pack_keys(ids), ..reply })
     }
 
+    fn check_generation(&self) -> Result<()> {
+        match self.replicas.iter().any(|replica| replica.read().generation > self.generation) {
+            true => Err(Error::unavailable("the collection has new partitions")),
+            false => Ok(()),
+        }
+    }
+
     async fn finish(&mut self, handle: &Handle, call: &Call, finish: Finish) -> Result<ScanReply> {
         self.watches.clear();
-        let Finish { addresses, first_key, most_keys, order, weights } = finish;
-        let moved = addresses.into_iter().map(unpack_address).collect();
+        let mut moved = finish.addresses.iter().copied().map(unpack_address).collect();
+        let Some(mut search) = self.search.take() else {
+            return self.sum_up(handle, call, finish, moved, Vec::new()).await;
+        };
+        let tested = (&self.filter, self.by_field.as_ref().map(|scan| &scan.field));
+        let late = search.late_matches(call, tested, &mut moved).await?;
+        let reply = self.sum_up(handle, call, finish, moved, late).await?;
+        search.await_leases().await?;
+        Ok(ScanReply { is_cut_short: self.cutoff.has_cut_short(), ..reply })
+    }
+
+    /// Counts, ranks or lists the matches that have not `moved`, and a search's `late` ones.
+    async fn sum_up(
+        &mut self,
+        handle: &Handle,
+        call: &Call,
+        Finish { first_key, most_keys, order, weights, .. }: Finish,
+        moved: BTreeSet<Address>,
+        late: Vec<LateMatch>,
+    ) -> Result<ScanReply> {
         let first = unpack_keys(&first_key).next().unwrap_or(PointKey::FIRST);
         if let Some(scan) = &mut self.by_field {
             scan.leave_out(call, moved).await?;
-            let Some(order) = order else { return scan.count(call).await };
+            let Some(order) = order else { return scan.count(call, late).await };
             let (is_descending, lists_each_value) = (order.descending, order.lists_each_value);
             let (first, most) = ((order.first_rank, first), most_keys.max(1) as usize);
             let order = Order { is_descending, lists_each_value, first, most };
             return match scan.threads {
-                Some(_) => scan.rank_scores(call, order, weights).await,
-                None => scan.rank(call, order, |_| {}).await,
+                Some(_) => scan.rank_scores(call, order, weights, late).await,
+                None => scan.rank(call, order, |_| {}, late).await,
             };
         }
         self.slabs.iter_mut().for_each(|slab| slab.leave_out(&moved));
-        let (mut count, mut keys) = (0, Vec::new());
+        let (mut count, mut keys) = (late.len() as u64, Vec::new());
         while !self.slabs.is_empty() {
             let mut slabs = std::mem::take(&mut self.slabs);
             let (filter, cache) = (self.filter.clone(), handle.memory.cache.clone());
@@ -334,11 +418,11 @@ pub fn failure(cause: impl ToString) -> Error {
     Error::unavailable(cause.to_string())
 }
 
-fn pack_address(Address { cell, slot }: Address) -> u64 {
+pub fn pack_address(Address { cell, slot }: Address) -> u64 {
     u64::from(cell.0) << 32 | u64::from(slot)
 }
 
-fn unpack_address(bits: u64) -> Address {
+pub fn unpack_address(bits: u64) -> Address {
     Address { cell: CellId((bits >> 32) as u32), slot: bits as u32 }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use serde_json::Value;
 use trellis_filter::FieldKeys;
-use trellis_types::PointKey;
+use trellis_types::{Address, PointKey};
 
 /// A facet counts at most so many different values.
 pub const MOST_VALUES: usize = 100_000;
@@ -15,6 +15,9 @@ pub const MOST_VALUE_BYTES: usize = 3 << 20;
 
 /// A key's *rank* rises along the order. Points with one rank come in the order of their own keys.
 pub type Position = (u64, PointKey);
+
+/// The first positions of an order, each with its point's vertex if that is known.
+pub type Ranked = BTreeMap<Position, Option<Address>>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
@@ -45,10 +48,13 @@ impl Order {
     }
 
     /// Adds a position to the first few, if it is one of them.
-    pub fn offer(&self, position: Position, best: &mut BTreeSet<Position>) {
-        let is_late = best.len() >= self.most && best.last().is_some_and(|&last| last < position);
-        if position >= self.first && !is_late && best.insert(position) && best.len() > self.most {
-            best.pop_last();
+    pub fn offer(&self, position: Position, vertex: Option<Address>, best: &mut Ranked) {
+        let is_late = best.len() >= self.most && best.keys().next_back() < Some(&position);
+        if position >= self.first && !is_late {
+            best.insert(position, vertex);
+            if best.len() > self.most {
+                best.pop_last();
+            }
         }
     }
 }

@@ -234,6 +234,9 @@ impl Driver {
                     spans.begin_search(ticket, asked, mark);
                 }
             }
+            (SearcherEvent::Confirm(collection, leases, reply), Some((engine, _))) => {
+                self.answers.insert(engine.confirm_leases(view, collection, leases, now), reply);
+            }
             (SearcherEvent::Message(message), Some((engine, spans))) => {
                 let visit = message.begins_visit();
                 if engine.handle_message(view, message, if visit.is_some() { arrived } else { now })
@@ -246,7 +249,9 @@ impl Driver {
                 engine.handle_peer_lost(view, server, now)
             }
             (SearcherEvent::Returned(returned), _) => self.take_back(view, returned, now),
-            (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
+            (SearcherEvent::Search(_, reply) | SearcherEvent::Confirm(.., reply), None) => {
+                reply(Err(SearchError::UnknownCollection))
+            }
             (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
             // Every turn looks for the answers.
             (SearcherEvent::Probed, _) => {}

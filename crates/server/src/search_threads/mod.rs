@@ -22,7 +22,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use tokio::runtime::{self, Builder};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_node::drivers_among;
@@ -30,8 +30,8 @@ use trellis_search::{
     Answer, EngineRequest, KeyTag, KeyTags, PartTimes, Probes, SearchError, SearchMessage,
     ThreadId, WorkCounts,
 };
-use trellis_store::Reader;
-use trellis_types::{Moment, ServerId};
+use trellis_store::{InlineGrantors, Reader};
+use trellis_types::{CollectionId, Moment, ServerId};
 
 use self::date_watch::DateWatch;
 use self::driver::{Driver, Polling};
@@ -72,6 +72,8 @@ struct Shared {
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum SearcherEvent {
     Search(EngineRequest, Callback<Result<Answer, SearchError>>),
+    /// The leases of replicas that a call has read, for the thread to confirm.
+    Confirm(CollectionId, Vec<InlineGrantors>, Callback<Result<Answer, SearchError>>),
     Message(SearchMessage),
     PeerLost(ServerId),
     /// Another thread has run a job of this driver's.
@@ -118,6 +120,23 @@ impl Searcher {
             EngineRequest { key: self.key, ..request },
             Box::new(reply),
         ));
+    }
+
+    /// Begins to have the leases of some of a collection's replicas confirmed, and tells whether they were good.
+    pub fn confirm(
+        &self,
+        collection: CollectionId,
+        mut leases: Vec<InlineGrantors>,
+    ) -> impl Future<Output = bool> + Send + use<> {
+        let (reply, confirmed) = oneshot::channel();
+        let reply = move |result: Result<Answer, _>| _ = reply.send(result.is_ok());
+        // A lone voter has no grantors.
+        leases.retain(|grantors| !grantors.0.is_empty());
+        match leases.is_empty() {
+            true => reply(Ok(Answer::default())),
+            false => self.send(SearcherEvent::Confirm(collection, leases, Box::new(reply))),
+        }
+        async { confirmed.await.unwrap_or(false) }
     }
 
     /// The searches that the thread had queued or running at the end of its last turn.

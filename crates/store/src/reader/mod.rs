@@ -13,6 +13,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Once};
 
 use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags, poll};
 use trellis_types::Moment;
 
 use self::pool::ThreadPool;
@@ -242,6 +243,16 @@ impl<T> Reader<T> {
             self.request(handle, since, tag);
         }
         self.submit();
+    }
+
+    /// As [`Self::complete`], but it blocks until every request has been answered.
+    pub fn complete_all(&mut self, mut answer: impl FnMut(T, Result<Record<'_>>)) {
+        self.submit();
+        while self.pending() > 0 {
+            // If the wait is interrupted, the next turn waits again.
+            _ = poll(&mut [PollFd::new(&self.as_fd(), PollFlags::IN)], None);
+            self.complete(&mut answer);
+        }
     }
 
     /// How many blocks are queued or in flight.

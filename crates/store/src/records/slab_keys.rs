@@ -91,20 +91,20 @@ impl SlabKeys {
     }
 
     /// Reads the payloads of the vertices that are in doubt, until it `must_pause`. Returns whether none is left.
-    /// `visit` is given each match's id and keys, in order. Only the keys that it leaves there are kept.
+    /// `visit` is given each match's id, vertex and keys, in order. Only the keys that it leaves there are kept.
     pub fn settle(
         &mut self,
         (filter, field): (&Filter, &FieldKeys),
         cache: &BlockCache,
         must_pause: impl Fn() -> bool,
-        mut visit: impl FnMut(PointKey, &mut Vec<u64>),
+        mut visit: impl FnMut(PointKey, Address, &mut Vec<u64>),
     ) -> Result<bool> {
         let mut reader = PlaceReader::new(&self.records, cache, self.unread.len());
         while let Some(vertex) = self.unread.pop() {
             reader.read(vertex.place, true, |id, payload| {
                 if filter.matches(id, payload) {
                     let mut keys = field.values(payload).iter().map(|&(key, _)| key).collect();
-                    visit(id, &mut keys);
+                    visit(id, self.slab.address(vertex.slot.into()), &mut keys);
                     self.keys.extend(keys.into_iter().map(|key| SlotKey { key, ..vertex }));
                 }
             })?;
@@ -115,17 +115,19 @@ impl SlabKeys {
         Ok(self.unread.is_empty())
     }
 
-    /// Visits some of its keys, each with its point's id, and with its payload if that is wanted.
+    /// Visits some of its keys, each with its point's id and vertex, and with its payload if that is wanted.
     pub fn read(
         &self,
         mut keys: Vec<SlotKey>,
         (cache, with_payloads): (&BlockCache, bool),
-        mut visit: impl FnMut(u64, PointKey, &[u8]),
+        mut visit: impl FnMut(u64, (PointKey, Address), &[u8]),
     ) -> Result<()> {
         keys.sort_unstable_by_key(|it| it.place);
         let mut reader = PlaceReader::new(&self.records, cache, keys.len());
         keys.iter().try_for_each(|it| {
-            reader.read(it.place, with_payloads, |id, payload| visit(it.key, id, payload))
+            let address = self.slab.address(it.slot.into());
+            reader
+                .read(it.place, with_payloads, |id, payload| visit(it.key, (id, address), payload))
         })
     }
 }

@@ -5,6 +5,7 @@
 //! saves whole, and a map of the *recent* changes since the last checkpoint. The table is rewritten
 //! when the patch has grown large.
 
+mod copy;
 mod page;
 mod range_scan;
 mod row;
@@ -18,6 +19,7 @@ use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error,
 use trellis_types::format::{Format, Since, Unreadable};
 use trellis_types::{Address, PointKey};
 
+use self::copy::TableCopy;
 pub use self::page::IdPage;
 use self::range_scan::RangeScan;
 pub(crate) use self::salvage::{LostRows, for_each_record};
@@ -93,11 +95,25 @@ pub(crate) struct DirectoryTable {
     restored_blocks: BTreeSet<usize>,
     /// Whether the next checkpoint must rewrite the table, to be rid of its bad blocks.
     is_abandoned: bool,
+    copy: Arc<TableCopy>,
+}
+
+impl PartialEq for DirectoryTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.blob.id() == other.blob.id()
+    }
+}
+
+impl std::fmt::Debug for DirectoryTable {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "the table in {}", self.blob.id())
+    }
 }
 
 impl DirectoryTable {
     fn new(blob: Blob, fences: Fences) -> Self {
-        Self { blob, fences, restored_blocks: BTreeSet::new(), is_abandoned: false }
+        let (restored_blocks, is_abandoned, copy) = Default::default();
+        Self { blob, fences, restored_blocks, is_abandoned, copy }
     }
 
     fn block_of(&self, id: PointKey) -> Option<usize> {
@@ -128,15 +144,6 @@ impl DirectoryTable {
         let bytes =
             self.blob.read_range((block * BLOCK_PAYLOAD_BYTES) as u64, BLOCK_PAYLOAD_BYTES)?;
         Ok(self.find_in_block(&bytes, id))
-    }
-
-    pub fn blob(&self) -> &Blob {
-        &self.blob
-    }
-
-    /// Looks an id up in a copy of the blob's contents.
-    pub fn find_in(&self, contents: &[u8], id: PointKey) -> Option<DirectoryEntry> {
-        self.find_in_block(contents.chunks(BLOCK_PAYLOAD_BYTES).nth(self.sound_block_of(id)?)?, id)
     }
 
     fn sound_block_of(&self, id: PointKey) -> Option<usize> {
@@ -239,10 +246,6 @@ impl Directory {
         let fences = table.fences.clone();
         let patch = self.patch.clone();
         (*table.blob.id(), DirectoryDelta { fences, patch, summary: self.summary })
-    }
-
-    pub fn has_table(&self, id: &BlobId) -> bool {
-        self.table.as_ref().is_some_and(|table| table.blob.id() == id)
     }
 
     pub fn summary(&self) -> DirectorySummary {
@@ -426,6 +429,12 @@ mod tests {
             assert_eq!(in_id_ranges(&directory).concat(), Vec::from_iter(model.clone()));
             let table = directory.table.as_ref().unwrap();
             assert!(model.iter().all(|(&id, &entry)| table.find(id).unwrap() == Some(entry)));
+            for step in [1, 4000] {
+                let absent = [10_007.into(), PointKey::LAST];
+                let ids = Vec::from_iter(model.keys().copied().step_by(step).chain(absent));
+                let entries = Vec::from_iter(ids.iter().map(|id| model.get(id).copied()));
+                assert_eq!(table.find_all(&ids).unwrap(), entries);
+            }
         }
     }
 

@@ -14,4 +14,4 @@ The flag is committed in the background, after a write that may have stored such
 
 **Tests.** The last three of `test_whole_points.py`.
 
-**Cost.** A search that meets a stand-in walks twice. A server of format 9 still fails such a search until the flag has reached it, which now happens just after the write instead of before.
+**Cost.** A search that meets a stand-in walks twice. Until format 10 the flag [still comes first](bug-5104-5107-a-crash-lost-the-flag-for-bare-points.md).

@@ -89,3 +89,17 @@ def test_check_compares_the_graphs_of_large_points_with_versions(lab: Lab) -> No
     lab.save("payload", [{"id": id, "set": prices, "version": 2} for id in ids])
     status, report = lab.post("check", {})
     assert status == 200 and report["mismatched"] == 0, report
+
+
+def test_a_backup_restores_deletes_that_keep_large_changes(lab: Lab) -> None:
+    place = f"--backups={lab.directory / 'backups'}"
+    lab.up(1, place)
+    lab.create()
+    ids, members = list(range(20)), {f"m{n}": "x" * 92 for n in range(600)}
+    lab.ask("delete", ids=ids, versions=[2] * len(ids))
+    lab.save("payload", [{"id": id, "set": members, "version": 3} for id in ids], batch=5)
+    assert lab.succeeds("backup", "create")
+    assert lab.succeeds("backup", "restore", "--as=again", place)
+    lab.save("upsert", [point | {"version": 3} for point in points(ids)], name="again")
+    restored = lab.ask("get", name="again", ids=ids)["points"]
+    assert [point["payload"] for point in restored] == [members] * len(ids)

@@ -1,15 +1,16 @@
 """A point is one point, whichever of its vectors is searched, and whichever it lacks."""
 
 import itertools
+import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
-from lab import Lab, matching
+from lab import Lab, matching, old_build
 
-from harness import eventually, random_vectors
+from harness import TRELLIS, eventually, random_vectors
 
 PATIENT = {"deadline_ms": 20_000}
 TWO_VECTORS = {"vectors": {"photo": {"dim": 2}, "title": {"dim": 2}}}
@@ -128,16 +129,58 @@ def test_only_a_call_that_stores_a_point_with_no_vector_makes_vectors_optional(l
     assert [hit["id"] for hit in found["result"]["points"]] == [2]
 
 
-def test_points_with_no_vector_are_saved_and_left_out_without_the_metadata(lab: Lab) -> None:
-    lab.up(7, memory="256MiB")
-    lab.ok("PUT", COLLECTION, {"vectors": {"photo": {"dim": 2}}, "sparse_vectors": {"words": {}}})
-    lab.save("upsert", [{"id": 0, "vectors": {"photo": [9, 9]}}])
+def stop_the_metadata(lab: Lab) -> tuple[int, list[int]]:
+    """Kills a majority of its voters, and returns a live holder of the collection, and the dead."""
     holders = lab.ok("GET", "/v1/cluster")["partitions"][0]["replicas"]
     # The first five servers are the metadata's voters.
     victims = sorted(range(5), key=holders.__contains__)[:3]
     lab.kill(*victims)
     via = min(set(holders) - set(victims))
     eventually(lambda: not lab.ok("GET", "/v1/cluster", via=via).get("metadata_has_leader"))
+    return via, victims
+
+
+def test_a_point_with_no_vector_is_exported_though_a_crash_kept_it_from_the_metadata(
+    lab: Lab,
+) -> None:
+    lab.up(7, memory="256MiB")
+    lab.create(id_type="string")
+    lab.save("upsert", [{"id": "2", "vector": [9, 9]}])
+    via, victims = stop_the_metadata(lab)
+    bare = {"points": [{"id": 1, "vector": {}}]}
+    lab.ok("PUT", QDRANT_POINTS, bare, via=via)
+    lab.kill(via)
+    for server in [via, *victims]:
+        lab.start(server)
+    lab.await_whole()
+    assert not lab.ok("GET", COLLECTION).get("optional_vector")
+    assert lab.succeeds("export", "c.parquet")
+    assert lab.succeeds("import", "c.parquet", name="again")
+    assert len(lab.ask("get", name="again", ids=["1", "2"])["points"]) == 2
+    eventually(lambda: lab.ok("GET", COLLECTION).get("optional_vector"))
+
+
+def test_in_format_9_the_metadata_knows_of_a_point_with_no_vector_before_it_is_stored(
+    lab: Lab,
+) -> None:
+    lab.up(7, memory="256MiB", program=old_build("fcdde5a4"))
+    lab.create(id_type="string")
+    lab.save("upsert", [{"id": "2", "vector": [9, 9]}])
+    for server in lab.status()["partitions"][0]["replicas"]:
+        lab.kill(server, number=signal.SIGTERM)
+        lab.start(server, program=TRELLIS)
+        lab.await_whole()
+    via, _ = stop_the_metadata(lab)
+    lab.save("upsert", [{"id": "3", "vector": [8, 8]}], via=via)
+    assert lab.call("PUT", QDRANT_POINTS, {"points": [{"id": 1, "vector": {}}]}, via=via)[0] == 503
+    assert not lab.ask("get", via=via, ids=["1"])["points"]
+
+
+def test_points_with_no_vector_are_saved_and_left_out_without_the_metadata(lab: Lab) -> None:
+    lab.up(7, memory="256MiB")
+    lab.ok("PUT", COLLECTION, {"vectors": {"photo": {"dim": 2}}, "sparse_vectors": {"words": {}}})
+    lab.save("upsert", [{"id": 0, "vectors": {"photo": [9, 9]}}])
+    via, _ = stop_the_metadata(lab)
     lab.save("upsert", [{"id": id} for id in range(1, 50)], via=via)
     for more in [{}, {"exact": True}] * 5:
         assert [hit["id"] for hit in search(lab, "photo", via=via, **more)] == [0]

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tonic::Streaming;
+use trellis_api::limits::MAX_QUERY_BYTES;
 use trellis_api::proto::backup_client::BackupClient;
 use trellis_api::proto::backup_event::Event;
 pub use trellis_api::proto::{BackedUp, BackupRequest};
 use trellis_api::proto::{BackupEvent, Deletes};
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_types::PointKey;
+use trellis_types::payload::MAX_STORED_BYTES;
 
 use crate::Client;
 
@@ -18,23 +20,24 @@ const PING_TIMEOUT: Duration = Duration::from_secs(60);
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// If this many fail, the fault is the place's.
 const MAX_SERVERS_ASKED: usize = 3;
-/// So many of the largest stored payloads are under gRPC's usual limit of 4 MiB.
-const REMAINS_PER_CALL: usize = 15;
+/// What a delete takes in a request, beside its remains.
+const DELETE_BYTES: usize = 32;
+/// This leaves room for the collection's name.
+const BYTES_PER_CALL: usize = MAX_QUERY_BYTES - (4 << 10);
+const _: () = assert!(DELETE_BYTES + MAX_STORED_BYTES <= BYTES_PER_CALL);
+
+/// An id, its delete's version, and the remains.
+type Delete = (PointKey, u64, Vec<u8>);
 
 impl Client {
     /// Tells a restored collection of some of the deletes that its backup remembered. It may be repeated.
-    pub async fn restore_deletes(
-        &self,
-        collection: &str,
-        deletes: &[(PointKey, u64, Vec<u8>)],
-    ) -> Result<()> {
+    pub async fn restore_deletes(&self, collection: &str, deletes: &[Delete]) -> Result<()> {
         let server = self.routes.any_server(&[]);
         let url = server.map_or_else(|| self.routes.seed.1.clone(), |it| it.url.clone());
         let mut client = BackupClient::new(self.routes.dialer.channel(&url, PING_TIMEOUT)?);
         let (plain, with_remains): (Vec<_>, Vec<_>) =
             deletes.iter().partition(|it| it.2.is_empty());
-        for deletes in plain.chunks(plain.len().max(1)).chain(with_remains.chunks(REMAINS_PER_CALL))
-        {
+        for deletes in calls(&plain).chain(calls(&with_remains)) {
             let keys = deletes.iter().flat_map(|(key, ..)| key.bits().to_le_bytes()).collect();
             let versions = deletes.iter().map(|&&(_, version, _)| version).collect();
             let remains = deletes.iter().map(|it| it.2.clone()).filter(|it| !it.is_empty());
@@ -77,6 +80,18 @@ impl Client {
             (id, url) = other.map(|it| (it.id, it.url.clone())).ok_or_else(|| failure.clone())?;
         }
     }
+}
+
+/// Cuts deletes into runs that each fit a request.
+fn calls<'a>(mut rest: &'a [&'a Delete]) -> impl Iterator<Item = &'a [&'a Delete]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fits = |(.., remains): &&&Delete| {
+            bytes += DELETE_BYTES + remains.len();
+            bytes <= BYTES_PER_CALL
+        };
+        rest.split_off(..rest.iter().take_while(fits).count().max(1))
+    })
 }
 
 async fn follow(

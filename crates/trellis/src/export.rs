@@ -136,14 +136,17 @@ async fn copy(
     // Nothing says beforehand whether a collection has payloads or versions. A file with no column for them is far
     // quicker to import, so that is tried first.
     let (mut has_payloads, mut has_versions) = (!collection.fields.is_empty(), false);
+    let mut settings = collection.settings();
     let (mut export, rows) = loop {
         draft.as_file().set_len(0)?;
         let mut export = match has_versions {
-            true => Export::with_versions(draft.reopen()?, &collection.settings())?,
-            false => Export::new(draft.reopen()?, &collection.settings(), has_payloads)?,
+            true => Export::with_versions(draft.reopen()?, &settings)?,
+            false => Export::new(draft.reopen()?, &settings, has_payloads)?,
         };
         match copy_points(client, args, collection, &mut export, &is_partial).await? {
             Ok(rows) => break (export, rows),
+            // The settings may say so only later.
+            Err(misfit) if misfit.vector.is_empty() => settings.optional_vector = true,
             Err(misfit) => (has_payloads, has_versions) = (true, misfit.version.is_some()),
         }
     };

@@ -175,7 +175,11 @@ impl Service {
         let bytes_per_point = BYTES_PER_ID + schema.dim * BYTES_PER_FLOAT;
         let pay_by = Instant::now() + REPLY_PATIENCE;
         let reads = PaidReads { service: self, call, collection, bytes_per_point, pay_by };
-        Ok(reads.read(Wanted::Points(keys), charge).await?.points)
+        let points = reads.read(Wanted::Points(keys), charge).await?.points;
+        if points.iter().any(|point| trellis_types::vectors::is_bare(&point.payload)) {
+            self.record_bare(collection, Duration::ZERO).await;
+        }
+        Ok(points)
     }
 }
 

@@ -225,7 +225,7 @@ impl Service {
         let writes = self.check_dates(call, batch.collection, writes).await?;
         let bare = Vec::from_iter((0..writes.len()).filter(|&at| vectors::is_bare(&writes[at])));
         if !bare.is_empty() {
-            self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
+            self.admit_bare(batch.collection).await?;
         }
         if writes
             .iter()

@@ -13,6 +13,7 @@ use trellis_api::{Error, GivenFilter, Result, Vectors, vectors};
 use trellis_cluster::{CollectionMetadata, MetadataCommand};
 use trellis_qdrant::VectorChange;
 use trellis_replica::{Guard, Precondition, StoredVector, Write};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -82,8 +83,24 @@ struct VectorEdits {
 }
 
 impl Service {
+    /// Comes before the write of a bare point. Until format 10 it records that there is one, since an older build's
+    /// searches fail on such a point unless the metadata says so, and any server may go back to that build.
+    pub(super) async fn admit_bare(&self, id: CollectionId) -> Result<()> {
+        self.handle.require_format(FormatVersion::EVIDENCE, "points can lack a vector")?;
+        let is_finalized = self.handle.metadata()?.format() >= FormatVersion::WHOLE_WRITES;
+        if is_finalized || !is_unrecorded(&self.handle, id) {
+            return Ok(());
+        }
+        let recorded = self.handle.change_everywhere(MetadataCommand::AllowBare(id)).await;
+        // Whatever comes of that, no point has been written.
+        recorded.map_err(|error| match error.code.blames_request() {
+            true => error,
+            false => Error::unavailable(error.message),
+        })
+    }
+
     /// Records in the metadata that a collection has a bare point, which gives it a column for its vectors' names. That goes on
-    /// after `patience` has passed, since neither writes nor searches depend on it.
+    /// after `patience` has passed, since nothing depends on it. A crash may end it, so gets and searches that meet such a point call this too.
     pub async fn record_bare(&self, id: CollectionId, patience: Duration) {
         let handle = self.handle.clone();
         if is_unrecorded(&handle, id) {

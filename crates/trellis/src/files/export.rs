@@ -108,14 +108,11 @@ impl Export {
     pub fn can_hold(&self, point: &StoredPoint) -> bool {
         (self.has_payloads || point.payload.is_none())
             && (self.has_versions || point.version.is_none())
+            && !(self.is_plain && point.vector.is_empty())
     }
 
     pub fn push(&mut self, point: StoredPoint) -> Result<()> {
         assert!(self.can_hold(&point));
-        ensure!(
-            !self.is_plain || !point.vector.is_empty(),
-            "the collection has just had its first point with no vector; export it again"
-        );
         let fits = [0, self.dim].contains(&point.vector.len())
             && point.string_id.is_some() == (self.id_type == IdType::String);
         ensure!(fits, "the collection was replaced by another");
@@ -125,7 +122,8 @@ impl Export {
         self.group_bytes += size_of_val(&point)
             + size_of::<f32>() * point.numbers()
             + point.string_id().len()
-            + point.payload().len();
+            + point.payload().len()
+            + point.stamps.as_ref().map_or(0, String::len);
         self.group.push(point);
         Ok(())
     }

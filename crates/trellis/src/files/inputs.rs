@@ -188,8 +188,10 @@ impl Inputs {
         let with_dim = files.iter().find_map(|file| Some((file.format.describe().0?, file)));
         let (dim, first) = with_dim.context("there are no rows with vectors to import")?;
         let id_type = first.format.describe().1;
-        let export =
-            files.iter().find_map(|file| Some((file.format.describe().2?, &file.listed.name)));
+        // Only the parts that have a point with no vector are sure to say that there may be one.
+        let exports =
+            files.iter().filter_map(|file| Some((file.format.describe().2?, &file.listed.name)));
+        let export = exports.min_by_key(|(settings, _)| !settings.optional_vector);
         let first = &first.listed.name;
         ensure!(
             (1..=MAX_DIM).contains(&dim) || dim == 0 && files.iter().all(Input::has_named_vectors),
@@ -204,6 +206,8 @@ impl Inputs {
             );
             ensure!(own_id_type == id_type, "{name} and {first} do not have the same kind of id");
             if let Some(((settings, first), own)) = export.zip(own_settings) {
+                let optional_vector = settings.optional_vector;
+                let own = &CollectionSettings { optional_vector, ..own.clone() };
                 ensure!(own == settings, "{name} and {first} are exports with different settings");
             }
         }

@@ -1,5 +1,7 @@
 //! What passes between a [`Node`](crate::Node) and its host.
 
+use std::time::Duration;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -35,6 +37,8 @@ pub enum Input {
     Warm,
     /// The beat on which to propose log entries, so that writes share them. There is none at first.
     Beat(Option<Beat>),
+    /// The period of that beat on the servers that have one, as far as this one can tell.
+    LikelyPeriod(Duration),
     /// Move the ticks a little towards this beat, so that many servers' heartbeats arrive together.
     AlignTicks(Beat),
     /// The date has jumped ahead, so searches wait for new leases.

@@ -72,6 +72,8 @@ const ALL_SETTLED: i32 = 8;
 #[derive(Default)]
 pub(crate) struct EntryPace {
     pub beat: Option<Beat>,
+    /// The period that this server would keep if it were paced, and so the one that leaders elsewhere probably keep.
+    pub likely_period: Duration,
     admitted_at: Moment,
 }
 
@@ -95,6 +97,12 @@ impl EntryPace {
 
     fn is_long(&self) -> bool {
         self.beat.is_some_and(Beat::is_long)
+    }
+
+    /// How many times as long as on the shortest beat a write may take. A gateway must have that many times as many
+    /// under way to keep its rate, or else the pacer would never see that a large batch is waiting.
+    pub fn stretch(&self) -> usize {
+        (self.period().max(self.likely_period).div_duration_f32(Beat::SHORTEST) as usize).max(1)
     }
 
     /// When to send a message that no client waits for.

@@ -11,7 +11,7 @@ use trellis_types::ServerId;
 
 /// How much one kind of sender may have on its way to one server. It covers a round trip at well
 /// over the rate at which a server can apply writes, and takes a slow link a fraction of a second.
-const SERVER_WINDOW_BYTES: usize = 1 << 20;
+pub(crate) const SERVER_WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct ServerWindows(BTreeMap<ServerId, Arc<AtomicUsize>>);

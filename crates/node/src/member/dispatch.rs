@@ -44,6 +44,7 @@ impl Member {
             }
             Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::Beat(beat) => cx.partitions.set_beat(beat),
+            Input::LikelyPeriod(period) => cx.partitions.set_likely_period(period),
             Input::AlignTicks(beat) => cx.groups.align_ticks(|from| beat.after(from)),
             Input::Answering(any) => self.departure.is_answering = any,
             Input::Shutdown => self.departure.begin(cx),

@@ -267,7 +267,7 @@ impl Gateway {
     ) {
         let batch = self.batches.get_mut(&request).expect("the request is under way");
         let sequence = batch.sequences.get_mut(&id).expect("the id is repeated");
-        for item in sequence.next_round(|| cx.number()) {
+        for item in sequence.next_round(cx.entry_pace.stretch(), || cx.number()) {
             self.add_item(cx.now, request, layout, id, item);
         }
     }

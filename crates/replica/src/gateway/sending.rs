@@ -15,15 +15,17 @@ use super::item::Flow;
 use crate::Refusal;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemTicket};
-use crate::window::{Charge, SharedWindows};
+use crate::window::{Charge, SERVER_WINDOW_BYTES, SharedWindows};
 
-/// How many requests one directory's leader may hold from this gateway.
+/// How many requests one directory's leader may hold from this gateway, on the shortest beat.
 const WINDOW: usize = 128;
 /// The same where its disks are slow. One sync saves the whole window, so a wider one makes up for the wait.
 const WINDOW_ON_SLOW_DISKS: usize = 2 * WINDOW;
 /// How many bytes of vectors it may hold. This is a part of its server's window, so that one
 /// directory that is held up leaves room for the others.
 const WINDOW_BYTES: usize = 256 << 10;
+/// The most that a long beat makes of that.
+const MAX_WINDOW_BYTES: usize = SERVER_WINDOW_BYTES - WINDOW_BYTES;
 /// How many items one turn may send. Routing a vector takes some microseconds, and other work waits
 /// for the turn to end.
 const ITEMS_PER_TURN: usize = 256;
@@ -70,7 +72,11 @@ impl DirectoryQueue {
     /// A key with nothing in the window always may, however full the windows are, so that no
     /// directory starves. But it has only one list outstanding, because a page costs the leader as
     /// much as thousands of gets, on the thread that also looks up the ids of writes.
-    fn next_flow(&self, window: usize, windows: &SharedWindows) -> Option<Flow> {
+    fn next_flow(
+        &self,
+        (window, window_bytes): (usize, usize),
+        windows: &SharedWindows,
+    ) -> Option<Flow> {
         if self.waiting.is_empty() {
             return None;
         }
@@ -82,7 +88,7 @@ impl DirectoryQueue {
             own().next().is_none()
                 || !is_listing
                     && has_room(self.window.len(), window, |much| own().count() >= much)
-                    && has_room(bytes, WINDOW_BYTES, |much| much <= own().map(bytes_of).sum())
+                    && has_room(bytes, window_bytes, |much| much <= own().map(bytes_of).sum())
                     && self.leader.is_some_and(|leader| windows.has_room(leader, flow.key()))
         };
         let later = self.waiting.range((Excluded(self.last_served), Unbounded));
@@ -154,8 +160,10 @@ impl Gateway {
 
     fn drain_queue(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
         self.queues.of(partition).follow_leader(cx.topology.leader(partition));
-        let window =
+        let least =
             if cx.topology.has_slow_disks(partition) { WINDOW_ON_SLOW_DISKS } else { WINDOW };
+        let stretch = cx.entry_pace.stretch();
+        let window = (least.max(stretch * WINDOW), MAX_WINDOW_BYTES.min(stretch * WINDOW_BYTES));
         for _ in 0..most {
             let queue = self.queues.of(partition);
             let Some(flow) = queue.next_flow(window, &self.windows) else { return };

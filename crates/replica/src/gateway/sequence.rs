@@ -20,7 +20,7 @@ use trellis_types::payload::MAX_JSON_BYTES;
 use super::item::{ItemTask, UpsertMode};
 use crate::{Edit, Guard, Precondition, Refusal, WriteOutcome};
 
-/// How many versioned writes a round may have. It leaves room in the directory's window for other ids.
+/// How many versioned writes a round may have, on the shortest beat. It leaves room in the directory's window for other ids.
 const MAX_AT_ONCE: usize = 64;
 
 /// How a write ended, and the partition that its result names.
@@ -81,7 +81,11 @@ impl Sequence {
 
     /// Begins the next round, and returns its items. There are none while a round is under way, or
     /// once every write has ended.
-    pub fn next_round(&mut self, mut number: impl FnMut() -> u64) -> Vec<(u64, ItemTask)> {
+    pub fn next_round(
+        &mut self,
+        stretch: usize,
+        mut number: impl FnMut() -> u64,
+    ) -> Vec<(u64, ItemTask)> {
         let ends = &self.ends[self.round.clone()];
         if ends.contains(&None) {
             return Vec::new();
@@ -92,7 +96,7 @@ impl Sequence {
             return Vec::new();
         }
         let rest = &self.tasks[first..];
-        let run = run_of(&rest[..rest.len().min(self.longest_run)]);
+        let run = run_of(&rest[..rest.len().min(self.longest_run)], stretch);
         let tasks = match Kind::of(&run[0]) {
             Kind::Versioned => run.to_vec(),
             _ => vec![folded(run)],
@@ -124,10 +128,10 @@ impl Sequence {
 }
 
 /// The writes at the front of `tasks` that go in one round.
-fn run_of(tasks: &[ItemTask]) -> &[ItemTask] {
+fn run_of(tasks: &[ItemTask], stretch: usize) -> &[ItemTask] {
     let kind = Kind::of(&tasks[0]);
     let (most, most_bytes) = match kind {
-        Kind::Versioned => (MAX_AT_ONCE, usize::MAX),
+        Kind::Versioned => (stretch * MAX_AT_ONCE, usize::MAX),
         Kind::Replacement | Kind::ConditionalReplacement => (usize::MAX, usize::MAX),
         Kind::TopLevelChange | Kind::Patch => (usize::MAX, MAX_JSON_BYTES),
         Kind::Alone => (1, usize::MAX),

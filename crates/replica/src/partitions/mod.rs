@@ -142,6 +142,11 @@ impl Partitions {
         self.cx.resume_soon();
     }
 
+    /// Says which period the servers that are paced probably keep, whether or not this one is.
+    pub fn set_likely_period(&mut self, period: Duration) {
+        self.cx.entry_pace.likely_period = period;
+    }
+
     /// When the entries that have just been proposed are best synced.
     pub fn time_for_sync(&self) -> Moment {
         self.cx.entry_pace.time_for_sync()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trellis_replica::{Beat, Write, WriteOutcome, WritePathReply};
+use trellis_replica::{Beat, Versioned, Write, WriteOutcome, WritePathReply};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::Cluster;
@@ -103,6 +103,39 @@ fn an_overwrite_that_moves_waits_for_only_two_long_beats() {
         longest = longest.max(cluster.now - began);
     }
     assert!(longest < 5 * beat.period, "{longest:?}");
+}
+
+#[test]
+fn a_large_batch_takes_little_longer_on_a_long_beat_even_if_its_gateway_keeps_none() {
+    let directory = PartitionId(1);
+    let time_of = |beats: u32, is_one_id: bool| {
+        let mut cluster = Cluster::new(8);
+        let layout = cluster.layout.clone();
+        let ids = (0..).filter(|&id| layout.directory_owner(id.into()) == directory);
+        let ids = Vec::from_iter(ids.take(2048));
+        let writes = upserts(&mut cluster, ids.iter().copied());
+        save(&mut cluster, writes);
+        let (period, holders) = (Beat::SHORTEST * beats, &cluster.placement[&directory]);
+        let via = *cluster.servers.keys().find(|id| !holders.contains(id)).unwrap();
+        for (&id, server) in &mut cluster.servers {
+            let beat = Beat { period, offset: Duration::ZERO };
+            server.partitions.set_beat(Some(beat).filter(|_| id != via));
+            server.partitions.set_likely_period(period);
+        }
+        let change = |(version, &id): (u64, &u64)| Write::Versioned {
+            id: if is_one_id { ids[0] } else { id }.into(),
+            write: Versioned::Change(format!(r#"[{version},{{"n":1}}]"#).into()),
+        };
+        let began = cluster.now;
+        let request = cluster.begin_write(via, (0..).zip(&ids).map(change).collect());
+        let Ok(WritePathReply::Written(written)) = cluster.wait(request) else { panic!("failed") };
+        assert!(written.iter().all(|one| one.outcome == WriteOutcome::Saved));
+        cluster.now - began
+    };
+    for is_one_id in [false, true] {
+        let [short, long] = [1, 4].map(|beats| time_of(beats, is_one_id));
+        assert!(2 * long < 3 * short, "{long:?} and {short:?}");
+    }
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Control {
         let period = pacer::period_after(last, rate, self.cluster_load(), self.handle.threads());
         self.beat = is_paced.then(|| beat(period));
         self.node.handle(Input::Beat(self.beat), turn);
+        self.node.handle(Input::LikelyPeriod(period), turn);
 
         let servers = self.handle.metadata().map_or(0, |metadata| metadata.servers.len());
         self.tick_slots = (servers > MAX_PROMPT_SERVERS).then_some(TickSlots { offset });

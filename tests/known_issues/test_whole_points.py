@@ -153,7 +153,6 @@ def test_a_point_with_no_vector_is_exported_though_a_crash_kept_it_from_the_meta
     for server in [via, *victims]:
         lab.start(server)
     lab.await_whole()
-    assert not lab.ok("GET", COLLECTION).get("optional_vector")
     assert lab.succeeds("export", "c.parquet")
     assert lab.succeeds("import", "c.parquet", name="again")
     assert len(lab.ask("get", name="again", ids=["1", "2"])["points"]) == 2

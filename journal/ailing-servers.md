@@ -27,6 +27,6 @@ Only the last was built. The others were rejected by reasoning.
 
 ## What is left
 - A drain waits if the zones leave only a full or hung disk to receive, and `status` says so.
-- A slow receiver must still be able to load a checkpoint before the log has left it behind ([bug 841](README.md#bugs)). With the simulator's log of 8 KiB it could not, and the old voter stayed.
+- A slow receiver must still be able to load a checkpoint before the log has left it behind (bug 841). With the simulator's log of 8 KiB it could not, and the old voter stayed.
 - A full disk gives up only what is beyond an even share. To move more, drain it.
 - Servers that are always slow, as in a distant zone, get replicas only from drains and rebuilds.

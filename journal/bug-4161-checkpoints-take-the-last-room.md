@@ -16,4 +16,4 @@ for "no live majority". That happened in three runs of three on fcdde5a4, and in
 **Cost.** A checkpoint measures the free room for each 256 KiB. One that would just have fitted now waits for deletes, or for room.
 
 **Tests.** `test_a_disk_that_is_filled_before_a_checkpoint_takes_deletes` was an expected failure, but shows the bug only if the checkpoints lose a race.
-These need none: `a_blob_that_would_take_the_last_room_fails_before_it_has`, `entries_that_pin_the_log_are_written_again_only_if_the_disk_has_the_room`, and those in `last_room.rs`.
+These need none: `checkpoints_leave_deletes_the_last_room_of_a_disk_that_another_program_has_filled`, `a_blob_that_would_take_the_last_room_fails_before_it_has`, `entries_that_pin_the_log_are_written_again_only_if_the_disk_has_the_room`, and those in `last_room.rs`.

@@ -13,5 +13,5 @@ A first form left out the marks of all deletes, and the simulator's race of peek
 A mark that is kept beside the record, as a provisional one is, would end that. It needs the engine to look it up, and was not built.
 
 **Test,** which was an expected failure: `test_a_nearly_full_disk_takes_deletes_of_points_with_several_vectors`. Its filler raced with checkpoints, which was itself [bug 4161](bug-4161-checkpoints-take-the-last-room.md).
-Until that was mended, the test had a gentler filler, and could end as an expected failure. It has its first filler again, and also runs with 4 MiB free.
+Until that was mended, the test had a gentler filler, and could end as an expected failure. It has its first filler again, and also runs with 4 MiB free. Both fail if deletes are made to ask for marks again.
 `test_no_search_returns_a_point_that_another_has_shown_deleted_after_a_full_disk` passes for small points, and is an expected failure for large ones.

@@ -6,8 +6,9 @@ use std::time::Duration;
 use trellis_cluster::Settings;
 use trellis_node::{
     Config, Input, Operation, Refusal, Reply, Request, RequestId, Write, WriteOutcome,
+    WritePathReply,
 };
-use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
+use trellis_store::{Disk, Faults, MIN_FREE_BYTES_FOR_DELETES, MemoryDisk, PAGE_BYTES};
 use trellis_types::{CollectionId, Schema};
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -229,6 +230,43 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
     cluster.kill("a");
     cluster.run_for(3);
     assert_eq!(cluster.stored("c", collection), Vec::from_iter(0..10));
+}
+
+/// Bug 4161. Each replica has 2.7 MiB unsaved, so one checkpoint would fit, and free nothing.
+#[test]
+fn checkpoints_leave_deletes_the_last_room_of_a_disk_that_another_program_has_filled() {
+    let (log_bytes, reserved_disk_bytes) = (64 << 20, 16 << 20);
+    let config = |address: &str| Config { log_bytes, reserved_disk_bytes, ..short_log(address) };
+    let mut cluster = start(&["a"], config);
+    let schema = Schema { dim: 1024, ..settings().schema };
+    let collections = ["one", "two", "three"].map(|name| {
+        let settings = Settings { name: name.into(), schema, ..settings() };
+        let reply = cluster.ask("a", Request::Create(settings));
+        let Reply::Changed { collection: Some(id), .. } = reply else { panic!("{reply:?}") };
+        id
+    });
+    cluster.run_for(3);
+    let save_in_all = |cluster: &mut Cluster, write: &dyn Fn(u64) -> Write| {
+        for (first, id) in (0..700).step_by(100).flat_map(|at| collections.map(|id| (at, id))) {
+            let writes = Operation::Write((first..first + 100).map(write).collect());
+            let reply = cluster.ask("a", Request::Operate(id, writes, Duration::from_secs(5)));
+            let Reply::Operated(WritePathReply::Written(items)) = reply else {
+                panic!("{reply:?}")
+            };
+            assert!(items.iter().all(|item| item.outcome == WriteOutcome::Saved), "{items:?}");
+        }
+    };
+    let upsert = |id: u64| Write::upsert(id.into(), vec![id as f32; schema.dim]);
+    save_in_all(&mut cluster, &upsert);
+
+    let disk = cluster.hosts["a"].disk.clone();
+    disk.set_capacity(disk.used_bytes() + (7 << 19));
+    for _ in 0..1000 {
+        cluster.step();
+        assert!(disk.free_bytes().unwrap() >= MIN_FREE_BYTES_FOR_DELETES);
+    }
+    save_in_all(&mut cluster, &|id| Write::Delete { id: id.into() });
+    cluster.until("the log is cut", |_| disk.free_bytes().unwrap() > 8 << 20);
 }
 
 #[test]

@@ -680,7 +680,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
 - [bug-4161-checkpoints-take-the-last-room.md](bug-4161-checkpoints-take-the-last-room.md): a disk that is filled before a checkpoint refuses deletes.
-- [bug-4162-upsert-refused-on-a-busy-host.md](bug-4162-upsert-refused-on-a-busy-host.md): an upsert of 2,000 points was partly refused on a busy host (untraced).
+- [bug-4162-upsert-refused-on-a-busy-host.md](bug-4162-upsert-refused-on-a-busy-host.md): an upsert of 2,000 points was partly refused on a busy host. Linking had not become slower.
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
 - [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.

@@ -175,7 +175,9 @@ def test_fractions_on_a_field_of_whole_numbers(cluster: Any, tmp_path: Path, kin
 def test_a_facet_has_the_least_of_many_values_that_tie(cluster: Any, tmp_path: Path) -> None:
     both = Both(cluster.urls[0], "ties", tmp_path)
     both.index("f", "keyword")
-    both.upsert({id: {"f": [f"v{id}", f"w{id % 900}"]} for id in range(2000)})
+    # Two to a point: beyond 1,024 points an upsert waits for linking, which a busy host starves.
+    values = [[f"v{nth}", f"w{nth % 900}"] for nth in range(2000)]
+    both.upsert({id: {"f": values[2 * id] + values[2 * id + 1]} for id in range(1000)})
     for limit in (10, 205, 1000):
         both.compare_facet("f", {}, limit)
 

@@ -67,11 +67,7 @@ class Both:
         self.shard = edge.EdgeShard.create(str(folder), edge.EdgeConfig(vectors=vectors))
 
     def call(self, method: str, path: str, **body: Json) -> Json:
-        # A busy server refuses upserts while linking is behind, and asks for them again later.
-        for _ in range(5):
-            reply = self.http.request(method, f"/{self.name}{path}", json=body)
-            if "faster than they can be indexed" not in reply.text:
-                break
+        reply = self.http.request(method, f"/{self.name}{path}", json=body)
         assert reply.status_code == 200, (body, reply.text)
         return reply.json()["result"]
 

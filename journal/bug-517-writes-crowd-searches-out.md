@@ -66,3 +66,21 @@ If searches stay pressed all the same, writes grow back to their share. Until se
 - **That a shorter queue is better in overload.** Refusing on arrival beyond a quarter of the deadline failed 12% of a closed loop of 768. It now refuses only what would have been shed after waiting.
 
 **Not covered.** A batch is paced as a whole, so one of 10,000 points still arrives as a burst.
+
+## Small servers and small partitions
+Six servers had one core each, with 1M vectors. Under a flood, the backlog of linking grew throughout, for two reasons. The sign was the longest queue of one replica, and many short ones stayed under it.
+And a gateway never went below 1,000 writes a second, which is more than one core can link beside searches.
+
+Now half of a search thread's share of all the queues counts too, and a backlog that keeps growing takes writes down to 250 a second, or half as much again as is usual.
+
+These runs alternated, each for 12 s at 5,600 searches a second, on cores that builds and tests shared. That host was too noisy for `bench rated`, so the rate is not known to be 70% of a rating. The controls failed 0.00% and 0.01%.
+
+| | Searches failed | Vectors unlinked at the end | Writes saved | Writes' p99, ms |
+|---|---|---|---|---|
+| Before | 0.63%, 11% | 13,600, 17,600 | 70,800, 58,700 | 2,057, 4,776 |
+| After | 1.0%, 0.01% | 3,100, 1,100 | 47,900, 61,900 | 659, 684 |
+
+At 4,200 a second both builds failed 0.02% or less, though the earlier one had failed 4.4% on busier cores. So the backlog is bounded, and **0.1% is not shown**. The bug stays open.
+An import of 100,000 rows failed none at that rate, so [515](imports-beside-searches.md) did not show, and was not changed. Its planning still has no pauses.
+
+**Test.** `a_flood_goes_below_its_first_limit_while_many_short_queues_of_linking_grow`.

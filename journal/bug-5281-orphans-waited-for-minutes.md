@@ -16,6 +16,8 @@ They were *orphans*: no path within their partition led to them. An edge from an
 | Before | 1,391 |
 | After | 84 |
 
+The 84 were not traced. Some will have been on their way to adoption, and the rest wait for the search. So beside writes the promise still has that small gap. A check at rest found none.
+
 **What failed.** In a ring of exact copies, the edge to a vertex comes from far round the ring. So all copies seemed cut off, and their adoptions took one's edges out of the clump. Copies are now left to the search.
 
 Exact prevention would need a count of each vertex's incoming edges, which is a byte a vector and a new effect for the commands that add edges. It would not see groups either.

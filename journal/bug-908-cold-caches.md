@@ -16,3 +16,5 @@ Withholding leases until then would have been simpler. But the server could then
 If the records take between one and two times the cache, idle collections' may fill it, and the others' then come in by misses. Beyond two times, nothing is preloaded, as before.
 
 **Tests.** Three in `node/tests/scenarios/serving.rs`, in virtual time. `a_restarted_server_has_cached_its_records_when_it_is_ready` replaces a test that waited ever longer for the cache. `scripts/everyday restart` times a rolling restart.
+
+With 1M vectors on six servers of one core, at 4,200 searches a second, it failed 0.19% on cores that other work shared, in bursts for want of a core, and 0.00% on quieter ones. No search of the first run read the disk. Caches of that size fill in a moment, so only a run at size can show the gain.

@@ -14,7 +14,7 @@ use super::strain::{Measured, StrainMeter};
 use crate::Handle;
 use crate::host::clock::now;
 use crate::host::cpu_times::runnable_time;
-use crate::writes::throttle::Period;
+use crate::writes::throttle::{self, Period};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_PER_STRAIN: u64 = 3;
@@ -58,7 +58,7 @@ pub fn keep_watch(handle: &Handle) {
                 delays,
                 load,
                 share: measured.writes_share,
-                unlinked: most_unlinked(&view),
+                unlinked: throttle::unlinked(&fresh_counts(&view), handle.threads()),
             };
             handle.throttle.lock().revise(period, now());
         }
@@ -92,7 +92,7 @@ fn naps_late(nap: u64) -> bool {
     slept > pause + LATE && slept > pause + LATE + queued().saturating_sub(queued_before)
 }
 
-fn most_unlinked(view: &View) -> usize {
+fn fresh_counts(view: &View) -> Vec<usize> {
     let replicas = view.collections.values().flat_map(|collection| collection.local.values());
-    replicas.map(|replica| replica.read().graph.counts().fresh).max().unwrap_or(0)
+    replicas.map(|replica| replica.read().graph.counts().fresh).collect()
 }

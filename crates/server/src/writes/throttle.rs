@@ -50,6 +50,8 @@ const HEADROOM: f32 = 1.5;
 /// In items a second.
 const LEAST_LIMIT: f32 = 50.0;
 const LEAST_FOLLOWING_LIMIT: f32 = 1000.0;
+/// While linking falls further behind, writes go back as far as this. One search thread cannot link many more.
+const LEAST_LIMIT_IF_BEHIND: f32 = 250.0;
 /// Searches are many if they keep the search threads this busy.
 const MANY_SEARCHES_LOAD: f32 = 0.15;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -67,7 +69,7 @@ pub struct Period {
     pub load: f32,
     /// Writes' share of the busy time.
     pub share: f32,
-    /// The most vectors that now wait to be linked in any one replica.
+    /// See [`unlinked`].
     pub unlinked: usize,
 }
 
@@ -94,6 +96,13 @@ struct Writer {
     /// The items that it has been allowed since the last revision.
     items: usize,
     next_turn: Moment,
+}
+
+/// How far linking is behind, given the vectors that wait in each of a server's replicas: the most in any one,
+/// or half of a search thread's share of all if that is more. Many short queues take as long as one long one.
+pub fn unlinked(waiting: &[usize], search_threads: usize) -> usize {
+    let most = waiting.iter().copied().max().unwrap_or(0);
+    most.max(waiting.iter().sum::<usize>() / (2 * search_threads))
 }
 
 /// Waits for a batch's turn. Returns `false` if the batch is refused.
@@ -169,12 +178,16 @@ impl Throttle {
         let for_share = (is_to_blame && (self.pressed > 1 || self.is_cut))
             .then(|| (present * excess.sqrt().recip().max(DEEPEST_CUT)).max(LEAST_LIMIT));
 
-        let has_risen = self.limit.is_some() && present.min(rate) > self.usual_limit();
+        let usual_limit = match is_falling_behind {
+            true => (HEADROOM * self.usual_rate).max(LEAST_LIMIT_IF_BEHIND),
+            false => self.usual_limit(),
+        };
+        let has_risen = self.limit.is_some() && present.min(rate) > usual_limit;
         let does_harm =
             is_falling_behind || (1..=REVISIONS_TO_BLAME_A_RISE).contains(&self.pressed);
         let has_overshot = !self.is_cut && suffered >= many(HARD_PRESSED_SHARE);
         let left = if has_overshot { 0.0 } else { LEFT_OF_A_RISE };
-        let for_rise = (has_risen && does_harm).then(|| (present * left).max(self.usual_limit()));
+        let for_rise = (has_risen && does_harm).then(|| (present * left).max(usual_limit));
 
         let cut = for_share.into_iter().chain(for_rise).reduce(f32::min);
         (self.limit, self.is_cut) = match self.limit {

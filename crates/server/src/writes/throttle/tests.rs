@@ -125,6 +125,16 @@ fn writes_that_have_risen_go_back_before_any_search_is_held_up_if_linking_falls_
 }
 
 #[test]
+fn a_flood_goes_below_its_first_limit_while_many_short_queues_of_linking_grow() {
+    let mut throttle = Throttle::default();
+    throttle.notice(0.4);
+    let limits =
+        [60, 70, 80, 90].map(|each| quarter(&mut throttle, 1000, 0, unlinked(&[each; 12], 1)));
+    assert!(limits[3] < 400.0, "{limits:?}");
+    assert!([(); 12].map(|()| quarter(&mut throttle, 1000, 0, 10))[11] >= 1000.0);
+}
+
+#[test]
 fn the_usual_writes_are_not_cut_for_a_stall_or_a_backlog() {
     let mut throttle = Throttle::default();
     (0..200).for_each(|_| _ = quarter(&mut throttle, 2000, 0, 0));

@@ -1,4 +1,4 @@
-# Bug 5281: vectors that writes had cut off waited many minutes for an edge
+# Bug 5281: vectors that writes had cut off waited many minutes for an edge (partly open)
 
 **Found by** a tester's `check` at 100M, after half an hour of writes: 384,642 vectors, or 0.36%, "await an edge". Promise 13 says that every vector is reachable.
 
@@ -24,4 +24,4 @@ Exact prevention would need a count of each vertex's incoming edges, which is a 
 
 **Cost.** A leader reads a few lists of edges for each suspect, within a tenth of a core.
 
-**Tests.** `replica/tests/write_path/orphans.rs`.
+**Tests.** `replica/tests/write_path/orphans.rs`. The one for a group is expected to fail.

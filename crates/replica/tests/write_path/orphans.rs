@@ -35,11 +35,12 @@ fn inserts_and_deletes_leave_no_orphan_for_a_search_of_the_whole_partition() {
     assert_eq!(orphans(&cluster), 0);
 }
 
-#[test]
-fn the_search_for_orphans_ends_although_leaders_keep_changing() {
+fn with_two_vertices_that_lead_only_to_each_other() -> Cluster {
     let (mut cluster, partition) = (Cluster::new(1), PartitionId(1));
     insert(&mut cluster, 0..300);
     cluster.check();
+    // Leaders stay in a hurry for a moment after a check.
+    cluster.run_for(Duration::from_secs(2));
     for index in cluster.searchable(partition) {
         let graph = &mut index.write().graph;
         let (cell, far) = (graph.cells()[0], vec![9.0; graph.dim()]);
@@ -47,6 +48,21 @@ fn the_search_for_orphans_ends_although_leaders_keep_changing() {
         graph.link(one, &[Neighbour { address: other, distance: 0.0 }]);
         graph.link(other, &[Neighbour { address: one, distance: 0.0 }]);
     }
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue 5281")]
+fn known_issue_5281_a_group_that_is_cut_off_gets_an_edge_at_once() {
+    let mut cluster = with_two_vertices_that_lead_only_to_each_other();
+    insert(&mut cluster, 300..303);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(orphans(&cluster), 0, "known issue 5281");
+}
+
+#[test]
+fn the_search_for_orphans_ends_although_leaders_keep_changing() {
+    let mut cluster = with_two_vertices_that_lead_only_to_each_other();
     insert(&mut cluster, 300..320);
     assert_eq!(orphans(&cluster), 2);
     for turn in 0..130 {

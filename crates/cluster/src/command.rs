@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, FieldChanges, LayoutVersion, MAX_FIELDS, PartitionId, ServerId};
+use trellis_vector::LateFrame;
 
 use crate::aliases::MAX_ALIASES;
 use crate::balance::TargetPlacement;
@@ -121,6 +122,8 @@ pub enum MetadataCommand {
     /// As `Declare`, but any change raises the fences, since a stale copy would describe the collection wrongly
     /// and read filters by a field that is gone. Since format 10.
     Redefine(CollectionId, Option<f32>, FieldChanges),
+    /// Opens the choice of a collection's frame, or makes it. Since format 10.
+    FrameLate(CollectionId, LateFrame),
 }
 
 impl MetadataCommand {
@@ -218,6 +221,13 @@ impl Metadata {
             BackedUp(id, began_s) => self.visible_collection_mut(id)?.last_backup_s = Some(began_s),
             Exported { collection, part, attempt } => {
                 self.visible_collection_mut(collection)?.note_export(part, attempt)?
+            }
+            FrameLate(id, next) => {
+                let collection = self.visible_collection_mut(id)?;
+                if !collection.may_frame(&next) {
+                    return Err(Rejection::OutOfOrder);
+                }
+                collection.late_frame = Some(next);
             }
             Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
             Forget(id) => self.remove(id, |collection| collection.is_dropping)?,

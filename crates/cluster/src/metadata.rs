@@ -10,6 +10,7 @@ use trellis_consensus::Incarnation;
 use trellis_store::BlobId;
 use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, PointSchema, Schema, ServerId};
+use trellis_vector::LateFrame;
 
 use crate::balance::TargetPlacement;
 use crate::{Aliases, Build, ProposalTicket, Rejection};
@@ -168,6 +169,9 @@ pub struct CollectionMetadata {
     /// The hashes of the latest parts of exports, oldest first, each with the attempt that wrote it.
     #[serde(with = "Since::<10>")]
     pub(crate) exported_parts: Vec<(u64, u64)>,
+    /// Set if its first partition has given up choosing the frame.
+    #[serde(with = "Since::<10>")]
+    pub late_frame: Option<LateFrame>,
 }
 
 impl CollectionMetadata {
@@ -186,6 +190,18 @@ impl CollectionMetadata {
             last_backup_s: None,
             filler: None,
             exported_parts: Vec::new(),
+            late_frame: None,
+        }
+    }
+
+    /// Whether `next` is the next step in choosing a late frame. The choice is opened once, and made once.
+    pub fn may_frame(&self, next: &LateFrame) -> bool {
+        match (&self.late_frame, next) {
+            (None, LateFrame::Open) => true,
+            (Some(LateFrame::Open), LateFrame::Chosen(frame)) => {
+                frame.is_well_formed(self.schema.dim)
+            }
+            _ => false,
         }
     }
 

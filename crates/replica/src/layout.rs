@@ -8,13 +8,20 @@ use trellis_store::directory_share;
 use trellis_types::{
     CellId, CollectionId, Fields, LayoutVersion, PartitionId, Phase, PointKey, vectors,
 };
-use trellis_vector::Space;
+use trellis_vector::{Frame, LateFrame, Space};
+
+/// The most upserts that a frame is chosen from. That is done on the control thread.
+const FRAME_ROWS: usize = 256;
 
 /// How a collection is divided into cells and partitions, at one layout version. Later versions
 /// only add cells and partitions, so an outdated layout is incomplete but never wrong.
 pub struct WriteLayout {
     pub collection: CollectionId,
     pub space: Arc<Space>,
+    /// The space of a partition whose log has yet to give it a frame. It is the same in every version.
+    pub first_space: Arc<Space>,
+    /// As the metadata has it. It may change within a version.
+    pub late_frame: Option<LateFrame>,
     pub router: Arc<Router>,
     /// The declared fields, for which replicas keep columns. They may change within a version.
     pub fields: Fields,
@@ -58,9 +65,34 @@ impl Family {
 impl WriteLayout {
     /// The cell that a vector, given in its stored form, is to be written to.
     pub fn home(&self, stored: &[u8]) -> CellId {
+        self.written_router().home(&self.space.point_of_stored(stored))
+    }
+
+    fn written_router(&self) -> &Router {
         let former = self.former.as_ref().filter(|_| self.version.phase < Phase::Switched);
-        let router = former.map_or(&self.router, |former| &former.router);
-        router.home(&self.space.point_of_stored(stored))
+        former.map_or(&self.router, |former| &former.router)
+    }
+
+    /// A late frame that the router for writes lacks. Once that has it, so has every partition's log.
+    pub fn coming_frame(&self) -> Option<&Frame> {
+        let Some(LateFrame::Chosen(frame)) = &self.late_frame else { return None };
+        (frame != self.written_router().frame()).then_some(frame)
+    }
+
+    /// Whether only stand-ins may be stored for now, because a late frame has yet to take effect.
+    pub(crate) fn awaits_frame(&self) -> bool {
+        self.late_frame == Some(LateFrame::Open) || self.coming_frame().is_some()
+    }
+
+    /// The frame that suits some upserts, given their stored vectors and payloads. `None` if all are stand-ins.
+    pub(crate) fn frame_for<'a>(
+        &self,
+        upserts: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    ) -> Option<Frame> {
+        let bytes = self.space.schema().vector_bytes();
+        let real = upserts.filter(|it| it.0.len() == bytes && !vectors::is_bare(it.1));
+        let rows = Vec::from_iter(real.take(FRAME_ROWS).flat_map(|it| self.space.load(it.0)));
+        (!rows.is_empty()).then(|| self.space.choose_frame(&rows))
     }
 
     /// The partition that stores `cell`. Panics if the cell is not in this layout.

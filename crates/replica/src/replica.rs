@@ -22,7 +22,7 @@ use crate::long_vectors::LongVectorTracker;
 use crate::memory_gauge::MemoryGauge;
 use crate::message::{ItemResponse, ItemTicket};
 use crate::salvage::Salvage;
-use crate::state::{PartitionState, StateEvent};
+use crate::state::{FrameWait, PartitionState, StateEvent};
 use crate::unpacker::Unpacker;
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
 
@@ -367,8 +367,10 @@ impl Replica {
     }
 
     pub fn progress(&self) -> Option<GrowthProgress> {
-        // With no report no generation is planned, whose router would lack the frame.
-        let leader = self.leader.as_ref().filter(|_| !self.state.protocol.awaits_frame)?;
+        // With no report no generation is planned, whose partitions would not know to wait for the frame.
+        let holds_choice = self.state.protocol.frame_wait == FrameWait::ForVectors
+            || self.state.must_open_late_frame();
+        let leader = self.leader.as_ref().filter(|_| !holds_choice)?;
         let finished = leader.finished_version(&self.state);
         let rows = self.state.index.read().graph.counts().live() as u64;
         let protocol = &self.state.protocol;

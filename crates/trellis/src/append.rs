@@ -198,7 +198,7 @@ async fn pace(client: &Client, window: &Cell<usize>) -> ! {
     }
 }
 
-fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {
+pub fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < BATCH_BYTES
         && let Some(point) = points.next()

@@ -23,6 +23,7 @@ mod settings;
 mod slow_log;
 mod staging;
 mod status;
+mod vectors_first;
 mod waivers;
 
 use std::io::{stdin, stdout};

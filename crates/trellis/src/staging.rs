@@ -14,6 +14,7 @@ use trellis_client::{
 
 use crate::append::{PATIENCE, batches_of, fill};
 use crate::import::Stages;
+use crate::vectors_first::vectors_first;
 
 /// How often a collection is begun, if servers fail meanwhile.
 const MOST_ATTEMPTS: usize = 4;
@@ -120,7 +121,8 @@ impl<S: RowSource + 'static, G: AsyncFn(&Client, &str) -> Result<()>> NewCollect
                 let progress = self.stages.enter("saving rows");
                 progress.set_length(self.rows.len());
                 progress.set_position(0);
-                let batches = batches_of(self.rows.clone(), self.points);
+                let all = || batches_of(self.rows.clone(), self.points);
+                let batches = vectors_first(all, self.settings.point_schema().head_name()).await?;
                 fill(client, &reference, batches, &progress).await?;
             }
             if let Some(bury) = &self.bury {

@@ -36,7 +36,7 @@ pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use cut::lowest_positions;
 pub use distance::{Scoring, dot, squared_distance};
-pub use frame::Frame;
+pub use frame::{Frame, LateFrame};
 pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
 pub use scorer::{

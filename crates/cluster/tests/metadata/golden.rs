@@ -124,6 +124,20 @@ fn golden_a_part_of_an_export_is_refused_a_second_time_until_512_others_have_fol
 }
 
 #[test]
+fn golden_a_late_frame_is_opened_once_and_then_chosen_once() {
+    use trellis_vector::LateFrame::{Chosen, Open};
+    let mut cluster = Cluster::in_zones("abc");
+    let (settings, placement) = (settings("photos"), servers(&[0, 1, 2]));
+    let create = MetadataCommand::CreateNew { settings, placement, origin: origin() };
+    let collection = cluster.apply(create).unwrap().unwrap();
+    let chosen = || Chosen(Default::default());
+    let steps = [chosen(), Open, Open, chosen(), chosen(), Open];
+    let taken =
+        steps.map(|step| cluster.apply(MetadataCommand::FrameLate(collection, step)).is_ok());
+    assert_eq!(taken, [false, true, false, true, false, false]);
+}
+
+#[test]
 fn golden_a_hidden_family_has_no_name_until_it_is_published_and_is_aborted_whole() {
     let mut cluster = Cluster::in_zones("aabbcc");
     let create = |name| {

@@ -114,12 +114,10 @@ impl Routers {
     pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            let wanted = (layout.version, &collection.point_schema.columns());
-            if cx
-                .collections
-                .get(&id)
-                .is_some_and(|at| (at.layout.version, &at.layout.fields) == wanted)
-            {
+            let wanted =
+                (layout.version, &collection.point_schema.columns(), &collection.late_frame);
+            let present = cx.collections.get(&id).map(|open| &open.layout);
+            if present.is_some_and(|at| (at.version, &at.fields, &at.late_frame) == wanted) {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
@@ -263,9 +261,17 @@ impl Routers {
                 .collect(),
             owners => owners.iter().map(|&position| position.min(last)).collect(),
         };
+        let space = Arc::new(router.space(schema));
+        let late_frame = cx.metadata.collections[&id].late_frame.clone();
+        let first_space = match late_frame {
+            Some(_) => Arc::new(Router::single(schema.dim).space(schema)),
+            None => space.clone(),
+        };
         let layout = Arc::new(WriteLayout {
             collection: id,
-            space: Arc::new(router.space(schema)),
+            space,
+            first_space,
+            late_frame,
             router,
             fields: cx.metadata.collections[&id].point_schema.columns(),
             family: family_of(&cx.metadata, id),

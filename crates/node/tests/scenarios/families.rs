@@ -92,7 +92,7 @@ fn servers_of(cluster: &Cluster, partition: PartitionId) -> BTreeSet<&'static st
     cluster.metadata("a").voters(partition).iter().map(|id| SERVERS[id.0 as usize]).collect()
 }
 
-fn start(cluster: &mut Cluster, addresses: &[&str], growth: Option<Growth>) {
+pub fn start(cluster: &mut Cluster, addresses: &[&str], growth: Option<Growth>) {
     for address in addresses {
         cluster.start(address, Config { growth, ..config(address) }, Arc::default());
         cluster.until_ready(address);
@@ -283,46 +283,4 @@ fn a_second_vector_that_memory_has_no_room_for_is_refused_and_deletes_make_room(
     }
     cluster.run_for(20);
     save(&mut cluster, head, (0..200).map(|id| upsert(id, 512)));
-}
-
-/// Whether a collection that begins with so many points without a vector has a frame once it has grown.
-fn grows_in_a_frame(bare_points: u64) -> bool {
-    let growth = Some(Growth { min_writes: 500, reassignments_per_s: 8000, magnification: 100 });
-    let mut cluster = Cluster::default();
-    cluster.start("a", Config { growth, ..config("a") }, Arc::default());
-    cluster.until_ready("a");
-    let [head, _] = create(&mut cluster, DIM);
-    let bare = |id: u64| Write::Upsert {
-        id: id.into(),
-        vector: vectors::stand_in(id.into()).repeat(2),
-        payload: vectors::with_entries(&Payload::default().encode(), []).into(),
-    };
-    for first in (0..bare_points).step_by(600) {
-        save(&mut cluster, head, (first..first + 600).map(bare));
-    }
-    cluster.run_for(20);
-    let with_time = |id| {
-        let mut write = upsert(id, DIM);
-        if let Write::Upsert { vector, .. } = &mut write {
-            vector[7] += 1.7e9;
-        }
-        write
-    };
-    save(&mut cluster, head, (300..900).map(with_time));
-    cluster.until("the collection has grown", |cluster| {
-        cluster.hosts["a"].view.collections[&head].layout.version.generation > 0
-    });
-    cluster.hosts["a"].view.collections[&head].layout.space.frame().is_some()
-}
-
-#[test]
-fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
-    assert!(grows_in_a_frame(600));
-}
-
-#[test]
-#[ignore = "it takes too long for CI"]
-#[should_panic(expected = "known issue 2002")]
-fn known_issue_2002_the_frame_waits_for_vectors_however_many_points_come_first() {
-    assert!(grows_in_a_frame(102_000), "known issue 2002");
 }

@@ -11,6 +11,7 @@ mod families;
 mod family_revivals;
 mod far_groups;
 mod fills;
+mod frames;
 mod freshness;
 mod generations;
 mod golden;

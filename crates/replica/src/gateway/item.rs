@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trellis_search::KeyTag;
 use trellis_types::format::FormatVersion;
+use trellis_types::vectors::is_bare;
 use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 
 use crate::context::WriteContext;
@@ -169,6 +170,18 @@ impl PendingItem {
     pub fn reassigned_from(&self) -> Option<PartitionId> {
         let ItemTask::Upsert { from: Some((from, _)), .. } = &self.task else { return None };
         self.layout.owners.get(from.address.cell.0 as usize).copied()
+    }
+
+    /// The stored vector and payload of a client's upsert.
+    pub fn new_record(&self) -> Option<(&[u8], &[u8])> {
+        let ItemTask::Upsert { vector, payload, from: None, .. } = &self.task else { return None };
+        Some((vector, payload))
+    }
+
+    /// Whether it has a vector that cannot be stored until its collection's late frame is in effect.
+    pub fn awaits_frame(&self) -> bool {
+        self.layout.awaits_frame()
+            && self.new_record().is_some_and(|(_, payload)| !is_bare(payload))
     }
 
     pub fn is_reassignment(&self) -> bool {

@@ -58,6 +58,8 @@ pub(crate) struct Gateway {
     waiting_bytes: BTreeMap<Flow, usize>,
     queues: ByPartition<DirectoryQueue>,
     congestion: BTreeMap<PartitionId, Congestion>,
+    /// The upserts that wait for their collections' late frames.
+    unframed: Option<Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each read that has been sent is to be retried if it has no answer, soonest first.
     repeats: BTreeSet<(Moment, u64)>,

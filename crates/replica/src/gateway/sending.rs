@@ -1,6 +1,6 @@
 //! Sends items to the leaders of their directories. Each leader has a bounded window of outstanding
 //! items, and the leaders on one server share a window of bytes. An upsert is held back while the
-//! partition that would store it is congested, and an item that was not taken is sent again.
+//! partition that would store it is congested or its collection awaits a frame, and an item that was not taken is sent again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -9,13 +9,14 @@ use std::time::Duration;
 use trellis_search::has_room;
 use trellis_types::timing::TICK;
 use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_vector::Frame;
 
 use super::Gateway;
-use super::item::Flow;
-use crate::Refusal;
+use super::item::{Flow, PendingItem};
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemTicket};
 use crate::window::{Charge, SERVER_WINDOW_BYTES, SharedWindows};
+use crate::{Refusal, WriteLayout};
 
 /// How many requests one directory's leader may hold from this gateway, on the shortest beat.
 const WINDOW: usize = 128;
@@ -131,13 +132,22 @@ impl Gateway {
         self.congestion.entry(partition).and_modify(|congestion| congestion.until = Moment::ZERO);
     }
 
+    /// The frame that suits the upserts which wait for this collection's, if there are any. A directory would see
+    /// too few of a batch to judge by.
+    pub fn frame_for_held_upserts(&self, layout: &WriteLayout) -> Option<Frame> {
+        let own = self.items.values().filter(|item| item.layout.collection == layout.collection);
+        layout.frame_for(own.filter_map(PendingItem::new_record))
+    }
+
     pub(super) fn send_items(&mut self, cx: &mut WriteContext) {
         while let Some(&(_, number)) = self.repeats.first().filter(|(at, _)| cx.due(*at)) {
             self.repeats.pop_first();
             self.items.entry(number).and_modify(|item| item.timeouts += 1);
             self.retry(cx, number);
         }
-        for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
+        let unframed = self.unframed.take_if(|wait| cx.due(wait.until));
+        let ended = self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until));
+        for ended in ended.map(|(_, ended)| ended).chain(unframed) {
             for number in ended.held.into_iter().rev() {
                 if let Some(item) = self.items.get(&number) {
                     let queue = self.queues.of(item.directory_owner);
@@ -203,12 +213,17 @@ impl Gateway {
             if cx.now >= item.take_by {
                 return self.refuse_late(cx, number);
             }
-            if let Some(hung) = needed().find(|&needed| cx.topology.awaits_hung_disk(needed)) {
-                item.setback = Some(Refusal::NoMajority(hung));
-                let for_a_tick = Congestion { until: cx.now + TICK, held: Vec::new() };
-                let congestion = self.congestion.entry(hung).or_insert(for_a_tick);
-                cx.wake_at(congestion.until);
-                return congestion.held.push(number);
+            let for_a_tick = Congestion { until: cx.now + TICK, held: Vec::new() };
+            let wait = match needed().find(|&needed| cx.topology.awaits_hung_disk(needed)) {
+                Some(hung) => {
+                    item.setback = Some(Refusal::NoMajority(hung));
+                    Some(self.congestion.entry(hung).or_insert(for_a_tick))
+                }
+                None => item.awaits_frame().then(|| self.unframed.get_or_insert(for_a_tick)),
+            };
+            if let Some(wait) = wait {
+                cx.wake_at(wait.until);
+                return wait.held.push(number);
             }
         }
         // Reassignments are not held back here, since the directory's leader throttles them.

@@ -567,6 +567,9 @@ impl DirectoryOwner {
             return turn.cx.respond(ticket, ItemResponse::NotTaken);
         }
         if let Some(upsert) = &mut new {
+            if !is_reassignment && self.is_ahead_of_frame(state, upsert) {
+                return turn.cx.respond(ticket, ItemResponse::NotTaken);
+            }
             upsert.cell = present_home(state, upsert);
             upsert.generation = generation;
         }

@@ -13,6 +13,7 @@ use trellis_graph::LongVectors;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId, misfit};
+use trellis_vector::LateFrame;
 
 use self::replicas::{Backlog, Replicas};
 use crate::check::Check;
@@ -82,6 +83,22 @@ impl Partitions {
     pub fn with_memory(mut self, memory_bytes: u64) -> Self {
         self.cx.work_bytes = (memory_bytes / 32).max(4 << 20) as usize;
         self
+    }
+
+    /// Lets a collection that has only stand-ins grow once it has so many.
+    pub fn growing_unframed_at(mut self, rows: u64) -> Self {
+        self.cx.most_unframed_rows = rows;
+        self
+    }
+
+    /// The steps in choosing late frames that this server's leaders and waiting upserts need the metadata to take.
+    pub fn wanted_late_frames(&self) -> impl Iterator<Item = (CollectionId, LateFrame)> {
+        let led = self.replicas.values().filter(|replica| replica.leader.is_some());
+        let left = led.map(|replica| &replica.state).filter(|state| state.must_open_late_frame());
+        let open = self.cx.layouts.values().filter(|it| it.late_frame == Some(LateFrame::Open));
+        left.map(|state| (state.layout.collection, LateFrame::Open)).chain(open.filter_map(|of| {
+            Some((of.collection, LateFrame::Chosen(self.gateway.frame_for_held_upserts(of)?)))
+        }))
     }
 
     /// The memory that the replicas' columns share. The host sets its limit.

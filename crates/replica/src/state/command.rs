@@ -158,7 +158,7 @@ pub(crate) enum PartitionCommand {
     /// so many directories, or else that they agree again. This and the next are since format 10.
     SetUnmatched(Option<usize>),
     /// Let a blank partition be given a frame for as long as it stores only stand-ins, or end that.
-    AwaitFrame(bool),
+    AwaitFrame(super::FrameWait),
     /// Remember from now on which ids are deleted, for the [fill](super::Fills) with this number. This and the next are since format 10.
     BeginFill(u64),
     EndFill(u64),

@@ -46,6 +46,7 @@ use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
 pub(crate) use self::fills::{Fills, Seen};
+pub(crate) use self::frame::FrameWait;
 pub(crate) use self::graves::{GRAVE_TICK, REMAINS_COPIES};
 pub use self::graves::{Grave, Graves};
 use self::handover::Handover;
@@ -115,9 +116,8 @@ pub(crate) struct ProtocolState {
     /// In a head: the writes that have begun, and that some sibling may lack.
     #[serde(with = "Since::<9>")]
     pub unsynced: BTreeMap<PointKey, Unsynced>,
-    /// Whether it has stored only stand-ins, and may still be given a frame.
     #[serde(with = "Since::<10>")]
-    pub awaits_frame: bool,
+    pub frame_wait: FrameWait,
     #[serde(with = "Since::<10>")]
     pub fills: Fills,
     /// Whether a leader has been through all payloads, for the stamps of format 9.
@@ -320,9 +320,7 @@ impl PartitionState {
                 self.note_misplaced(partition, since)
             }
             PartitionCommand::SetUnmatched(shares) => self.protocol.revivals.unmatched = shares,
-            PartitionCommand::AwaitFrame(awaits) => {
-                self.protocol.awaits_frame = awaits && self.may_be_framed()
-            }
+            PartitionCommand::AwaitFrame(wait) => self.await_frame(wait),
             PartitionCommand::Renewed => self.protocol.is_renewed = true,
             PartitionCommand::Watch(asker, step) => self.step_watch(asker, step),
             PartitionCommand::Placed => self.finish_placing(),

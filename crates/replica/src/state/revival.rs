@@ -231,6 +231,8 @@ mod tests {
                 fields: Default::default(),
                 collection: CollectionId(1),
                 router: Arc::new(Router::train(1, &space.point(&[1.0]), 1)),
+                first_space: space.clone(),
+                late_frame: None,
                 space,
                 owners: vec![HOME],
                 partitions: vec![REVIVED, HOME],

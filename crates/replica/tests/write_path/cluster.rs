@@ -101,6 +101,8 @@ impl Cluster {
             family: Default::default(),
             fields,
             collection: COLLECTION,
+            first_space: space.clone().into(),
+            late_frame: None,
             space: space.into(),
             router,
             owners,

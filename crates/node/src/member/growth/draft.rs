@@ -8,8 +8,9 @@ use trellis_cluster::ailing::is_ailing;
 use trellis_cluster::memory::Room;
 use trellis_cluster::planner::{ClusterHealth, can_receive};
 use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
+use trellis_graph::{Frame, Router};
 use trellis_replica::WriteLayout;
-use trellis_store::BlobId;
+use trellis_store::{BlobId, Blobs};
 use trellis_types::{CollectionId, LayoutVersion, Moment, ServerId};
 
 use super::Done;
@@ -48,7 +49,36 @@ pub struct PlanAdditions {
     placements: Vec<Vec<ServerId>>,
 }
 
+impl PlanAdditions {
+    /// Stores the `next` router, and its difference from the `present` one.
+    fn store(
+        blobs: &Blobs,
+        [present, next]: [&Router; 2],
+        placements: Vec<Vec<ServerId>>,
+    ) -> Option<Self> {
+        Some(Self {
+            router: blobs.write(&wire::encode(next)).ok()?,
+            difference: blobs.write(&wire::encode(&present.difference_to(next))).ok()?,
+            placements,
+        })
+    }
+}
+
 impl Draft {
+    /// A generation that only brings in a late frame. Its cells stay where they are, since nothing but
+    /// stand-ins has placed them.
+    pub fn of_frame(cx: &mut MemberContext, layout: &WriteLayout, frame: Frame) -> Self {
+        let (collection, from, present) =
+            (layout.collection, layout.version, layout.router.clone());
+        let blobs = cx.blobs(Metadata::router_owner(collection));
+        cx.spawn(Lane::Plan, move || {
+            let next = Router::clone(&present).in_frame(frame);
+            let additions = PlanAdditions::store(&blobs, [&present, &next], Vec::new());
+            JobResult::Growth(Done::Revised(collection, from, additions))
+        });
+        Self { collection, from, deadline: Moment::NEVER, ask_at: cx.now, step: DraftStep::Working }
+    }
+
     pub fn new(now: Moment, layout: &WriteLayout, survey: Box<Survey>) -> Self {
         let (collection, from, step) =
             (layout.collection, layout.version, DraftStep::Surveying(survey));
@@ -100,12 +130,8 @@ impl Draft {
         let blobs = cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
             let (plan, revised) = (&survey.plan, survey.revise(&metadata.with_zones(&able?))?);
-            let difference = plan.router.difference_to(&revised.router);
-            Some(PlanAdditions {
-                router: blobs.write(&wire::encode(&*revised.router)).ok()?,
-                difference: blobs.write(&wire::encode(&difference)).ok()?,
-                placements: revised.placement[plan.placement.len()..].to_vec(),
-            })
+            let placements = revised.placement[plan.placement.len()..].to_vec();
+            PlanAdditions::store(&blobs, [&plan.router, &revised.router], placements)
         };
         cx.spawn(Lane::Plan, move || JobResult::Growth(Done::Revised(collection, from, revise())));
     }

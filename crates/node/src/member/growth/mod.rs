@@ -16,7 +16,7 @@ use trellis_cluster::ailing::{is_ailing, is_sidelined};
 use trellis_cluster::memory::Room;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, MetadataCommand};
-use trellis_graph::SlotState;
+use trellis_graph::{Frame, SlotState};
 use trellis_import::{Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_types::{CellId, CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
@@ -74,6 +74,7 @@ pub enum Done {
 /// The side of the metadata's leader.
 impl Grower {
     pub fn tick(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
+        propose_late_frames(cx, changes);
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
             self.versions.clear();
@@ -90,7 +91,7 @@ impl Grower {
         collections.sort_by_key(|(id, _)| self.survey_at.get(id));
         for (id, collection) in collections {
             let Some(version) = collection.layout.as_ref().map(|l| l.version) else { continue };
-            is_busy |= !version.is_stable();
+            is_busy |= !version.is_stable() || coming_frame(cx, id).is_some();
             let tolerance = if self.is_idle(cx, id) { Tolerance::IDLE } else { Tolerance::BUSY };
             let known = self.versions.get(&id).filter(|(known, _)| *known == version);
             let since = known.map_or(cx.now, |&(_, since)| since);
@@ -99,6 +100,12 @@ impl Grower {
             if !version.is_stable() {
                 changes.propose_unasked(cx, MetadataCommand::Advance(id, version));
             } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
+                if let Some(frame) = open.layout.coming_frame() {
+                    let (layout, frame) = (open.layout.clone(), frame.clone());
+                    self.draft = Some(Draft::of_frame(cx, &layout, frame));
+                    self.survey_at.insert(id, cx.now);
+                    continue;
+                }
                 let rows = progress.iter().map(|progress| progress.rows).sum();
                 let is_rested = self.survey_at.get(&id).is_none_or(|&at| cx.now >= at);
                 let room = || room.get_or_init(|| Room::of(&cx.metadata, cx));
@@ -129,8 +136,11 @@ impl Grower {
             let has_it =
                 |server| report(server).is_some_and(|it| it.latest_router == Some(offer.router));
             let holders = || cx.liveness.heartbeats().filter(|&(server, _)| has_it(server)).count();
+            // Upserts wait for a late frame, so its router makes do with the servers that they would.
+            let is_urgent = coming_frame(cx, offer.collection).is_some();
+            let least_copies = if is_urgent { copies(cx) / 2 + 1 } else { copies(cx) };
             if awaited.into_iter().all(has_it)
-                && holders() >= copies(cx)
+                && holders() >= least_copies
                 && let Some(command) = draft.proposal(cx)
             {
                 changes.propose_unasked(cx, command);
@@ -194,6 +204,11 @@ impl Grower {
             self.awaited(cx, id, (|at: LayoutVersion| at.next() == layout.version, since));
         if !awaited.into_iter().chain([cx.me]).all(|server| report(server).is_some()) {
             return None;
+        }
+        // Upserts wait for a late frame. All that is left to reassign is stand-ins, which no search
+        // looks for in their homes, and the frame's generation will place them.
+        if layout.version.phase == Phase::Reassigning && coming_frame(cx, id).is_some() {
+            return Some(Vec::new());
         }
         let mut finished = BTreeMap::new();
         for report in cx.liveness.heartbeats().filter_map(|(server, _)| report(server)) {
@@ -323,6 +338,19 @@ impl Grower {
             JobResult::Growth(Done::Sampled(asker, sample))
         });
     }
+}
+
+/// Asks the metadata for the steps towards late frames that this server's write path is waiting for.
+fn propose_late_frames(cx: &mut MemberContext, changes: &mut MetadataChanges) {
+    for (id, next) in Vec::from_iter(cx.partitions.wanted_late_frames()) {
+        if cx.metadata.collections.get(&id).is_some_and(|it| it.may_frame(&next)) {
+            changes.propose_unasked(cx, MetadataCommand::FrameLate(id, next));
+        }
+    }
+}
+
+fn coming_frame(cx: &MemberContext, id: CollectionId) -> Option<&Frame> {
+    cx.collections.get(&id)?.layout.coming_frame()
 }
 
 /// Whether a collection has more cells than an import of its rows would be given.

@@ -1,17 +1,14 @@
 //! Chooses a new collection's frame from its first vectors. Stand-ins say nothing of those, so while only
-//! they are stored the choice stays open. The collection cannot grow meanwhile, since a router fixes the frame.
+//! they are stored the choice stays open. A collection that has to grow meanwhile leaves the choice to the
+//! metadata, as a [late frame](trellis_vector::LateFrame), and its directories admit no vector until that is in effect.
 
 use trellis_types::format::FormatVersion;
 use trellis_types::vectors::is_bare;
 
 use super::DirectoryOwner;
 use crate::leader::LeaderTurn;
-use crate::state::PartitionCommand;
-
-/// The most upserts that a frame is chosen from. That is done on the control thread.
-const FRAME_ROWS: usize = 256;
-/// With this many stand-ins a collection needs to grow more than it may need a frame.
-const MAX_WAITING_ROWS: usize = 100_000;
+use crate::message::Upsert;
+use crate::state::{FrameWait, PartitionCommand, PartitionState};
 
 /// What this leader has proposed.
 #[derive(Default, PartialEq)]
@@ -20,6 +17,7 @@ pub(super) enum Framing {
     Nothing,
     Waiting,
     Chosen,
+    LeftToMetadata,
 }
 
 impl DirectoryOwner {
@@ -27,7 +25,7 @@ impl DirectoryOwner {
     pub(super) fn propose_frame(&mut self, turn: &mut LeaderTurn) {
         let (state, layout) = (turn.state, &turn.state.layout);
         if self.ready.is_empty()
-            || self.framing == Framing::Chosen
+            || matches!(self.framing, Framing::Chosen | Framing::LeftToMetadata)
             || layout.owners != [state.partition]
             || !layout.router.frame().is_empty()
             || !state.may_be_framed()
@@ -35,29 +33,36 @@ impl DirectoryOwner {
             return;
         }
         let waiting = self.queues.values().flat_map(|queue| &queue.waiting);
-        let upserts = waiting.filter_map(|waiting| waiting.request.action.upsert());
-        let mut upserts =
-            upserts.filter(|it| it.vector.len() == layout.space.schema().vector_bytes());
-        let real = upserts.clone().filter(|upsert| !is_bare(&upsert.payload)).take(FRAME_ROWS);
-        let rows = Vec::from_iter(real.flat_map(|upsert| layout.space.load(&upsert.vector)));
-        let was_waiting = self.framing == Framing::Waiting || state.protocol.awaits_frame;
-        if !rows.is_empty() {
+        let mut upserts = waiting.filter_map(|waiting| waiting.request.action.upsert());
+        let is_waiting =
+            self.framing == Framing::Waiting || state.protocol.frame_wait == FrameWait::ForVectors;
+        let rows = upserts.clone().map(|upsert| (&upsert.vector[..], &upsert.payload[..]));
+        if let Some(frame) = layout.frame_for(rows) {
             self.framing = Framing::Chosen;
-            let frame = layout.space.choose_frame(&rows);
             if !frame.is_empty() {
                 turn.proposals.push(PartitionCommand::SetFrame(frame));
             }
-        } else if state.index.read().graph.counts().live() >= MAX_WAITING_ROWS {
-            self.framing = Framing::Chosen;
-        } else if self.framing == Framing::Nothing
-            && turn.cx.format >= FormatVersion::WHOLE_WRITES
-            && upserts.next().is_some()
-        {
+            if is_waiting {
+                turn.proposals.push(PartitionCommand::AwaitFrame(FrameWait::None));
+            }
+        } else if is_waiting {
+            if state.index.read().graph.counts().live() as u64 >= turn.cx.most_unframed_rows {
+                self.framing = Framing::LeftToMetadata;
+                turn.proposals.push(PartitionCommand::AwaitFrame(FrameWait::ForMetadata));
+            }
+        } else if turn.cx.format >= FormatVersion::WHOLE_WRITES && upserts.next().is_some() {
             self.framing = Framing::Waiting;
-            turn.proposals.push(PartitionCommand::AwaitFrame(true));
+            turn.proposals.push(PartitionCommand::AwaitFrame(FrameWait::ForVectors));
         }
-        if was_waiting && self.framing == Framing::Chosen {
-            turn.proposals.push(PartitionCommand::AwaitFrame(false));
-        }
+    }
+
+    /// Whether an upsert has a vector, and would be stored before its frame. Its gateway holds it back,
+    /// once that has heard of the late frame.
+    pub(super) fn is_ahead_of_frame(&self, state: &PartitionState, upsert: &Upsert) -> bool {
+        let awaits_frame = match state.layout.late_frame {
+            Some(_) => state.layout.awaits_frame(),
+            None => self.framing == Framing::LeftToMetadata || state.must_open_late_frame(),
+        };
+        awaits_frame && !is_bare(&upsert.payload)
     }
 }

@@ -278,6 +278,9 @@ fn searches_and_writes_go_on_without_the_metadatas_majority() {
 
     cluster.kill_all().unwrap();
     let _restarted = Vec::from_iter((3..10).map(|server| Manual::launch(&cluster, server, &[])));
+    // A server that has just started answers calls before it is warm, and so before it is ready.
+    let http = cluster.http(5);
+    eventually("it is ready", || http.is_member() && http.get("/readyz").status == 200);
     assert_serves(&cluster, 7);
 }
 

@@ -627,6 +627,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1811-trimming-groups-holds-a-thread.md](bug-1811-trimming-groups-holds-a-thread.md): trimming the payloads of groups held a search thread.
 - [bug-1812-bulk-change-refuses-others.md](bug-1812-bulk-change-refuses-others.md): one bulk change got the writes of other keys refused.
 - [bug-1816-freeing-columns.md](bug-1816-freeing-columns.md): declaring a field that did not fit stalled and filled a server.
+- [bug-5261-long-texts-hold-the-control-thread.md](bug-5261-long-texts-hold-the-control-thread.md): texts that no column holds were cut into words to their ends.
 - [bug-1901-1902-editing-a-key.md](bug-1901-1902-editing-a-key.md): editing a key broke its calls.
 - [bug-1903-removed-key-keeps-its-import.md](bug-1903-removed-key-keeps-its-import.md): a removed key's import went on.
 - [bug-1905-1906-1907-1908-logs-counters-and-status.md](bug-1905-1906-1907-1908-logs-counters-and-status.md): the logs, counters and `status` misled.

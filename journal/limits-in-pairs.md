@@ -10,7 +10,7 @@ with as many items as its body has room for. `tests/test_limits.py` has a seed c
 - **A call that is refused as invalid fails the test,** or a mistake in spelling it would go unseen.
 - Callers hang up after 2 s, so what they began goes on beside the next calls.
 
-**What it found.** Nothing new. Two other samples and about 110 chosen calls kept servers of 256 and 384 MiB within their memory, and the other key lost no search or write. Its longest wait was 2.4 s, once, on a busy host,
-and otherwise 0.6 s. The collections are small, so the server is never nearly full.
+**What it found.** Two other samples and about 110 chosen calls kept servers of 256 and 384 MiB within their memory, and the other key lost no search or write. A third sample took a server of 160 MiB to 164, which is
+[bug 510](bug-510-nearly-full.md). The other key's only waits of over 0.7 s were [bug 5261](bug-5261-long-texts-hold-the-control-thread.md). At its usual size the server is never nearly full.
 
 **What it lacks.** String ids, sparse vectors, versions and Qdrant's examples are not among the sizes, and it has one server.

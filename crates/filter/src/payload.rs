@@ -77,7 +77,7 @@ impl Document {
     ) -> Option<&'k [u64]> {
         keys.clear();
         let mut add = |item: &Value| match kind {
-            FieldType::Text => item.as_str().map(|text| add_word_keys(text, keys)).is_some(),
+            FieldType::Text => item.as_str().is_some_and(|it| add_word_keys(it, keys, MAX_KEYS)),
             _ => key_as(kind, item).map(|key| keys.push(key)).is_some(),
         };
         let is_odd =

@@ -149,9 +149,24 @@ impl TextMatch {
     }
 }
 
-/// Adds the key of each distinct word.
-pub(crate) fn add_word_keys(text: &str, keys: &mut Vec<u64>) {
-    keys.extend(Words::of(spaced(text)).keys());
+/// Adds the key of each word. It stops, and returns `false`, once over `most` of the keys are distinct.
+pub(crate) fn add_word_keys(mut text: &str, keys: &mut Vec<u64>, most: usize) -> bool {
+    const PIECE_BYTES: usize = 4 << 10;
+    while !text.is_empty() {
+        let ends_word = |byte: u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+        let gap = text.bytes().skip(PIECE_BYTES).position(ends_word);
+        let (piece, rest) = text.split_at(gap.map_or(text.len(), |gap| PIECE_BYTES + gap));
+        keys.extend(Words::of(spaced(piece)).keys());
+        if keys.len() > most {
+            keys.sort_unstable();
+            keys.dedup();
+        }
+        if keys.len() > most {
+            return false;
+        }
+        text = rest;
+    }
+    true
 }
 
 /// A text's words in lower case, with one space on either side of each. A word is a run of letters and
@@ -186,10 +201,25 @@ mod tests {
     use trellis_types::payload::Payload;
     use trellis_types::{FieldType, Fields};
 
-    use crate::{Dialect, Filter};
+    use crate::{Dialect, Document, Filter};
 
     thread_local! {
         pub(super) static CUT_BYTES: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn a_text_with_too_many_words_for_a_column_is_not_cut_to_its_end() {
+        let keys_of = |text: String| {
+            let json = json!({"a": text}).to_string();
+            let document = Document::parse(&Payload { id_text: "", json: &json }.encode());
+            document.keys("a", FieldType::Text, &mut Vec::new()).map(<[u64]>::to_vec)
+        };
+        let words = |count| String::from_iter((0..count).map(|n| format!("Größe{n}Σ, ")));
+        assert_eq!(keys_of(words(4000)), None);
+        assert!(CUT_BYTES.get() < 10_000, "{}", CUT_BYTES.get());
+        assert_eq!(keys_of(words(256).repeat(15)).map(|keys| keys.len()), Some(256));
+        assert_eq!(keys_of(words(200).repeat(15)), keys_of(words(200)));
+        assert_eq!(keys_of(words(256).repeat(15) + "more"), None);
     }
 
     #[test]

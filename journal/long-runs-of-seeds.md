@@ -103,3 +103,16 @@ A profile of three seeds was flat: allocating and copying had 6% each, and no ot
 
 Four of the failures above are searches that were partial for their deadline, in runs whose disks take 16 ms. Three had made four hand-offs, with 54 or 70 ms, while replicas were moving. Each visit may read records.
 The fourth read 34 records on one server, with 210 ms. An ordinary search's deadline in the simulator grows with the network's delay and not with the disk's. Where the time went was not measured, so the check stands, and such seeds fail.
+
+## At 41af9798
+
+**All 400 seeds from 91000000 passed,** about a third of them with a server that is [short of CPU](fitness.md) among their faults. So did 90000760, 90000835, 90001097 and 90002321, but that proves little, since any change of a message shifts what a seed does.
+The causes of the middle two are fixed, as [841](bug-841-snapshots-that-keep-failing.md) and [5201](bug-5201-a-late-request-for-a-summary.md). Nothing was done about the others, which an independent tester has traced:
+90000760 waits for slow reads, and in 90002321 a trial's search, which is never hedged, is handed to a dead server.
+
+Two of the seeds that CI runs failed on the way there, and then shifted. Neither cause is fixed.
+
+| Seed | What happened |
+|---|---|
+| 16, before it was merged | Of four servers, one ran on a bare mount point while a second crashed and a third was paused. The second then waited for the first: [628](bug-628-once-unmounted-witness.md#at-default-settings). |
+| 103, at 3bb22d89 | Beside a dead server, just after a new plan of cells, a change of payload took 861 ms of its 830. No leader changed meanwhile. It is of [630](bug-630-writes-stall-after-grace.md)'s kind. It may have queued behind a reassignment, which was not confirmed. |

@@ -27,7 +27,6 @@ pub use enrolment::OpenError;
 pub use founding::{InitError, init};
 pub use io::{ApiView, Channel, Input, Output, Vitals};
 pub use job::{Done, Job};
-pub use member::fitness::Fitness;
 pub use migration::{Incompatible, UntrustedLog};
 pub use node::{Failure, Node};
 pub use request::{Reply, Request, Waiver, rejected};

@@ -26,10 +26,6 @@ impl Fitness {
         self <= Self::Recovering
     }
 
-    pub fn may_receive(self) -> bool {
-        self <= Self::Recovering
-    }
-
     pub fn may_serve(self) -> bool {
         self < Self::Slow
     }

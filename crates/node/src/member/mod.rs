@@ -29,7 +29,7 @@ mod dispatch;
 mod drops;
 mod early_writes;
 mod eraser;
-pub mod fitness;
+mod fitness;
 mod gossip;
 pub mod growth;
 mod heat;

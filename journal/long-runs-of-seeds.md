@@ -115,4 +115,4 @@ Two of the seeds that CI runs failed on the way there, and then shifted. Neither
 | Seed | What happened |
 |---|---|
 | 16, before it was merged | Of four servers, one ran on a bare mount point while a second crashed and a third was paused. The second then waited for the first: [628](bug-628-once-unmounted-witness.md#at-default-settings). |
-| 103, at 3bb22d89 | Beside a dead server, just after a new plan of cells, a change of payload took 861 ms of its 830. No leader changed meanwhile. It is of [630](bug-630-writes-stall-after-grace.md)'s kind. It may have queued behind a reassignment, which was not confirmed. |
+| 103, at 3bb22d89 | Under `dot`, at 8 ms a hop, beside a dead server, just after a new plan of cells, a change of payload took 861 ms of its 830. No leader changed meanwhile. It is of [630](bug-630-writes-stall-after-grace.md)'s kind. It may have waited for a lease on a summary, or behind a reassignment. Neither was confirmed. |

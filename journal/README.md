@@ -685,6 +685,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
 - [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.
+- [bug-5151-5152-a-starved-server-at-100m.md](bug-5151-5152-a-starved-server-at-100m.md): a starved server led again too soon, and was blamed on its disk.
 - [bug-5201-a-late-request-for-a-summary.md](bug-5201-a-late-request-for-a-summary.md): a late request for a summary held up writes.
 - [bug-5202-5204-probes-by-datagram.md](bug-5202-5204-probes-by-datagram.md): a repeated round, a repeated nonce and a revoked key in the probes of leases.
 - [bug-5051-5052-a-long-beat-starved-large-batches.md](bug-5051-5052-a-long-beat-starved-large-batches.md): a long beat starved large batches.

@@ -103,6 +103,10 @@ impl PaceJudge {
         if starves || lags {
             self.to_lead.note_sign(&TO_LEAD, now);
         }
+        if starves {
+            // It must serve for a while before it leads, since serving may be what starves it.
+            self.to_lead.wait = self.to_lead.wait.max(self.to_serve.wait * 5 / 4);
+        }
         let pace = if now < self.to_serve.until() {
             Pace::Starved
         } else if lags {
@@ -142,5 +146,24 @@ impl Backoff {
             self.wait = doubled.clamp(terms.first, terms.longest);
         }
         self.last_sign = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_types::timing::TICK;
+
+    use super::*;
+
+    /// Bug 5151.
+    #[test]
+    fn a_server_that_starves_whenever_it_serves_never_gets_to_lead() {
+        let peers = [PaceReport { withheld_percent: Some(0), ..PaceReport::default() }; 2];
+        let mut judge = PaceJudge::default();
+        for tick in 0..2000 {
+            judge.withheld_percent = if judge.pace() == Pace::Starved { 30 } else { 90 };
+            judge.revise(&peers, Moment::ZERO + TICK * tick);
+            assert_ne!(judge.pace(), Pace::Normal, "at tick {tick}");
+        }
     }
 }

@@ -236,17 +236,20 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
             Some(condition) if condition.memory_full => {
                 "has no memory for more vectors; raise its --memory"
             }
+            // That makes its disk look slow too.
+            Some(_) if cx.groups.pace(id) == Pace::Starved => {
+                "is short of CPU; writes and searches go round it"
+            }
             Some(_) if let Some((_, wait)) = dragging.iter().find(|(slow, _)| *slow == id) => {
                 &format!(
                     "has a slow disk, for which its log waits about {} ms; writes and searches go round it",
                     wait.as_millis()
                 )
             }
-            Some(_) => match cx.groups.pace(id) {
-                Pace::Starved => "is short of CPU; writes and searches go round it",
-                Pace::Lagging => "is slow to answer; writes and searches go round it",
-                Pace::Normal | Pace::Recovering => continue,
-            },
+            Some(_) if cx.groups.pace(id).is_slow() => {
+                "is slow to answer; writes and searches go round it"
+            }
+            Some(_) => continue,
         };
         warnings.push(format!("server {id} ({endpoint}) {trouble}"));
     }

@@ -673,7 +673,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3402-what-format-9-left.md](bug-3402-what-format-9-left.md): what format 9 had left stayed until a point was written again.
 - [bug-3403-a-late-delete-dropped-newer-changes.md](bug-3403-a-late-delete-dropped-newer-changes.md): in format 9, a late delete dropped the changes that had overtaken it.
 - [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count missed points just after a long outage.
-- [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length are partial at any deadline (open).
+- [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length were partial at any deadline.
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write.
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.

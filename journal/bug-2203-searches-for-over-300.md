@@ -17,4 +17,8 @@ Borrowing the evidence for a hundred was not built, since a wider walk has other
 
 **Not shown.** On real servers with 600,000 made-up texts, these searches now took rung 6. But the host was overloaded, and 5% were still partial, or 13% with a filter. Some also scanned every row, as in 2201.
 
+**Still open.** Among 1M real texts in one process, a search for 1,000 took 12 to 16 ms of CPU on average on a busy host. For 5% of single words it took 38 to 50 ms: 10,500 steps, and then a scan of most rows.
+A profile had no function over 6%. [No safe bound on that scan was found](bug-2201-text-searches-scan-everything.md#what-was-tried). With so many results, the share of them that the check adds
+could estimate how many are left. We did not build that, since it assumes that the walk finds far results as well as near ones, which is false for 1401's data.
+
 **Test.** `a_search_for_more_results_than_rows_are_tried_for_checks_its_walk_until_trials_refute_that`.

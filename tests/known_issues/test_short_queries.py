@@ -2,14 +2,13 @@
 
 import numpy as np
 from hardships import is_full_reply
-from lab import Lab, known_issue, promised
+from lab import Lab, promised
 
 from harness import eventually
 
 ROWS, DIM, QUERIES = 100_000, 96, 40
 
 
-@known_issue(3571)
 def test_a_short_query_among_normalised_series_is_full_given_time(lab: Lab) -> None:
     def is_full(query: np.ndarray) -> bool:
         return is_full_reply(lab, {"vector": query.tolist(), "deadline_ms": 30_000})

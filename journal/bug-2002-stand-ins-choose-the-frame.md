@@ -27,5 +27,7 @@ Stand-ins keep their codes unless they move, since no search is meant to find th
 
 **Tests.** `node/tests/scenarios/frames.rs`, which replaces the expected failure, and `the_first_batch_has_only_points_with_vectors_...`.
 
+On one real server of a busy host, 104,000 points without a vector had grown to eight partitions before 30,000 came with a time under `dot`. A search then read 68 records, against 29,198 without the fix. The first batch of vectors took 1.5 s. The import of 5106 now has 1.0, with no partial reply.
+
 **Cost.** It needs format 10. A collection with no vector stays in one partition up to 100,000 points. Beyond that, its first upserts of vectors wait for the metadata, and are refused
-as overloaded if that has no majority. If they need a frame, they wait for three or more phases of a generation too, and so for every partition. An import reads its rows twice, as far as the 256th with a vector.
+as overloaded if that has no majority. If they need a frame, they wait for three or more phases of a generation too, and so for every partition ([5321](bug-5321-first-vectors-need-the-metadata.md)). An import reads its rows twice, as far as the 256th with a vector.

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use trellis_graph::SlotState;
-use trellis_node::{Growth, Operation, Write, WritePathReply};
+use trellis_node::{Growth, Operation, Write, WriteOutcome, WritePathReply};
 use trellis_types::payload::Payload;
 use trellis_types::{CollectionId, LayoutVersion, Phase, vectors};
 
 use crate::cluster::Cluster;
-use crate::families::{DIM, SERVERS, create, get, operate, save, start, upsert};
+use crate::families::{DIM, create, get, operate, save, start, upsert, write};
 
+const SERVERS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 const TIME: f32 = 1.7e9;
 /// With this growth, a collection leaves its frame to the metadata at 2,000 points.
 const GROWTH: Growth = Growth { min_writes: 200, reassignments_per_s: 8000, magnification: 100 };
@@ -20,15 +21,18 @@ fn with_bare_points(servers: usize, count: u64, growth: Growth) -> (Cluster, Col
     let mut cluster = Cluster::default();
     start(&mut cluster, &SERVERS[..servers], Some(growth));
     let [head, _] = create(&mut cluster, DIM);
-    let bare = |id: u64| Write::Upsert {
-        id: id.into(),
-        vector: vectors::stand_in(id.into()).repeat(2),
-        payload: vectors::with_entries(&Payload::default().encode(), []).into(),
-    };
     for first in (0..count).step_by(600) {
         save(&mut cluster, head, (first..first + 600).map(bare));
     }
     (cluster, head)
+}
+
+fn bare(id: u64) -> Write {
+    Write::Upsert {
+        id: id.into(),
+        vector: vectors::stand_in(id.into()).repeat(2),
+        payload: vectors::with_entries(&Payload::default().encode(), []).into(),
+    }
 }
 
 fn with_times(ids: Range<u64>) -> impl Iterator<Item = Write> {
@@ -123,4 +127,25 @@ fn ordinary_vectors_need_no_generation_and_end_the_choice() {
     save(&mut cluster, head, with_times(100..200));
     cluster.run_for(5);
     assert!(!has_frame(&cluster, head));
+}
+
+#[test]
+#[should_panic(expected = "known issue 5321")]
+fn known_issue_5321_the_first_vectors_are_saved_while_the_metadata_has_no_majority() {
+    let (mut cluster, head) = with_bare_points(9, MANY, Growth { magnification: 1, ..GROWTH });
+    cluster.run_for(20);
+    let metadata = cluster.metadata("a");
+    let mut voters = metadata.voters.clone();
+    voters
+        .sort_by_key(|it| metadata.partitions_of(head).any(|of| metadata.voters(of).contains(it)));
+    for voter in &voters[..3] {
+        cluster.kill(SERVERS[voter.0 as usize]);
+    }
+    cluster.run_for(15);
+    save(&mut cluster, head, [bare(MANY)]);
+    assert_eq!(
+        write(&mut cluster, head, [upsert(0, 0)]),
+        [WriteOutcome::Saved],
+        "known issue 5321"
+    );
 }

@@ -14,6 +14,6 @@ At first it also finished the deletes that points had [outlived](bug-3403-a-late
 **Cost.** One reading of all payloads, from the budget of backups, and one write for each point that was changed with versions. A partition that is made in format 10 is also read once, by the first leader that finds payloads in it.
 
 **Left.** A point that a rebalancing moves, from a slab that has yet to be read to one that has been, is missed. Converting it as it moves would leave its siblings' copies different.
-A point that is imported afterwards from an older export can keep its spelt stamps too. Neither has a test.
+A point that is imported afterwards from an older export can keep its spelt stamps too. `test_an_older_export_brings_no_name_of_a_removed_member` is the second's expected failure. The first has none.
 
 **Tests.** `the_names_go_even_if_the_point_is_not_written_again`, which was an expected failure, and `a_point_that_was_kept_for_newer_changes_goes_only_when_its_delete_is_sent_again`.

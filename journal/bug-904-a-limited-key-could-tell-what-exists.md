@@ -23,4 +23,4 @@ targets, and backups.
 
 **Cost.** `trellis bench` and the status page show no CPU, memory or rates to a limited key.
 
-**Still open.** Names are one space, so a key that may write learns that one is taken when it tries to take it. Connections with a server's certificate have no limit. That was not tried, since such a caller may do anything.
+**Still open.** Names are one space, so a key that may write learns that one is taken when it tries to take it (`test_a_limited_key_cannot_tell_a_taken_name_by_trying_to_take_it` is expected to fail). Connections with a server's certificate have no limit. That was not tried, since such a caller may do anything.

@@ -12,3 +12,4 @@ So a file that is half written or missing does no harm, and need not be seen twi
 **Test.** `test_a_certificate_is_revoked_without_a_restart` was the expected failure. It now also has an open connection and an unusable file.
 
 **Still open under this id, and not tried.** Each Kubernetes node has every pod's key, backups keep deleted points until they are pruned, and filters compare strings by 64 bits of a hash.
+`test_a_deleted_point_leaves_the_backups` is the second's expected failure.

@@ -174,6 +174,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [fast-ci.md](fast-ci.md): running the tests in lanes and with caches, and what the flaky ones turned out to be.
 - [blind-cases.md](blind-cases.md): ten hard cases that were written with no knowledge of the search, and their first results.
 - [review-of-checks-since-5b5237a6.md](review-of-checks-since-5b5237a6.md): which changed tests are as strict as before, and which are not.
+- [review-of-loosened-checks.md](review-of-loosened-checks.md): which loosened checks and promises were restored, and which open bugs lack a test.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [slow-log.md](slow-log.md): recording where slow searches' time goes, and giving each burst of them a cause.
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.

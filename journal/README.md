@@ -687,11 +687,14 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4202-deletes-fill-a-nearly-full-disk.md](bug-4202-deletes-fill-a-nearly-full-disk.md): deletes of points with several vectors fill a nearly full disk.
 - [bug-4203-stamps-make-small-reads-too-large.md](bug-4203-stamps-make-small-reads-too-large.md): stamps make small reads too large.
 - [bug-5151-5152-a-starved-server-at-100m.md](bug-5151-5152-a-starved-server-at-100m.md): a starved server led again too soon, and was blamed on its disk.
+- [bug-5001-relays-swallowed-probes.md](bug-5001-relays-swallowed-probes.md): a relay swallowed probes of leases, so searches failed after a cut had healed.
 - [bug-5201-a-late-request-for-a-summary.md](bug-5201-a-late-request-for-a-summary.md): a late request for a summary held up writes.
 - [bug-5202-5204-probes-by-datagram.md](bug-5202-5204-probes-by-datagram.md): a repeated round, a repeated nonce and a revoked key in the probes of leases.
 - [bug-5051-5052-a-long-beat-starved-large-batches.md](bug-5051-5052-a-long-beat-starved-large-batches.md): a long beat starved large batches.
 - [bug-5101-a-whole-backup-could-not-be-restored.md](bug-5101-a-whole-backup-could-not-be-restored.md): a whole backup could not be restored.
 - [bug-5281-orphans-waited-for-minutes.md](bug-5281-orphans-waited-for-minutes.md): vectors that writes had cut off waited many minutes for an edge. Partly open.
+- [bug-5241-a-distant-client-keeps-to-a-slow-server.md](bug-5241-a-distant-client-keeps-to-a-slow-server.md): a distant client kept to a slow server.
+- [bug-5281-orphans-waited-for-minutes.md](bug-5281-orphans-waited-for-minutes.md): vectors that writes had cut off waited many minutes for an edge.
 - [bug-5282-5283-5284-leads-of-the-hold.md](bug-5282-5283-5284-leads-of-the-hold.md): a false alarm of `measured_recall`, mimalloc's error line, and slow repeats in `bench run`.
 - [bug-5103-an-import-erased-a-plain-change.md](bug-5103-an-import-erased-a-plain-change.md): an import with versions erased a change that had none.
 - [bug-5104-5107-a-crash-lost-the-flag-for-bare-points.md](bug-5104-5107-a-crash-lost-the-flag-for-bare-points.md): a crash lost the flag for points with no vector.

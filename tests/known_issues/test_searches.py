@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from lab import known_issue, matching, old_build, points, promised, run, within
+from lab import Lab, known_issue, matching, old_build, points, promised, run, within
 
 from harness import TRELLIS, eventually, random_vectors
 
@@ -258,3 +258,20 @@ def test_calls_by_filter_are_exact_beside_overwrites_during_an_upgrade(lab):
         writing.result()
     promised(lab.ask("delete-by-filter", filter=shop)["count"] == len(ids))
     promised(lab.ask("count")["count"] == 30_000 - len(ids))
+
+
+def test_a_replica_whose_links_to_both_others_are_relayed_has_its_lease_confirmed(lab: Lab) -> None:
+    lab.up(4, memory="256MiB")
+    lab.create()
+    lab.save("upsert", points(range(100)))
+    via, *others = lab.status()["partitions"][0]["replicas"]
+    lab.cut(*[(via, other) for other in others])
+
+    def is_answered_here(search: dict[str, object]) -> bool:
+        status, reply = lab.post("search", search | {"trace": True, "deadline_ms": 2000}, via=via)
+        return status == 200 and not reply["partial"] and reply["trace"]["servers"] == [via]
+
+    # A hedge could answer in its place, but not for long. At first datagrams may still go directly.
+    time.sleep(4)
+    for search in {"vector": [1, 1]}, {"id": 1}:
+        assert within(30, lambda it=search: all(is_answered_here(it) for _ in range(5)))

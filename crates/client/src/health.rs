@@ -34,17 +34,22 @@ pub struct ServerHealth {
     reported_down: AtomicBool,
     /// The server's last reported load, as the bits of an `f32`.
     load: AtomicU32,
+    /// Whether its [round trips](crate::distance) are being timed, and whether they are too long for searches.
+    pub is_being_timed: AtomicBool,
+    pub is_too_far: AtomicBool,
 }
 
 impl ServerHealth {
     pub fn new(server: ServerId, detector: SharedDetector) -> Self {
-        Self { server, detector, reported_down: false.into(), load: 0.into() }
+        let (reported_down, load, is_being_timed, is_too_far) = Default::default();
+        Self { server, detector, reported_down, load, is_being_timed, is_too_far }
     }
 
     /// The server's load raised by its backlog, or `None` if it should be avoided.
     pub fn load_score(&self, now: Moment) -> Option<f32> {
         let (load, detector) = (f32::from_bits(self.load.load(Relaxed)), self.detector.lock());
         let is_avoided = self.is_reported_down()
+            || self.is_too_far.load(Relaxed)
             || detector.is_ejected(self.server, now)
             || detector.stalls.has(self.server);
         (!is_avoided).then(|| detector.load_score(self.server, load, now))

@@ -25,6 +25,7 @@ mod aliases;
 mod backup;
 mod by_filter;
 mod call;
+mod distance;
 mod health;
 mod import;
 mod layouts;

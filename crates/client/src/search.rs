@@ -178,6 +178,9 @@ impl ClientSearch<'_> {
                 }
             }
         }
+        self.first_server()
+            .iter()
+            .for_each(|it| it.check_distance(&self.client.routes, give_up_at - start));
         self.fallback.unwrap_or_else(|| Err(too_late()))
     }
 
@@ -221,7 +224,10 @@ impl ClientSearch<'_> {
     /// The server of the first attempt, if that is still open. Only it can be overdue. If it has already
     /// failed, the retry that replaced it may have been sent only a moment ago.
     fn first_server(&self) -> Option<&Arc<Server>> {
-        self.open.iter().map(|(server, _)| server).find(|server| server.id == self.tried[0])
+        self.open
+            .iter()
+            .map(|(server, _)| server)
+            .find(|server| Some(&server.id) == self.tried.first())
     }
 
     /// Whether the first server has been heard `within` this time, and any other would take about as long.

@@ -23,7 +23,7 @@ pub type Stub = TrellisClient<GrpcChannel>;
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Most stalls end sooner than this, with an answer to a search, and so need no probe.
 const PROBE_STALL_AFTER: Duration = Duration::from_millis(25);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
@@ -35,7 +35,7 @@ pub struct Server {
     pub streams: SearchStreams,
     turn: AtomicUsize,
     /// Probes run where the connections do, since the runtime of a search may not last.
-    runtime: Handle,
+    pub runtime: Handle,
 }
 
 impl Server {
@@ -149,7 +149,7 @@ pub fn dial(dialer: &Dialer, url: &str) -> Result<Stub> {
     Ok(Stub::new(dialer.channel(url, PING_TIMEOUT)?).max_decoding_message_size(usize::MAX))
 }
 
-async fn answers_within(mut stub: Stub, patience: Duration) -> bool {
+pub async fn answers_within(mut stub: Stub, patience: Duration) -> bool {
     matches!(timeout(patience, stub.get_routes(RoutesRequest::default())).await, Ok(Ok(_)))
 }
 

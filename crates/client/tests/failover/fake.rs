@@ -25,6 +25,8 @@ pub enum Behaviour {
     Frozen,
     /// Answers each search after this long, as a server with a backlog does.
     Queueing(Duration),
+    /// The same for its routes too, as a distant server does.
+    Far(Duration),
     Failing(Error),
     /// Takes a request, and then fails as a broken connection does.
     Breaking,
@@ -172,6 +174,7 @@ impl Fake {
         let result = match self.take(batch.searches.len()) {
             Behaviour::Healthy
             | Behaviour::Queueing(_)
+            | Behaviour::Far(_)
             | Behaviour::SlowMap(_)
             | Behaviour::SlowStatus => Ok(SearchReply { hits, ..Default::default() }),
             Behaviour::Frozen => return None,
@@ -200,6 +203,9 @@ impl Trellis for Service {
     ) -> Result<Response<proto::Routes>, Status> {
         if matches!(self.0.take(0), Behaviour::Frozen) {
             return future::pending().await;
+        }
+        if let Behaviour::Far(trip) = self.0.take(0) {
+            tokio::time::sleep(trip).await;
         }
         let route = |(id, url): (u32, &String)| proto::ServerRoute {
             id,
@@ -239,7 +245,9 @@ impl Trellis for Service {
             let (behaviour, answers) = (fake.take(0), batch.ok().and_then(|b| fake.answer(b)));
             let fake = fake.clone();
             async move {
-                let Behaviour::Queueing(wait) = behaviour else { return answers };
+                let (Behaviour::Queueing(wait) | Behaviour::Far(wait)) = behaviour else {
+                    return answers;
+                };
                 tokio::time::sleep(wait).await;
                 answers.filter(|_| !matches!(fake.take(0), Behaviour::Frozen))
             }
@@ -311,6 +319,7 @@ impl Trellis for Service {
         match self.0.take(1) {
             Behaviour::Healthy
             | Behaviour::Queueing(_)
+            | Behaviour::Far(_)
             | Behaviour::CutOff
             | Behaviour::SlowMap(_)
             | Behaviour::SlowStatus => {

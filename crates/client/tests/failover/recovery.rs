@@ -97,3 +97,31 @@ async fn a_client_behind_proxies_keeps_to_the_first_that_answers() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     until_answered_by(&client, [1]).await;
 }
+
+#[tokio::test]
+async fn a_distant_client_leaves_a_server_that_is_too_far_for_its_deadline_until_it_is_near_again()
+{
+    let (cluster, client) = start(3).await;
+    // Searches steadily until a server has been sent none of the last so many.
+    let until_spared = async |most_ticks: u32, spared_ticks: u32| {
+        let (mut sent, mut spared) = (0, 0);
+        for _ in 0..most_ticks {
+            let client = client.clone();
+            tokio::spawn(async move { search_many(&client, 1, 500).await });
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let earlier = std::mem::replace(&mut sent, cluster.requests()[0]);
+            spared = if sent == earlier { spared + 1 } else { 0 };
+            if spared == spared_ticks {
+                return true;
+            }
+        }
+        false
+    };
+    cluster.set_all(Behaviour::Far(Duration::from_millis(300)));
+    until_spared(100, 200).await;
+    cluster.set(0, Behaviour::Far(Duration::from_millis(750)));
+    // That is longer than any ejection.
+    assert!(until_spared(1500, 200).await);
+    cluster.set_all(Behaviour::Healthy);
+    until_answered_by(&client, [0, 1, 2]).await;
+}

@@ -138,11 +138,15 @@ impl SearchMessage {
         }
     }
 
-    /// The round, if this is a probe for its next receiver. A host may carry that in any way, and give the
-    /// answer to [`crate::Probes::handle_reading`].
-    pub fn round_of_probe(&self) -> Option<u64> {
+    /// The round, if this is a probe of `me`'s own for its next receiver. A host may carry that in any way, and give the
+    /// answer to [`crate::Probes::handle_reading`]. One that it only relays must go on as it is, to be answered to its asker.
+    pub fn round_of_probe(&self, me: ServerId) -> Option<u64> {
         match self.body {
-            MessageBody::Probe { round, .. } if self.forward_to.is_none() => Some(round),
+            MessageBody::Probe { round, from }
+                if self.forward_to.is_none() && from.server == me =>
+            {
+                Some(round)
+            }
             _ => None,
         }
     }

@@ -106,12 +106,14 @@ impl<'a> Attempt<'a> {
         Ok(Self { service, call, view, api_view, asked, detours, ejected })
     }
 
-    /// Those of a partition's serving replicas that a search may still ask. These calls cannot be relayed.
+    /// Those of a partition's serving replicas that a search may still ask. These calls cannot be relayed, but a link
+    /// that is gone round may well have healed, so it gets one try.
     pub fn usable(&self, partition: PartitionId, serving: &[ServerId]) -> Vec<ServerId> {
         let is_usable = |&&server: &&ServerId| {
             self.detours.failures(server) < MOST_FAILURES
                 && !self.detours.declined.contains(&(server, partition))
-                && !self.view.relays.contains_key(&server)
+                && !(self.view.relays.contains_key(&server)
+                    && self.detours.overdue.contains(&server))
         };
         serving.iter().filter(is_usable).copied().collect()
     }

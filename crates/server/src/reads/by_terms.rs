@@ -151,7 +151,7 @@ impl TermScans<'_> {
             return Ok(Candidates { is_cut_short: true, ..Candidates::default() });
         };
         let last_kept = ranked.keys().nth(most - 1).map(|&(rank, _)| rank);
-        let last_rank = last_rank.or(last_kept);
+        let last_rank = last_rank.into_iter().chain(last_kept).min();
         let (distance, mut ids) = (|rank| -score_of(order.rank_of(rank)), BTreeSet::new());
         // A point that is being overwritten may be there twice.
         let is_due =

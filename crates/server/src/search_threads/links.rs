@@ -141,7 +141,9 @@ impl Links {
             });
         }
         if let Some(link) = current.get(&to)
-            && !message.round_of_probe().is_some_and(|round| self.probe_beside(link, to, round))
+            && !message
+                .round_of_probe(self.me.server)
+                .is_some_and(|round| self.probe_beside(link, to, round))
         {
             self.queue(link, message);
         }

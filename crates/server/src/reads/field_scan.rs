@@ -26,6 +26,9 @@ use super::summary::{BestValues, MOST_VALUES, Order, Ranked};
 use crate::gateway::call::Call;
 use crate::query::reply_memory::ReplyMemory;
 
+/// Work on so few keys takes less time than waking another thread, which a busy host may not run for milliseconds.
+pub const FEW_KEYS: usize = 1024;
+
 pub struct FieldScan {
     pub filter: Arc<Filter>,
     pub field: Arc<FieldKeys>,
@@ -68,6 +71,15 @@ impl Counts {
     }
 }
 
+/// Whose records some work on slabs may read, and so wait for the disk.
+#[derive(Clone, Copy)]
+enum Reads {
+    Nothing,
+    /// Those that the columns could not judge.
+    Unsettled,
+    Keys,
+}
+
 /// What work on a slab is given: the filter with its field, the cache, and a test of whether it must pause.
 type Tools<'a> = ((&'a Filter, &'a FieldKeys), &'a BlockCache, &'a dyn Fn() -> bool);
 
@@ -80,7 +92,7 @@ impl FieldScan {
             slab.leave_out(moved);
             Ok(true)
         };
-        self.each_slab(call, moved, leave_out).await.map(drop)
+        self.each_slab(call, Reads::Nothing, moved, leave_out).await.map(drop)
     }
 
     /// The first positions of the vertices' scores under these `weights`, and those of all `late` matches.
@@ -99,7 +111,9 @@ impl FieldScan {
             terms.add_up(&mut slab.keys);
             Ok(true)
         };
-        let terms = Arc::new(self.each_slab(call, Terms { indices, weights }, add_up).await?);
+        let terms = Arc::new(
+            self.each_slab(call, Reads::Nothing, Terms { indices, weights }, add_up).await?,
+        );
         let add_up = move |keys: &mut Vec<u64>| {
             let score = terms.score(keys.drain(..).map(term_of));
             keys.extend(score.map(key_of));
@@ -129,14 +143,20 @@ impl FieldScan {
             slab.keys = new.map(|run| run[0]).collect();
             memory.grow(slab.keys.len() * BYTES_PER_KEY).map(|()| true)
         };
-        let counts = self.each_slab(call, Counts::default(), in_columns).await?;
+        let counts = self.each_slab(call, Reads::Nothing, Counts::default(), in_columns).await?;
         let memory = self.memory.clone();
-        let counts = self.each_slab(call, counts, move |counts, slab, (wanted, cache, is_over)| {
-            let had = slab.keys.len();
-            let add = |_, _, keys: &mut Vec<u64>| keys.retain(|&key| counts.add(counted(key), 1));
-            let is_done = slab.settle(wanted, cache, is_over, add).map_err(failure)?;
-            memory.grow((slab.keys.len() - had) * BYTES_PER_KEY).map(|()| is_done)
-        });
+        let counts = self.each_slab(
+            call,
+            Reads::Unsettled,
+            counts,
+            move |counts, slab, (wanted, cache, is_over)| {
+                let had = slab.keys.len();
+                let add =
+                    |_, _, keys: &mut Vec<u64>| keys.retain(|&key| counts.add(counted(key), 1));
+                let is_done = slab.settle(wanted, cache, is_over, add).map_err(failure)?;
+                memory.grow((slab.keys.len() - had) * BYTES_PER_KEY).map(|()| is_done)
+            },
+        );
         let mut counts = counts.await?;
         late.into_iter()
             .flat_map(|(.., keys)| keys)
@@ -150,22 +170,29 @@ impl FieldScan {
         let unnamed = FxHashMap::from_iter(wanted.field_keys.into_iter().zip(wanted.counts));
         let state = (unnamed, BestValues::new(wanted.limit as usize));
         let (_, named) = self
-            .each_slab(call, state, |(unnamed, named), slab, ((_, field), cache, is_over)| {
-                for &found in if unnamed.is_empty() { &[] } else { &slab.keys[..] } {
-                    let Some(count) = unnamed.remove(&found.key) else { continue };
-                    slab.read(vec![found], (cache, true), |key, _, payload| {
-                        let values = field.values(payload);
-                        let own =
-                            values.iter().filter(|it| it.0 == key).filter_map(|it| it.1.as_str());
-                        own.for_each(|value| named.offer(key, count, value));
-                    })
-                    .map_err(failure)?;
-                    if is_over() {
-                        return Ok(false);
+            .each_slab(
+                call,
+                Reads::Keys,
+                state,
+                |(unnamed, named), slab, ((_, field), cache, is_over)| {
+                    for &found in if unnamed.is_empty() { &[] } else { &slab.keys[..] } {
+                        let Some(count) = unnamed.remove(&found.key) else { continue };
+                        slab.read(vec![found], (cache, true), |key, _, payload| {
+                            let values = field.values(payload);
+                            let own = values
+                                .iter()
+                                .filter(|it| it.0 == key)
+                                .filter_map(|it| it.1.as_str());
+                            own.for_each(|value| named.offer(key, count, value));
+                        })
+                        .map_err(failure)?;
+                        if is_over() {
+                            return Ok(false);
+                        }
                     }
-                }
-                Ok(true)
-            })
+                    Ok(true)
+                },
+            )
             .await?;
         let (field_keys, values) =
             named.best.into_iter().map(|(_, value, key)| (key, value)).unzip();
@@ -182,32 +209,35 @@ impl FieldScan {
         late: Vec<LateMatch>,
     ) -> Result<ScanReply> {
         self.memory.grow(order.most * BYTES_PER_KEY)?;
-        let later_ranks = self.each_slab(call, Vec::new(), move |later, slab, _| {
-            slab.keys.iter_mut().for_each(|it| it.key = order.rank_of(it.key));
-            if !order.lists_each_value {
-                slab.keys.sort_unstable_by_key(|it| (it.place, it.key));
-                slab.keys.dedup_by_key(|it| it.place);
-            }
-            later.extend(slab.keys.iter().map(|it| it.key).filter(|&rank| rank > order.first.0));
-            if later.len() > 2 * order.most {
-                later.select_nth_unstable(order.most);
-                later.truncate(order.most);
-            }
-            Ok(true)
-        });
+        let later_ranks =
+            self.each_slab(call, Reads::Nothing, Vec::new(), move |later, slab, _| {
+                slab.keys.iter_mut().for_each(|it| it.key = order.rank_of(it.key));
+                if !order.lists_each_value {
+                    slab.keys.sort_unstable_by_key(|it| (it.place, it.key));
+                    slab.keys.dedup_by_key(|it| it.place);
+                }
+                later
+                    .extend(slab.keys.iter().map(|it| it.key).filter(|&rank| rank > order.first.0));
+                if later.len() > 2 * order.most {
+                    later.select_nth_unstable(order.most);
+                    later.truncate(order.most);
+                }
+                Ok(true)
+            });
         let mut later_ranks = later_ranks.await?;
         later_ranks.sort_unstable();
         let last_wanted = later_ranks.get(order.most - 1).copied();
         let wanted = order.first.0..=last_wanted.unwrap_or(u64::MAX);
-        let best = self.each_slab(call, Ranked::new(), move |best, slab, (_, cache, _)| {
-            let keys: Vec<SlotKey> =
-                slab.keys.iter().filter(|it| wanted.contains(&it.key)).copied().collect();
-            slab.read(keys, (cache, false), |rank, (id, at), _| {
-                order.offer((rank, id), Some(at), best)
-            })
-            .map(|()| true)
-            .map_err(failure)
-        });
+        let best =
+            self.each_slab(call, Reads::Keys, Ranked::new(), move |best, slab, (_, cache, _)| {
+                let keys: Vec<SlotKey> =
+                    slab.keys.iter().filter(|it| wanted.contains(&it.key)).copied().collect();
+                slab.read(keys, (cache, false), |rank, (id, at), _| {
+                    order.offer((rank, id), Some(at), best)
+                })
+                .map(|()| true)
+                .map_err(failure)
+            });
         let mut best = best.await?;
         let offer = move |id, at, keys: &mut Vec<u64>, best: &mut Ranked| {
             convert(keys);
@@ -222,7 +252,7 @@ impl FieldScan {
                 slab.settle(tools.0, tools.1, must_pause, |id, at, keys| offer(id, at, keys, best));
             Ok(settled.map_err(failure)? || cutoff.cuts_short())
         };
-        let best = self.each_slab(call, best, in_payloads).await?;
+        let best = self.each_slab(call, Reads::Unsettled, best, in_payloads).await?;
         let last_kept = best.keys().nth(order.most - 1).map(|&(rank, _)| rank);
         let last_rank = last_kept.into_iter().chain(last_wanted).min();
         let addresses = best.values().flatten().copied().map(pack_address).collect();
@@ -236,13 +266,21 @@ impl FieldScan {
         })
     }
 
-    /// Works on each slab until `work` says that it is done, on another thread and a slice of time at once.
+    /// Works on each slab until `work` says that it is done, on another thread and a slice of time at once, unless it is brief.
     async fn each_slab<T: Send + 'static>(
         &mut self,
         call: &Call,
+        reads: Reads,
         mut state: T,
         work: impl Fn(&mut T, &mut SlabKeys, Tools) -> Result<bool> + Clone + Send + 'static,
     ) -> Result<T> {
+        let may_block = |slab: &SlabKeys| match reads {
+            Reads::Nothing => false,
+            Reads::Unsettled => slab.unsettled() > 0,
+            Reads::Keys => !slab.keys.is_empty(),
+        };
+        let work_left = self.slabs.iter().map(|slab| 1 + slab.keys.len() + slab.unsettled());
+        let is_brief = work_left.sum::<usize>() <= FEW_KEYS && !self.slabs.iter().any(may_block);
         let mut done = 0;
         while done < self.slabs.len() {
             let (filter, field, cache) =
@@ -256,7 +294,8 @@ impl FieldScan {
                 }
                 Ok::<_, Error>((slabs, state, done, memory))
             };
-            (self.slabs, state, done, _) = self.offload(call, slice).await??;
+            (self.slabs, state, done, _) =
+                if is_brief { slice(&|| false)? } else { self.offload(call, slice).await?? };
         }
         Ok(state)
     }

@@ -193,7 +193,10 @@ impl Attempt<'_> {
         let layout = &self.view.collections.get(&id).unwrap_or(first).layout;
         let (mut shares, mut missing) = (Shares::new(), Vec::new());
         for partition in layout.partitions_in_use() {
-            match self.choose(&self.usable(partition.id, &partition.servers), |_| ()) {
+            // Each step waits for the slowest of its servers, so it has few.
+            let is_another =
+                |server| server != self.api_view.server && !shares.contains_key(&server);
+            match self.choose(&self.usable(partition.id, &partition.servers), is_another) {
                 Some(server) => shares.entry(server).or_default().push(partition.id.0),
                 None => missing.push(partition.id),
             }

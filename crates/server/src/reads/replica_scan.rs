@@ -18,7 +18,7 @@ use trellis_store::{Located, RecordHandle, SharedIndex, SlabKeys, SlabMatches, W
 use trellis_types::timing::REQUEST_TIMEOUT;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, PointKey, format};
 
-use super::field_scan::{FieldScan, ScanMemory};
+use super::field_scan::{FEW_KEYS, FieldScan, ScanMemory};
 use super::replica_reads::{self, leased};
 use super::search_watch::{Cutoff, LateMatch, SearchWatch};
 use super::summary::Order;
@@ -352,6 +352,7 @@ impl ReplicaScan {
         let (mut count, mut keys) = (late.len() as u64, Vec::new());
         while !self.slabs.is_empty() {
             let mut slabs = std::mem::take(&mut self.slabs);
+            let is_brief = slabs.len() <= FEW_KEYS && !slabs.iter().any(SlabMatches::needs_reads);
             let (filter, cache) = (self.filter.clone(), handle.memory.cache.clone());
             let slice = move || {
                 let (is_over, mut tallies) = (begin_slice(), Vec::new());
@@ -362,7 +363,7 @@ impl ReplicaScan {
                 (slabs, tallies)
             };
             let tallies;
-            (self.slabs, tallies) = call.offload(slice).await?;
+            (self.slabs, tallies) = if is_brief { slice() } else { call.offload(slice).await? };
             for tally in tallies {
                 let tally = tally.map_err(failure)?;
                 count += tally.count;

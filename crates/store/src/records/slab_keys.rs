@@ -80,6 +80,11 @@ impl SlabKeys {
         Ok(found)
     }
 
+    /// How many vertices have yet to be [settled](Self::settle).
+    pub fn unsettled(&self) -> usize {
+        self.unread.len()
+    }
+
     pub fn leave_out(&mut self, vertices: &BTreeSet<Address>) {
         let slab = self.slab;
         if vertices.range(slab.address(0)..).next().is_some_and(|&next| SlabId::of(next).0 == slab)

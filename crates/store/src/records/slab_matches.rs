@@ -75,6 +75,11 @@ impl SlabMatches {
         }
     }
 
+    /// Whether a tally would read any record.
+    pub fn needs_reads(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
     pub fn is_tallied(&self) -> bool {
         self.counted.is_empty() && self.unread.is_empty()
     }

@@ -9,6 +9,8 @@ So did searches among listed ids, and those that fetch vectors or large payloads
 A search's are also hedged, with the coordinator's detector, budget and delays (`server/src/reads/hedging.rs`). Counts, facets and scrolls get the choice in any format.
 
 **What failed.** An ejected server first ranked with one that is known to be slow. A saturated host ejects sound servers often, and searches then went to the slow one. It now counts for less.
+Second hedges still went there, in 9 to 23 of 60 sparse searches on such a host, so a slow server now also ranks below two that have been late once.
+A read was at first hedged twice at most. A busy host could use both up, and leave all three attempts waiting for one server that never answered. Hedges now go on, ever further apart.
 
 **What remains.** A client's get still goes to leaders, so a leader that is distant but not unfit adds its round trips. So does a search's read of a point that has just been written.
 

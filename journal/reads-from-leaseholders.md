@@ -13,6 +13,21 @@ Waiting for those to be applied, as counts do, would wait for a sync. Sending al
 
 Leases are confirmed by the search threads' rounds of probes, and not by renewing them, which takes both control threads and a timer.
 
+## What it costs
+
+Five servers and 10,500 points, or three with 60,000 of 384 dimensions for the list. These are single runs on a host with a load of about 100 on 32 cores, so only large differences mean anything.
+
+| Search | Median before | Median after | Full at the default deadline, before | After |
+|---|---|---|---|---|
+| dense | 6.5 ms | 4.2 ms | 40 of 40 | 40 of 40 |
+| by `id` | 11 ms | 6.7 ms | 40 of 40 | 40 of 40 |
+| sparse, with `idf` | 56 ms | 12 ms | 7 of 40 | 40 of 40 |
+| the same beside overwrites | 279 ms | 15 ms | 0 of 40 | 40 of 40 |
+| among 10,000 ids | 585 ms | 22 ms | 0 of 12 | 12 of 12 |
+
+At first the sparse ones took 18 and 29 ms, and only 22 of the second were full. Each stage woke a thread of low priority even for a few keys, and each step waited for up to five servers.
+Brief stages now run in place, and a scan prefers the servers that it already needs.
+
 ## Sparse vectors
 
 A point can move while partitions are scanned. These were the ways to allow for that:

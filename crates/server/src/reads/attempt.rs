@@ -124,13 +124,17 @@ impl<'a> Attempt<'a> {
         servers: &[ServerId],
         cost: impl Fn(ServerId) -> C,
     ) -> Option<ServerId> {
+        let is_slow = |server| {
+            self.view.avoided().any(|it| it == server) || self.view.relays.contains_key(&server)
+        };
+        // The more other servers there are, the more often each must have been tried before a slow one is.
+        let quick = servers.iter().filter(|&&server| !is_slow(server)).count();
         servers.iter().copied().min_by_key(|&server| {
             let tries = self.detours.overdue.iter().filter(|&&late| late == server).count()
                 + self.detours.failures(server);
             // A busy host ejects sound servers now and then, so that counts for less than being known to be slow.
-            let is_slow =
-                self.view.avoided().chain(self.view.relays.keys().copied()).any(|it| it == server);
-            let fitness = (tries + usize::from(is_slow), tries, self.ejected.contains(&server));
+            let handicap = if is_slow(server) { quick } else { 0 };
+            let fitness = (tries + handicap, tries, self.ejected.contains(&server));
             let is_far = !self.view.own_zone.contains(&server);
             (fitness, is_far, cost(server), server != self.api_view.server)
         })

@@ -18,7 +18,8 @@ use crate::gateway::call::Call;
 use crate::host::clock::now;
 use crate::service::Service;
 
-const MOST_HEDGES: u32 = 2;
+/// From the second hedge on, the wait grows by this factor, so that a costly read is not made many times.
+const BACKOFF: u32 = 4;
 /// However long attempts usually take, a hedge is left the rest of a search's time after this share.
 const LATEST_HEDGE: f32 = 0.4;
 /// A server that has failed twice may only be ahead of this one's view, which is given this long to catch up.
@@ -110,9 +111,9 @@ impl Service {
             let (me, servers) = (attempt.api_view.server, attempt.view.loads.len());
             let (asked, sent, outcome) = (attempt.asked.clone(), now(), run(attempt));
             running.push(async move { outcome.await.map(|found| (found, now() - sent)) });
-            let mut wait = delay;
+            let mut wait = delay * BACKOFF.saturating_pow(u32::saturating_sub(hedges, 1));
             loop {
-                let look_at = if hedges < MOST_HEDGES { Instant::now() + wait } else { ends_at };
+                let look_at = Instant::now() + wait;
                 match timeout_at(look_at.min(ends_at).into(), running.next()).await {
                     Ok(Some(Ok((found, took)))) => {
                         let on_time =

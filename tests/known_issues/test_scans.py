@@ -165,10 +165,13 @@ def test_searches_are_hedged_at_a_server_that_seems_well_and_never_answers(lab: 
     # Only connections that carry scans have this, so heartbeats still pass.
     link.marker, link.swallows = b"PRI * HTTP/2", True
     lab.restart(0)
-    eventually(lambda: is_full_reply(lab, by_id(0)))
+    lab.await_ready(0)
+    # Only a sparse search shows that the server has heard who has every partition.
+    eventually(lambda: is_full_reply(lab, by_term(0) | PATIENT))
     for n in range(10):
         for search in among(list(range(5000))), by_term(n), by_id(n):
-            assert is_full_reply(lab, search | PATIENT)
+            status, reply = lab.post("search", search | PATIENT)
+            assert status == 200 and not reply["partial"], reply
     assert link.marked > 0
 
 

@@ -6,11 +6,15 @@
 use std::collections::BTreeMap;
 
 use trellis_types::ServerId;
+use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, SILENCE_TICKS};
 
 use crate::peers::Peers;
 
 /// After so long among peers, a count that none of them has bettered is the best that there is.
 const SETTLING_TICKS: u32 = 20;
+/// The silence of a server that shares no group is noticed later than a neighbour's, and up to this much of the delay
+/// counts as part of its outage. Where heartbeats are rarer still, it may well have been running for the rest.
+const MAX_LATE_TICKS: u32 = 2 * (DISTANT_HEARTBEAT_TICKS - 1);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Outage {
@@ -32,7 +36,9 @@ impl Outages {
         let is_accompanied = peers.listed().any(|server| peers.is_up(server));
         self.accompanied_ticks = self.accompanied_ticks.saturating_add(is_accompanied.into());
         let count = |server| {
-            let new = Outage { ticks: 0, began_before_boot: is_first, is_reported: !is_first };
+            let ticks =
+                peers.silent_ticks(server).saturating_sub(SILENCE_TICKS).min(MAX_LATE_TICKS);
+            let new = Outage { ticks, began_before_boot: is_first, is_reported: !is_first };
             let mut outage = self.outages.get(&server).copied().unwrap_or(new);
             // A longer count may come of a broken link.
             let least = outage.began_before_boot.then(|| peers.reported_outages(server).min());

@@ -164,6 +164,10 @@ impl Peers {
         self.peers.get(&server).is_some_and(Peer::is_up)
     }
 
+    pub fn silent_ticks(&self, server: ServerId) -> u32 {
+        self.peers.get(&server).map_or(0, |peer| peer.silent_ticks)
+    }
+
     pub fn can_save(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_some_and(Peer::can_save)
     }

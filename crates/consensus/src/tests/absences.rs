@@ -157,3 +157,18 @@ fn two_machines_that_go_back_with_their_clocks_lose_no_write() {
         roll_two_back_after_an_absence(seed, [Some(Revert::WithClock); 2]);
     }
 }
+
+/// Server 3 shares no group, so its heartbeats are rare, and its silence is noticed late.
+#[test]
+fn it_serves_after_restarts_11_s_after_a_server_that_shares_no_group_fell_silent() {
+    for (size, phase_ms) in [4, 5].into_iter().flat_map(|n| (0..5).map(move |at| (n, 100 * at))) {
+        let mut cluster = at_rest(size, Some(3), 1);
+        cluster.run_for(ms(2000 + phase_ms));
+        cluster.kill(3);
+        cluster.run_for(ms(10_000));
+        assert!(cluster.groups(0).notaries().iter().any(|id| id.0 == 3), "it may yet return");
+        cluster.run_for(ms(1000));
+        cluster.cut_power(|_| false);
+        cluster.assert_all_serve(&format!("{size} servers, {phase_ms} ms later"));
+    }
+}

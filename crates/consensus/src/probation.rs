@@ -9,8 +9,8 @@
 //!
 //! A disk counts as lost only if its server answers from the same volume without it. From any other, the
 //! server is a **stand-in**: its own volume may only have failed to mount, and be alone in knowing that this
-//! disk is old. A stand-in counts as silent until some group has rebuilt it. Nor does it displace the server's
-//! own volume before then, even if it has been logged as a notary.
+//! disk is old. A stand-in counts as silent until some group has rebuilt it, and does not displace the server's
+//! own volume before then. Being logged as a notary changes neither.
 //!
 //! A server whose disk is younger than this one vouches only because it knows nothing. If all are like that,
 //! and they knew this server by another disk, then this one has been replaced, and counts as old.
@@ -68,13 +68,19 @@ impl Jury<'_> {
         logged.filter(|&logged| logged != Incarnation::default())
     }
 
-    /// Whether a server has a vote in some of this one's groups, and has them all in this incarnation.
-    fn votes_only_as(&self, server: ServerId, life: Incarnation) -> bool {
+    /// The incarnation in which a server has all of its votes in this one's groups, if there is one.
+    fn voter(&self, server: ServerId) -> Option<Incarnation> {
         let voters =
             self.groups.values().map(Group::membership).filter_map(|members| {
                 members.on(server).filter(|member| members.is_voter(member.id))
             });
-        BTreeSet::from_iter(voters.map(|voter| voter.incarnation)) == [life].into()
+        let mut lives = voters.map(|voter| voter.incarnation);
+        lives.next().filter(|&first| lives.all(|life| life == first))
+    }
+
+    /// Whether a server has been dropped as a notary, and last ran in this incarnation.
+    fn was_dropped_as(&self, server: ServerId, life: Incarnation) -> bool {
+        self.committees.is_some_and(|both| both.embargoes().any(|it| it == (server, life)))
     }
 }
 
@@ -150,24 +156,33 @@ impl Probation {
     }
 
     /// The claim with which a notary or a deputy has vouched, if it still has what it saved as one.
-    fn word_of(&self, notary: ServerId, committee: &Committee) -> Option<Claim> {
+    fn word_of(&self, notary: ServerId, committee: &Committee, jury: &Jury) -> Option<Claim> {
         let logged = committee.incarnation_of(notary)?;
-        self.vouched.get(&notary)?.filter(|claim| claim.incarnation == logged)
+        let word = self.vouched.get(&notary)?.filter(|claim| claim.incarnation == logged);
+        word.filter(|_| jury.may_revive || !self.is_stand_in(notary, jury))
     }
 
     fn counts(&self, notary: ServerId, committee: &Committee, jury: &Jury) -> bool {
-        self.word_of(notary, committee).is_some() && !(jury.is_removed)(notary)
+        self.word_of(notary, committee, jury).is_some() && !(jury.is_removed)(notary)
     }
 
     pub fn is_stand_in(&self, server: ServerId, jury: &Jury) -> bool {
         let Some(boot) = self.boots.get(&server) else { return false };
         let lives = self.known.range((server, Incarnation(0))..=(server, Incarnation(u64::MAX)));
-        let mut former = lives.filter(|((_, life), _)| self.knew(server, *life, jury));
-        let is_own = |Claim { incarnation, .. }| {
-            self.knew(server, incarnation, jury) || jury.votes_only_as(server, incarnation)
-        };
-        former.any(|(_, &former)| former.had_other_volume_than(*boot))
-            && !self.vouched[&server].is_some_and(is_own)
+        let elsewhere = lives.filter(|(_, former)| former.had_other_volume_than(*boot));
+        let elsewhere = Vec::from_iter(elsewhere.map(|((_, life), _)| *life));
+        if elsewhere.is_empty() {
+            return false;
+        }
+        // Votes are the surest sign of a server's own disk. This one may have heard of a stand-in while it
+        // waited, or logged one as its notary before it noticed that it had gone back with its memory.
+        let voter = jury.voter(server);
+        let is_own = |life| voter.map_or(self.knew(server, life, jury), |voter| voter == life);
+        // Any other disk of a server that last ran as a voter was only a passing one.
+        let ran_last_as_voter = voter.is_some_and(|life| jury.was_dropped_as(server, life));
+        let matters = |life| is_own(life) || !ran_last_as_voter && self.knew(server, life, jury);
+        elsewhere.into_iter().any(matters)
+            && !self.vouched[&server].is_some_and(|claim| is_own(claim.incarnation))
             && jury.peers.leases_of(server).is_empty()
     }
 
@@ -203,7 +218,7 @@ impl Probation {
         let role = |&id: &ServerId| {
             let role_in = |of: &Committee| {
                 (
-                    self.word_of(id, of).is_some(),
+                    self.word_of(id, of, jury).is_some(),
                     of.members.contains_key(&id),
                     of.large_zone.contains(&id),
                     of.absent.contains(&id),

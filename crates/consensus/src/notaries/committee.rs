@@ -152,4 +152,13 @@ impl Committees {
     pub fn servers(&self) -> BTreeSet<ServerId> {
         self.both().flat_map(Committee::servers).collect()
     }
+
+    /// The embargoes that are not void, and that no change is lifting.
+    pub fn embargoes(&self) -> impl Iterator<Item = (ServerId, Incarnation)> {
+        let embargoes = self.current.embargoed.iter().map(|(&server, &life)| (server, life));
+        embargoes.filter(|(server, life)| {
+            *life != Incarnation::default()
+                && self.both().all(|of| of.embargoed.get(server) == Some(life))
+        })
+    }
 }

@@ -96,16 +96,8 @@ impl Notaries {
         self.committees.as_ref().is_some_and(|both| both.current.embargoed.contains_key(&server))
     }
 
-    /// The embargoes that are not void, and that no change is lifting.
     pub fn embargoes(&self) -> impl Iterator<Item = (ServerId, Incarnation)> {
-        self.committees.iter().flat_map(|committees| {
-            let embargoes =
-                committees.current.embargoed.iter().map(|(&server, &life)| (server, life));
-            embargoes.filter(|(server, life)| {
-                *life != Incarnation::default()
-                    && committees.both().all(|of| of.embargoed.get(server) == Some(life))
-            })
-        })
+        self.committees.iter().flat_map(Committees::embargoes)
     }
 
     fn saved_by(&self, notary: ServerId) -> u64 {

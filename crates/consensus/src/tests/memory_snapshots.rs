@@ -26,7 +26,7 @@ fn wait_until_rebuilt(cluster: &mut Cluster) {
 }
 
 /// Every combination of the cluster's size, whether the victim leads, and what its clock does.
-fn cases() -> impl Iterator<Item = (usize, usize, Revert)> {
+fn cases() -> impl Iterator<Item = (usize, usize, Revert)> + Clone {
     let victims = [3, 4, 5, 9].into_iter().flat_map(|size| [(size, 0), (size, 1)]);
     victims.flat_map(|(size, at)| [Revert::WithClock, Revert::WithoutClock].map(|c| (size, at, c)))
 }
@@ -51,6 +51,34 @@ fn it_neither_votes_nor_grants_for_a_replica_that_missed_a_write() {
         }
         assert_eq!(cluster.try_write(GROUP, ms(8000)), None, "server {victim} of {size}, {how:?}");
         cluster.start(1 - victim);
+        wait_until_rebuilt(&mut cluster);
+    }
+}
+
+/// Until it wakes, it hears the empty directory and may take that for its notary.
+#[test]
+fn a_server_on_a_bare_mount_point_does_not_vouch_for_it() {
+    for (seed, (size, victim, how)) in seeds().zip(cases().cycle()) {
+        println!("seed {seed}");
+        let [mut cluster, snapshot] = [(); 2].map(|()| at_rest(size, None, seed));
+        cluster.isolate(2);
+        cluster.write();
+        cluster.run_for(SPAN);
+        let mate = 1 - victim;
+        (0..size).filter(|&server| server != 2).for_each(|server| cluster.kill(server));
+        let own = cluster.servers[mate].disk.clone();
+        cluster.run_for(ms(100));
+        cluster.cuts.clear();
+        cluster.revert(victim, snapshot, how);
+        cluster.servers[mate].volume = 1;
+        cluster.restart_with(mate, Default::default());
+        if cluster.rng.random() {
+            cluster.reboot(2);
+        }
+        assert_eq!(cluster.try_write(GROUP, ms(8000)), None, "server {victim} of {size}, {how:?}");
+        cluster.servers[mate].volume = 0;
+        cluster.restart_with(mate, own);
+        (3..size).for_each(|server| cluster.start(server));
         wait_until_rebuilt(&mut cluster);
     }
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod deputies;
 mod dilemmas;
 mod disks;
+mod dropped_witnesses;
 mod embargoes;
 mod failover;
 mod garbage;

@@ -4,7 +4,7 @@ use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
-use crate::{RequiredWitnesses, Urgency};
+use crate::Urgency;
 
 /// Server 0 goes back to a log that is longer than the one that it had acknowledged, and differs from it.
 #[test]
@@ -34,7 +34,7 @@ fn a_follower_that_goes_back_to_uncommitted_entries_commits_none_of_them() {
     assert_eq!(cluster.groups(0).incarnation(), incarnation);
 }
 
-fn wait_for_three_voters(cluster: &mut Cluster) {
+pub fn wait_for_three_voters(cluster: &mut Cluster) {
     cluster.wait_until("three vote", |c| {
         c.set_replicas(GROUP, &[0, 1, 2]);
         (0..3).all(|server| c.answers(server))
@@ -250,40 +250,6 @@ fn servers_that_were_rebuilt_on_new_volumes_vouch_for_one_that_was_away() {
     }
     cluster.start(3);
     cluster.wait_until("it takes part", |c| c.groups(3).is_admitted());
-}
-
-/// Server 2 once ran on a bare mount point, so server 1 takes its new disk for a stand-in. No group can
-/// rebuild it without server 1.
-#[test]
-#[should_panic(expected = "known issue 628")]
-fn known_issue_628_a_server_that_was_once_unmounted_vouches_from_its_own_volume() {
-    restart_as_a_required_witness_returns_empty(1);
-}
-
-#[test]
-fn a_required_witness_vouches_from_its_own_volume_though_it_returns_empty() {
-    restart_as_a_required_witness_returns_empty(0);
-}
-
-fn restart_as_a_required_witness_returns_empty(passing_volume: u64) {
-    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    cluster.run_for(ms(3000));
-    cluster.kill(2);
-    for (volume, disk) in [(passing_volume, Disk::new()), (0, cluster.servers[2].disk.clone())] {
-        cluster.servers[2].volume = volume;
-        cluster.restart_with(2, disk);
-        cluster.run_for(ms(3000));
-    }
-    wait_for_three_voters(&mut cluster);
-    cluster.hang_up(2);
-    cluster.run_for(ms(1000));
-    cluster.kill(1);
-    cluster.start(1);
-    let required = RequiredWitnesses { servers: [0, 2].map(ServerId).into(), ..Default::default() };
-    cluster.act(1, |process| process.groups.require_witnesses(required.clone()));
-    cluster.restart_with(2, Disk::new());
-    cluster.run_for(ms(10_000));
-    assert!(cluster.groups(1).is_admitted(), "known issue 628");
 }
 
 /// The last replica starts from the first checkpoint, so it greets members that its leader has replaced. The

@@ -123,6 +123,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [read-leases.md](read-leases.md): how every replica can answer searches without ever being stale.
 - [old-disks.md](old-disks.md): detecting a disk that has come back empty or as an old copy.
 - [notaries.md](notaries.md): committees that vouch for a disk, so that a live majority serves by itself.
+- [host-evidence.md](host-evidence.md): why a host that has not rebooted cannot vouch for a crashed or paused server, and what could.
 - [marker.md](marker.md): a file on another device shows that a volume has gone back.
 - [salvage.md](salvage.md): getting points out of damaged directories with no cluster.
 - [copysets.md](copysets.md): fewer pairs of servers share a partition, against more hand-offs.
@@ -515,7 +516,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-625-wait-called-overload.md](bug-625-wait-called-overload.md): a wait for notaries was called overload.
 - [bug-626-get-loses-its-place.md](bug-626-get-loses-its-place.md): a get of a busy point gave up its place early.
 - [bug-627-power-cut-beside-an-absent-notary.md](bug-627-power-cut-beside-an-absent-notary.md): three servers of four wait for the fourth after a power cut, as all small clusters now do, and after long pauses too (open).
-- [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted is taken for a stand-in on its own volume (open).
+- [bug-628-once-unmounted-witness.md](bug-628-once-unmounted-witness.md): a server that was once unmounted was taken for a stand-in on its own volume (partly open).
 - [bug-629-writes-before-the-first-heartbeats.md](bug-629-writes-before-the-first-heartbeats.md): a server that had just started refused writes.
 - [bug-630-writes-stall-after-grace.md](bug-630-writes-stall-after-grace.md): a write stalls past a short deadline after the grace period: four causes, of which one is fixed.
 - [bug-635-reply-to-the-old-boot.md](bug-635-reply-to-the-old-boot.md): the first write through a restarted server could end as unknown.
@@ -675,6 +676,8 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3403-a-late-delete-dropped-newer-changes.md](bug-3403-a-late-delete-dropped-newer-changes.md): in format 9, a late delete dropped the changes that had overtaken it.
 - [bug-3451-count-after-a-long-outage.md](bug-3451-count-after-a-long-outage.md): a count missed points just after a long outage.
 - [bug-3571-short-queries.md](bug-3571-short-queries.md): short queries among rows of one length were partial at any deadline.
+- [bug-5341-a-stand-in-was-logged-as-a-notary.md](bug-5341-a-stand-in-was-logged-as-a-notary.md): a bare mount point vouched for a machine that had gone back.
+- [bug-5342-a-distant-server-was-given-up-late.md](bug-5342-a-distant-server-was-given-up-late.md): a dead server that shared no group was given up after the table's 11 s.
 - [bug-3601-3602-two-machines-go-back.md](bug-3601-3602-two-machines-go-back.md): 3601, 3602: two machines that go back together can lose a write.
 - [bug-3621-a-dead-zone-before-finalizing.md](bug-3621-a-dead-zone-before-finalizing.md): 3621: until an upgrade is finalized, servers that restart soon after a zone has died wait for it.
 - [bug-3701-an-error-hid-an-unknown-outcome.md](bug-3701-an-error-hid-an-unknown-outcome.md): an error hid an unknown outcome.

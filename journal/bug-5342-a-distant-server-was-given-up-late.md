@@ -13,4 +13,4 @@
 
 **Cost.** Every limit on such a server's outage is reached up to 0.8 s sooner.
 
-**Test.** `it_serves_after_restarts_11_s_after_a_server_that_shares_no_group_fell_silent`, seen to fail.
+**Test.** `it_serves_after_restarts_11_s_after_a_server_that_shares_no_group_fell_silent`, seen to fail. Both runs now pass, as do the rest of their seeds and eight new seeds for each cell.

@@ -14,4 +14,4 @@ So ending this wait undoes that fix. Starting C ends it, and so does `--without-
 ## Since the spare witness
 
 Every cluster of up to five now waits after such a power cut, [by design](bug-109-two-old-disks.md#a-spare-witness-by-default). The id stays for what came with [120](bug-120-snapshot-with-memory.md): a long pause counts as a restart.
-So pauses beside a server that has just died can start the same wait, which 5b5237a6 did not have. Telling a stopped process from a restored machine would take evidence from the host, and that was not tried.
+So pauses beside a server that has just died can start the same wait, which 5b5237a6 did not have. Telling a stopped process from a restored machine would take [evidence from the host](host-evidence.md).

@@ -15,5 +15,6 @@ server's votes in that incarnation and no other (`Jury::votes_only_as`). For thi
 **Option that lost:** not to log a stand-in as a notary. Rebuilding it needs notaries, so several new volumes at once could have stopped that.
 
 **What is left.** If the stand-in has become a voter, it may be alone in having a write, and the others rightly wait for it. `status` says so. The simulator can still meet that after a drain, and has no operator who would end the wait.
+`a_bare_mount_point_that_had_replicas_may_be_alone_in_knowing` stages the harmless and the harmful run, among three servers and four.
 
 **Test.** `a_volume_that_is_mounted_again_vouches_unless_its_stand_in_has_been_rebuilt` has both cases. The first fails without the fix.

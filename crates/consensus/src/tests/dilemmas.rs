@@ -1,9 +1,11 @@
 //! Waits of a live majority that no rule could end. Each test stages a harmless run and a harmful one, which
-//! the live servers cannot tell apart. journal/bug-606-five-waits.md has the arguments.
+//! the live servers cannot tell apart. docs/guarantees.md lists them, and
+//! journal/bug-606-five-waits.md and journal/host-evidence.md have the arguments.
 
-use super::cluster::{Cluster, GROUP, ms};
+use super::cluster::{Cluster, GROUP, Revert, ms};
 use super::host::Disk;
 use super::majorities::{LONG, at_rest};
+use super::unnoticed_disks::wait_for_three_voters;
 
 /// Whether these two would lose a saved write by going on.
 fn lack_a_write(cluster: &Cluster, replicas: [usize; 2]) -> bool {
@@ -127,5 +129,87 @@ fn servers_that_do_not_return_to_a_small_cluster_may_know_what_a_second_old_disk
             cluster.assert_waits(1, &lost);
             assert_eq!(lack_a_write(&cluster, [1, 2]), is_harmful, "{lost:?} of {size}");
         }
+    }
+}
+
+/// No machine reboots, and every clock keeps time. So nothing that a host has saved or remembers tells the runs apart.
+#[test]
+fn a_pause_or_a_crash_just_after_a_death_looks_like_a_machine_that_went_back_with_its_memory() {
+    for (size, upset) in [(3, &[0][..]), (4, &[0, 3]), (5, &[0, 3])] {
+        for (is_crash, is_harmful) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut cluster = at_rest(size, None, 1);
+            cluster.cut_off(&[upset, &[1]].concat());
+            if is_harmful {
+                cluster.write();
+            } else {
+                upset.iter().for_each(|&server| cluster.freeze(server, ms(3000)));
+                cluster.kill(1);
+            }
+            cluster.run_for(ms(3000));
+            cluster.kill(1);
+            for &server in upset {
+                if is_harmful {
+                    cluster.revert(server, at_rest(size, None, 1), Revert::WithoutClock);
+                }
+                if is_crash {
+                    cluster.kill(server);
+                    cluster.start(server);
+                }
+            }
+            cluster.cuts.clear();
+            cluster.wait_until("it has woken", |c| !c.groups(0).is_admitted());
+            cluster.assert_waits(0, &[1]);
+            assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful, "{size}, {is_crash}");
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_restarted_just_after_a_server_left_may_have_forgotten_what_that_saved() {
+    for is_harmful in [false, true] {
+        let mut cluster = at_rest(4, None, 1);
+        let [old, old_witness] = [0, 3].map(|server| cluster.servers[server].disk.clone());
+        cluster.cuts.extend([(2, 0), (0, 2), (2, 1), (1, 2)]);
+        if is_harmful {
+            cluster.write();
+        } else {
+            cluster.kill(0);
+        }
+        cluster.cuts.extend([(3, 0), (0, 3)]);
+        cluster.restart_with(3, old_witness);
+        cluster.wait_until("it takes part", |c| c.groups(3).is_admitted());
+        [0, 1].into_iter().for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.cuts.clear();
+        cluster.restart_with(0, old);
+        cluster.assert_waits(0, &[1]);
+        assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful);
+    }
+}
+
+/// Server 1 is back on its former volume after a power cut. Of four servers, the last one goes back too.
+#[test]
+fn a_bare_mount_point_that_had_replicas_may_be_alone_in_knowing() {
+    for (size, is_harmful) in [(3, false), (3, true), (4, false), (4, true)] {
+        let mut cluster = at_rest(size, None, 1);
+        cluster.kill(1);
+        let former = cluster.servers[1].disk.clone();
+        cluster.servers[1].volume = 1;
+        cluster.restart_with(1, Disk::new());
+        wait_for_three_voters(&mut cluster);
+        cluster.run_for(ms(3000));
+        let restored = (0..size).step_by(3);
+        let old = Vec::from_iter(restored.map(|at| (at, cluster.servers[at].disk.clone())));
+        cluster.kill(2);
+        if is_harmful {
+            cluster.write();
+        }
+        (0..size).for_each(|server| cluster.kill(server));
+        cluster.run_for(ms(100));
+        cluster.servers[1].volume = 0;
+        old.into_iter().chain([(1, former)]).for_each(|(at, disk)| cluster.restart_with(at, disk));
+        cluster.start(2);
+        cluster.assert_waits(0, &[1]);
+        assert_eq!(lack_a_write(&cluster, [0, 2]), is_harmful, "{size} servers");
     }
 }

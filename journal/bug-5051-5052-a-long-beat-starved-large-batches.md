@@ -7,6 +7,7 @@ The pacer shortens the beat for a high rate, but the window kept the rate low.
 
 **Fix.** Both bounds grow with the beat's period, up to four times, and the directory's window of bytes up to three (`EntryPace::stretch`). A gateway that holds none of the busy replicas is not paced itself, so it goes by the period that the cluster's load calls for.
 The beat is unchanged, and so is all that happens while no window is full. The window of bytes for each server, which protects slow links, is unchanged too.
+A write by filter also gathers 500 matches before it writes, where it wrote each page of at most 120 and waited for that.
 
 | Option that lost, by reasoning | Why |
 |---|---|

@@ -16,6 +16,9 @@ use crate::reports::counts::Traffic;
 use crate::service::Service;
 use crate::writes::edits::Editor;
 
+/// A write takes several beats however few points it has, so small pages of matches are gathered.
+const LEAST_EDITS_AT_ONCE: usize = 500;
+
 /// Keeps a page under gRPC's usual limit of 4 MB.
 pub const MAX_PAGE_BYTES: usize = 3 << 20;
 
@@ -142,10 +145,12 @@ impl Service {
         let collection = matches.collection;
         let mut editor = Editor { service: self, call, name, collection, edit, filter, count: 0 };
         while matches.cursor().is_some() {
-            let edited = async {
-                editor.edit(matches.next_keys().await.inspect_err(count_unwritten)?).await
+            let (mut keys, mut found) = (Vec::new(), Ok(()));
+            while found.is_ok() && keys.len() < LEAST_EDITS_AT_ONCE && matches.cursor().is_some() {
+                found = matches.next_keys().await.map(|more| keys.extend(more));
             }
-            .await;
+            // What was found in time is edited, so that a call which is repeated gets further.
+            let edited = editor.edit(keys).await.and(found.inspect_err(count_unwritten));
             edited.map_err(|error| editor.failure(error))?;
         }
         Ok(PointCount { count: editor.count })

@@ -2,8 +2,10 @@
 
 import os
 import signal
+import time
 from typing import Any
 
+import pytest
 from lab import Lab, matching
 
 from harness import eventually
@@ -18,8 +20,8 @@ def whole(id: int) -> dict[str, Any]:
     return {"id": id, "vectors": vectors, "payload": {"n": id}}
 
 
-def strand_a_write(lab: Lab) -> int:
-    """Leaves one insert in the first graph alone, and returns a server that holds that graph."""
+def strand_a_write(lab: Lab, kind: str) -> int:
+    """Leaves one write in the first graph alone, and returns a server that holds that graph."""
     lab.up(6, memory="256MiB")
     dense = {"photo": {"dim": 2}, "title": {"dim": 2}}
     settings = {"vectors": dense, "sparse_vectors": {"words": {}}, "fields": {"n": "integer"}}
@@ -32,26 +34,51 @@ def strand_a_write(lab: Lab) -> int:
         are_apart = len(first) == len(second) == 3 and len(first & second) < 2
         return [first, second] if are_apart else None
 
+    def signal_each(servers: list[int], number: signal.Signals) -> None:
+        for server in servers:
+            lab.processes[server].send_signal(number)
+            if number == signal.SIGSTOP:
+                os.waitpid(lab.processes[server].pid, os.WUNTRACED)
+
+    new = {"points": [whole(STUCK) | {"payload": {"n": STUCK, "is_new": True}}]}
+    verb, body = ("delete", {"ids": [STUCK]}) if kind == "delete" else ("upsert", new)
     for _ in range(5):
         lab.await_whole()
         first, second = eventually(holders)
-        via, victims = min(first), sorted(second - first)[:2]
+        via = next(one["leader"] for one in lab.status()["partitions"] if one["collection"] == "c")
+        victims, laggard = sorted(second - first)[:2], [min(first - second - {via})]
         lab.save("upsert", [whole(STUCK)], via=via)
-        lab.save("delete", [STUCK], via=via)
         # A pause, unlike a death, is not noticed at once, so the next write is still admitted.
-        for server in victims:
-            lab.processes[server].send_signal(signal.SIGSTOP)
-            os.waitpid(lab.processes[server].pid, os.WUNTRACED)
-        if lab.ask("upsert", via=via, points=[whole(STUCK)])["results"][0]["outcome"] == "unknown":
-            assert lab.ask("get", via=via, ids=[OTHER])["points"]
-            return via
-        for server in victims:
-            lab.processes[server].send_signal(signal.SIGCONT)
-    raise AssertionError("each pause was noticed before the write")
+        if kind == "insert":
+            lab.save("delete", [STUCK], via=via)
+            signal_each(victims, signal.SIGSTOP)
+            reply = lab.send("POST", f"/v1/collections/c/{verb}", body, via)
+        else:
+            # The second graph marks its copy, and then the first waits for a replica's lease.
+            signal_each(laggard, signal.SIGSTOP)
+            reply = lab.send("POST", f"/v1/collections/c/{verb}", body, via)
+            time.sleep(0.5)
+            signal_each(victims, signal.SIGSTOP)
+            signal_each(laggard, signal.SIGCONT)
+        status, said = reply()
+        if status == 200 and said["results"][0]["outcome"] == "unknown":
+            query = {"using": "photo", "vector": [STUCK, 0], "k": 1, "with_payload": True}
+            nearest = lab.ask("search", via=via, **query, **BRIEF)["hits"][0]
+            if nearest["id"] != STUCK if kind == "delete" else "is_new" in nearest["payload"]:
+                assert lab.ask("get", via=via, ids=[OTHER])["points"]
+                return via
+        signal_each(victims, signal.SIGCONT)
+    raise AssertionError("no pause came between the two graphs' writes")
 
 
-def test_a_scroll_that_does_not_match_a_stuck_point_is_answered(lab: Lab) -> None:
-    via = strand_a_write(lab)
+@pytest.mark.parametrize("kind", ["insert", "overwrite", "delete"])
+def test_reads_that_do_not_need_a_stuck_point_are_answered(lab: Lab, kind: str) -> None:
+    via = strand_a_write(lab, kind)
+    scroll_and_delete_others(lab, via)
+    search_beside(lab, via, {OTHER} if kind == "delete" else {STUCK, OTHER})
+
+
+def scroll_and_delete_others(lab: Lab, via: int) -> None:
     others = {"must_not": matching("n", value=STUCK)["must"]}
     for chosen, limit, count in [
         (matching("n", value=OTHER), 10, 1),
@@ -66,11 +93,10 @@ def test_a_scroll_that_does_not_match_a_stuck_point_is_answered(lab: Lab) -> Non
     assert (status, reply) == (200, {"count": 0})
 
 
-def test_a_sparse_search_that_meets_a_stuck_point_has_the_other_hits(lab: Lab) -> None:
-    via = strand_a_write(lab)
+def search_beside(lab: Lab, via: int, sparse_hits: set[int]) -> None:
     query = {"using": "words", "indices": [STUCK], "vector": [1], **BRIEF}
     status, reply = lab.post("search", query, via=via)
-    assert status == 200 and {hit["id"] for hit in reply["hits"]} == {STUCK, OTHER}, reply
+    assert status == 200 and {hit["id"] for hit in reply["hits"]} == sparse_hits, reply
     query = {"query": [STUCK, 0], "using": "photo", "with_vector": True, "limit": 3}
     status, reply = lab.call("POST", "/collections/c/points/query?timeout=2", query, via=via)
     assert status == 200 and len(reply["result"]["points"]) == 3, reply

@@ -13,7 +13,9 @@ At first it also finished the deletes that points had [outlived](bug-3403-a-late
 
 **Cost.** One reading of all payloads, from the budget of backups, and one write for each point that was changed with versions. A partition that is made in format 10 is also read once, by the first leader that finds payloads in it.
 
-**Left.** A point that a rebalancing moves, from a slab that has yet to be read to one that has been, is missed. Converting it as it moves would leave its siblings' copies different.
-A point that is imported afterwards from an older export can keep its spelt stamps too. `test_an_older_export_brings_no_name_of_a_removed_member` is the second's expected failure. The first has none.
+**Two points were missed at first.** A rebalancing could move one from a slab that had yet to be read to one that had been. Converting it as it moves would leave its siblings' copies different, so the directory now has it
+renewed first, and takes the move when it is sent again. And an older export's row that met no point kept its bytes, as did a change of vectors. Both are now hashed as they are written.
 
 **Tests.** `the_names_go_even_if_the_point_is_not_written_again`, which was an expected failure, and `a_point_that_was_kept_for_newer_changes_goes_only_when_its_delete_is_sent_again`.
+`in_format_10_a_point_is_reassigned_only_once_its_stamps_are_hashed` and `the_row_of_an_older_export_keeps_no_removed_name_in_format_10` cover those two.
+`test_an_older_export_brings_no_name_of_a_removed_member` was an expected failure.

@@ -89,7 +89,7 @@ The cache now leaves another 32 MiB, or half of what is spare. A scan's list tak
 
 **Cost.** The time in the table. Marks that were deleted before any checkpoint are now saved first.
 
-**Test.** `deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint`, in virtual time.
+**Replaced** by [marks that carry no record](bug-4202-deletes-fill-a-nearly-full-disk.md), which need not wait. The test is now `deletes_of_large_points_with_two_vectors_write_no_record_again`.
 
 ## What a full server of 128 MiB still takes
 

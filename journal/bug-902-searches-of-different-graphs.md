@@ -29,8 +29,7 @@ A sibling can still *lack* a point that the head has shown, as promise 3 allows 
 - A search by a later vector whose hit is being written takes a peek more, and sometimes a second walk. Without the head's partitions for that id it is partial. A search among listed ids, or by an id, reads the head.
   No walk gives over 1,000 hits, so a search for nearly that many can only try again, and is partial if hits keep being dropped.
 - A write that is refused after some sibling has marked its copy leaves the mark until the id's next write. Searches that meet it pay for the peek.
-- While a disk is full, [deletes of large points get no marks](bug-4202-deletes-fill-a-nearly-full-disk.md).
-- A copy that no replica can read gets no mark, so that the write can mend it.
+- At first a mark wrote its whole record again, as in the table below. It [no longer does](bug-4202-deletes-fill-a-nearly-full-disk.md).
 
 Two clusters of three servers ran side by side on a busy host, with 3,000 points of two vectors of 32 floats, and one client. These are medians of one run, in ms:
 

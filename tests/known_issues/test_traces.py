@@ -38,7 +38,6 @@ def test_a_deleted_point_leaves_the_backups(lab: Lab) -> None:
     promised(not is_stored())
 
 
-@known_issue(3402, needs_a_race=True)
 def test_an_older_export_brings_no_name_of_a_removed_member(lab: Lab) -> None:
     """The first payload starts the partition's one renewal, which the append must not overtake."""
 
@@ -58,4 +57,4 @@ def test_an_older_export_brings_no_name_of_a_removed_member(lab: Lab) -> None:
     lab.save("upsert", points([1], lambda _: {"kept": 1}))
     assert lab.succeeds("import", "--append", "old.parquet")
     assert lab.succeeds("export", "new.parquet")
-    promised(not has_name("new.parquet"))
+    assert not has_name("new.parquet")

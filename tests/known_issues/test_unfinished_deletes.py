@@ -27,9 +27,7 @@ def test_a_delete_that_a_change_overtook_takes_its_point_in_format_9(lab: Lab) -
     promised(not lab.ask("get", ids=[0])["points"])
 
 
-@pytest.mark.parametrize(
-    "length", [10, pytest.param(2000, marks=known_issue(4202, needs_a_race=True))]
-)
+@pytest.mark.parametrize("length", [10, 2000])
 def test_no_search_returns_a_point_that_another_has_shown_deleted_after_a_full_disk(
     lab: Lab, length: int
 ) -> None:
@@ -57,4 +55,4 @@ def test_no_search_returns_a_point_that_another_has_shown_deleted_after_a_full_d
             lab.ask("delete-by-filter", filter=matching("n", value=0), **PATIENT)
             left = hits("title")
             first.result()
-            promised(not left, left)
+            assert not left

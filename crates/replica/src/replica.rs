@@ -76,6 +76,9 @@ impl Replica {
         index.last_removal = applied;
         index.revoked = protocol.reclaim.revoked_edges();
         index.misplaced = protocol.revivals.misplaced.clone();
+        for (&address, &revision) in &protocol.doubted {
+            index.set_doubted(address, Some(revision));
+        }
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));

@@ -224,7 +224,7 @@ pub(crate) fn find(
         Wanted::Records(addresses) => {
             let (index, mut in_memory, mut on_disk) = (state.index.read(), Vec::new(), Vec::new());
             for address in addresses {
-                match index.locate(address) {
+                match index.locate_stored(address) {
                     Some(record @ Located::Memory(_)) => {
                         in_memory.extend(record.read_whole().map(|record| (address, record)))
                     }

@@ -322,10 +322,6 @@ impl TopologyCache {
         self.accepts(partition, false)
     }
 
-    pub fn is_any_disk_full(&self) -> bool {
-        !self.topology.disk_full.is_empty()
-    }
-
     /// Like [`Self::writable`], for a write that may be a delete, which needs little room.
     pub fn accepts(&self, partition: PartitionId, is_delete: bool) -> Result<(), Refusal> {
         if self.untroubled.contains_key(&partition) {

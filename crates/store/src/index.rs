@@ -59,6 +59,11 @@ impl VectorIndex {
 
     /// Finds the record of the vertex at `address`, if that is live.
     pub fn locate(&self, address: Address) -> Option<Located<'_>> {
+        Some(self.records.with_mark(address, self.locate_stored(address)?))
+    }
+
+    /// The same without any [mark](Self::set_doubted), for copying the record to another replica.
+    pub fn locate_stored(&self, address: Address) -> Option<Located<'_>> {
         let (slab, index) = self.graph.find(address)?;
         slab.state(index).is_live().then(|| self.records.locate(slab.place(index)))?
     }

@@ -109,9 +109,9 @@ fn upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile() {
     assert_eq!(insert(&mut cluster, collection, tried..tried + 200), 200);
 }
 
-/// Each delete first has the sibling write its record again, as doubted.
+/// Each delete first has the sibling mark its record as doubted.
 #[test]
-fn deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint() {
+fn deletes_of_large_points_with_two_vectors_write_no_record_again() {
     let mut cluster = Cluster::default();
     start(&mut cluster, "a", Config { log_bytes: MIB, ..sized("a", 64 * MIB) });
     let [head, _] = families::create(&mut cluster, families::DIM);
@@ -134,10 +134,10 @@ fn deletes_of_large_points_with_two_vectors_wait_for_a_slow_checkpoint() {
         (0..1000).step_by(200).map(delete).sum()
     };
     cluster.hung_background = Some("a");
-    let deleted = delete_all(&mut cluster);
-    assert!((100..800).contains(&deleted), "{deleted} marks of 50 KB are unsaved");
-    cluster.resume_disks();
+    let used_bytes = |cluster: &Cluster| cluster.hosts["a"].disk.used_bytes();
+    let before = used_bytes(&cluster);
     assert_eq!(delete_all(&mut cluster), 1000);
+    assert!(used_bytes(&cluster) < before + 4 * MIB, "{before} and {}", used_bytes(&cluster));
 }
 
 /// Its empty collections leave the server 9 MiB, and each vector takes 2.1 KiB once it is saved.

@@ -109,6 +109,7 @@ pub(super) fn inventory(
     // While the clone lives, a write copies each slab that it changes.
     drop(graph);
     for (slab, places) in census.slabs.iter_mut().zip(places) {
+        let slab_start = slab.first;
         let mut add = |&index: &u32, Record { id, revision: version, .. }: Record<'_>| {
             if !marks.is_empty() {
                 if version > marks[directory_share(id, marks.len())] {
@@ -124,7 +125,8 @@ pub(super) fn inventory(
         for (index, place) in
             places.into_iter().flat_map(|(slots, first)| slots.map(u32::from).zip(first..=u32::MAX))
         {
-            match records.locate(place) {
+            let address = Address { slot: slab_start.slot + index, ..slab_start };
+            match records.locate(place).map(|record| records.with_mark(address, record)) {
                 Some(Located::Memory(record)) => add(&index, record),
                 Some(Located::Disk(handle)) => on_disk.push((index, handle)),
                 None => {}

@@ -36,7 +36,7 @@ use self::conditions::FilterTests;
 use self::doubts::Doubts;
 use self::framing::Framing;
 use self::patches::patched;
-use self::payloads::places;
+use self::payloads::{places, renews_first};
 use self::rewrites::Rewrites;
 use self::versions::{Resolved, Versioning};
 use super::{LeaderEvent, LeaderTurn};
@@ -79,8 +79,6 @@ struct IdQueue {
     hung: Option<PartitionId>,
     /// Whether the first request is a change of payload that waits for congestion to end.
     is_throttled: bool,
-    /// Whether a record that was fetched for a mark was too large to write again during congestion.
-    has_large_record: bool,
     /// How many gets were at the front when the present lookup began. It serves them all, or a flood
     /// of gets for one id would hold up its other requests for a lookup each.
     gets_looked_up: usize,
@@ -544,6 +542,9 @@ impl DirectoryOwner {
             (Action::Reassign { from, upsert, .. }, _) => match self
                 .payload_to_reassign(id, old, from, &upsert)
             {
+                Some(payload) if renews_first(turn, id, &payload) => {
+                    return turn.cx.respond(ticket, ItemResponse::NotTaken);
+                }
                 Some(payload) => Some(Upsert { payload, ..upsert }),
                 // A client has overwritten or deleted the id since the reassigner read it, so there is
                 // nothing left to reassign.
@@ -605,7 +606,6 @@ impl DirectoryOwner {
         queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         queue.coalesced_to = cell.filter(|_| !is_reassignment).map(|cell| state.owner(cell));
-        let marks_fit = new.is_some() || self.doubts.fit_before_deleting(turn, &old_payload);
         let intent = PartitionCommand::Intend {
             is_mixing: is_mixing && new.is_some(),
             ticket,
@@ -617,7 +617,7 @@ impl DirectoryOwner {
             grave,
             remains,
         };
-        match old.is_some() && !is_reassignment && marks_fit {
+        match old.is_some() && !is_reassignment {
             true => self.propose_change(turn, id, intent),
             false => turn.proposals.push(intent),
         }

@@ -166,6 +166,12 @@ pub(crate) enum PartitionCommand {
     Renewed,
     /// Take a check's [watch](super::Watch) a step further. Since format 10.
     Watch(Asker, WatchStep),
+    /// In a sibling: begin to mark the id's record as doubted. Since format 10.
+    Doubt {
+        ticket: ItemTicket,
+        id: PointKey,
+        old: DirectoryEntry,
+    },
 }
 
 impl Format for PartitionCommand {
@@ -208,7 +214,7 @@ impl PartitionCommand {
             Self::Reanchor { .. } | Self::Recode(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Misplaced { .. } | Self::Placed | Self::AwaitFrame(_) => "growth",
-            Self::SetUnmatched(_) | Self::Renewed | Self::Watch(..) => "write",
+            Self::Doubt { .. } | Self::SetUnmatched(_) | Self::Renewed | Self::Watch(..) => "write",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
             Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }
@@ -219,6 +225,7 @@ impl PartitionCommand {
         let (first, merged) = match self {
             Self::Intend { ticket, .. }
             | Self::Bury { ticket, .. }
+            | Self::Doubt { ticket, .. }
             | Self::Unbury { ticket, .. } => (Some(ticket), &[][..]),
             Self::Amend { ticket, merged, .. } => (Some(ticket), &merged[..]),
             _ => (None, &[][..]),

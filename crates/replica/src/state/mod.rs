@@ -126,6 +126,9 @@ pub(crate) struct ProtocolState {
     /// One for each check that runs beside writes.
     #[serde(with = "Since::<10>")]
     pub watches: BTreeMap<Asker, Watch>,
+    /// In a sibling: the vertices whose records are marked as doubted, with their revisions. The index has a copy.
+    #[serde(with = "Since::<10>")]
+    pub doubted: BTreeMap<Address, u64>,
 }
 
 impl Format for ProtocolState {
@@ -268,6 +271,7 @@ impl PartitionState {
                 self.intend_amendment(ticket, merged, old, record);
                 self.mark_unsynced(id);
             }
+            PartitionCommand::Doubt { ticket, id, old } => self.intend_doubt(ticket, id, old),
             PartitionCommand::Synced(ids) => {
                 for id in ids {
                     self.protocol.unsynced.remove(&id);
@@ -338,8 +342,10 @@ impl PartitionState {
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
                 }
                 OutboxMessage::Amend { address, record } => {
-                    self.index.write().replace_record(address, record.as_record())
+                    self.index.write().replace_record(address, record.as_record());
+                    self.forget_doubt(address);
                 }
+                OutboxMessage::Doubt { address, revision, .. } => self.doubt(address, revision),
                 OutboxMessage::Remove { address, .. } => self.remove_vertex(address),
                 OutboxMessage::Supersede { id, address, new, vector, there_by } => {
                     self.forward(id, new, &vector, there_by);

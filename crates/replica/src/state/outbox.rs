@@ -67,6 +67,8 @@ pub(crate) enum OutboxMessage {
     Reclaiming { epoch: u64, cells: Arc<[CellId]> },
     /// Of the cells in the destination's `Reclaiming`, the sender may have edges into these.
     RefersTo { epoch: u64, cells: Arc<[CellId]> },
+    /// Mark this vertex's record as doubted, which gives it this revision. Since format 10.
+    Doubt { id: PointKey, address: Address, revision: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +94,7 @@ impl OutboxMessage {
             Self::Put(Put { id, .. })
             | Self::Amend { record: WholeRecord { id, .. }, .. }
             | Self::Remove { id, .. }
+            | Self::Doubt { id, .. }
             | Self::Supersede { id, .. }
             | Self::ForwardingPointer { id, .. }
             | Self::Confirm { id } => Some(id),
@@ -112,7 +115,7 @@ impl OutboxMessage {
 
     /// Whether the message is the first step of a write, which its intent enqueues.
     pub fn begins_write(&self) -> bool {
-        matches!(self, Self::Put(_) | Self::Remove { .. } | Self::Amend { .. })
+        matches!(self, Self::Put(_) | Self::Remove { .. } | Self::Amend { .. } | Self::Doubt { .. })
     }
 
     pub fn continues_write(&self) -> bool {
@@ -146,7 +149,10 @@ impl OutboxMessage {
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
             Self::Reclaiming { cells, .. } | Self::RefersTo { cells, .. } => size_of_val(&**cells),
-            Self::Remove { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
+            Self::Remove { .. }
+            | Self::Confirm { .. }
+            | Self::Swept { .. }
+            | Self::Doubt { .. } => 0,
         }
     }
 }

@@ -200,17 +200,35 @@ impl PartitionState {
         ticket: ItemTicket,
         merged: Vec<ItemTicket>,
         old: DirectoryEntry,
-        mut record: WholeRecord,
+        record: WholeRecord,
+    ) {
+        let (id, address) = (record.id, old.address);
+        let amend =
+            |revision| OutboxMessage::Amend { address, record: WholeRecord { revision, ..record } };
+        self.intend_revision((ticket, merged), id, old, amend);
+    }
+
+    /// The same for a mark, which changes one bit of the payload.
+    pub(super) fn intend_doubt(&mut self, ticket: ItemTicket, id: PointKey, old: DirectoryEntry) {
+        let doubt = |revision| OutboxMessage::Doubt { id, address: old.address, revision };
+        self.intend_revision((ticket, Vec::new()), id, old, doubt);
+    }
+
+    fn intend_revision(
+        &mut self,
+        (ticket, merged): (ItemTicket, Vec<ItemTicket>),
+        id: PointKey,
+        old: DirectoryEntry,
+        message: impl FnOnce(u64) -> OutboxMessage,
     ) {
         self.protocol.last_version += 1;
-        record.revision = self.protocol.last_version;
-        let (id, address, owner) = (record.id, old.address, self.owner(old.address.cell));
+        let (revision, owner) = (self.protocol.last_version, self.owner(old.address.cell));
         let intent = Intent {
             ticket,
             owner,
             layout_version: self.layout_version(),
             old: Some(old),
-            new: Some(DirectoryEntry { address, version: record.revision }),
+            new: Some(DirectoryEntry { version: revision, ..old }),
             removes_in: None,
             confirms: false,
             coalesced_in: BTreeSet::new(),
@@ -218,7 +236,7 @@ impl PartitionState {
             is_delete: false,
             merged,
         };
-        self.begin(id, intent, OutboxMessage::Amend { address, record });
+        self.begin(id, intent, message(revision));
     }
 
     /// At the directory: has the write that has just begun wait for the siblings, if there are any.
@@ -343,6 +361,18 @@ impl PartitionState {
         self.index.set_provisional(id, None);
     }
 
+    pub(super) fn doubt(&mut self, address: Address, revision: u64) {
+        self.protocol.doubted.insert(address, revision);
+        self.index.write().set_doubted(address, Some(revision));
+    }
+
+    /// Call this once the marked record has been replaced or removed, so that no search finds it unmarked.
+    pub(super) fn forget_doubt(&mut self, address: Address) {
+        if self.protocol.doubted.remove(&address).is_some() {
+            self.index.write().set_doubted(address, None);
+        }
+    }
+
     pub(super) fn remove_vertex(&mut self, address: Address) {
         let mut index = self.index.write();
         index.note_removal(address);
@@ -350,6 +380,8 @@ impl PartitionState {
         index.note_payload(address, &[]);
         index.last_removal = self.applied;
         self.events.push(StateEvent::Removed(address));
+        drop(index);
+        self.forget_doubt(address);
         self.protocol.under_linked.remove(&address);
         self.protocol.totals.deletes += 1;
         self.protocol.totals.edits += 1;

@@ -164,8 +164,9 @@ impl<'a> LocalGraph<'a, '_> {
     /// other record, even a deleted one.
     pub fn record(&self, vertex: Address) -> Option<(PartitionId, Located<'a>)> {
         let ((slab, index), partition) = self.live(vertex).zip(self.partition_here(vertex.cell))?;
-        let record = self.replicas.get(partition)?.records.locate(slab.place(index));
-        Some((partition, record.expect("a live vertex has a record")))
+        let records = &self.replicas.get(partition)?.records;
+        let record = records.locate(slab.place(index));
+        Some((partition, records.with_mark(vertex, record.expect("a live vertex has a record"))))
     }
 
     /// The point that a live vertex's code stands for.

@@ -527,7 +527,7 @@ impl Batch<'_> {
             self.glanced += 1;
             if index.records.may_have(slab.place(at), &own)
                 && baton.judge(index, slab.id().address(at)) != Verdict::No
-                && let Some(record) = index.records.locate(slab.place(at))
+                && let Some(record) = index.locate(slab.id().address(at))
             {
                 self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
                 self.listed += 1;

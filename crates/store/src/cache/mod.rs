@@ -161,7 +161,7 @@ impl BlockCache {
             self.arena.read(slot, |page| buffer.extend_from_slice(&page[part]))?;
         }
         if handle.wish == PayloadWish::None {
-            return Some(handle.segment.parse(buffer));
+            return Some(handle.assemble(buffer));
         }
         self.gather(handle, buffer).is_none().then(|| handle.assemble(buffer))
     }

@@ -123,7 +123,7 @@ impl<'a> SegmentCursor<'a> {
     pub fn payload_range(&mut self, row: u32) -> Result<Range<u64>> {
         Ok(match self.seek(row)?.ok_or_else(no_record)?.payload {
             PayloadAt::Disk { offset, len, .. } => offset..offset + u64::from(len),
-            PayloadAt::Memory(_) | PayloadAt::Tail(_) => 0..0,
+            PayloadAt::Memory(_) | PayloadAt::Tail(_) | PayloadAt::Marked(_) => 0..0,
         })
     }
 

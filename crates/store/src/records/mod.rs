@@ -10,6 +10,7 @@ mod bounds;
 mod cursor;
 mod cut;
 mod digests;
+mod doubts;
 mod in_ram;
 mod merge;
 mod parts;
@@ -22,6 +23,8 @@ mod slab_matches;
 mod tail;
 mod unlisted;
 
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use trellis_types::{Address, PointKey, Schema, payload};
@@ -104,6 +107,8 @@ pub struct Records {
     writes_digests: bool,
     bound: Option<Bound>,
     watchers: cut::Watchers,
+    /// The vertices whose records are [marked](doubts), and the revisions that this gives them.
+    doubted: Arc<BTreeMap<Address, NonZeroU64>>,
 }
 
 impl Records {
@@ -120,6 +125,7 @@ impl Records {
             writes_digests: false,
             bound,
             watchers: cut::Watchers::default(),
+            doubted: Arc::default(),
         }
     }
 

@@ -58,12 +58,13 @@ impl RecordHandle {
     /// The record whose parts have all been gathered.
     #[inline]
     pub(crate) fn assemble<'a>(&self, gathered: &'a [u8]) -> Record<'a> {
-        match gathered.split_at(self.segment.layout.record_bytes) {
+        let record = match gathered.split_at(self.segment.layout.record_bytes) {
             (record, []) => self.segment.parse(record),
             (record, payload) => {
                 Record { payload: PayloadAt::Memory(payload), ..self.segment.parse(record) }
             }
-        }
+        };
+        record.with_mark(self.mark)
     }
 
     /// Reads the record and any payload that is wished for, blocking and bypassing the cache.

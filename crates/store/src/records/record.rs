@@ -5,8 +5,8 @@
 //! A segment has extended headers only if one of
 //! its sources needs them, so a collection of integer ids and no payloads pays nothing for them.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
-
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,6 +42,8 @@ pub(super) enum PayloadAt<'a> {
     Memory(&'a [u8]),
     /// In the tail, which can share it.
     Tail(&'a Arc<[u8]>),
+    /// In RAM, and doubted although its bytes do not say so.
+    Marked(&'a [u8]),
     /// Among the payloads that follow the records of a segment.
     Disk {
         offset: u64,
@@ -55,7 +57,7 @@ impl<'a> PayloadAt<'a> {
     #[inline]
     pub(super) fn bytes(self) -> std::result::Result<&'a [u8], (u64, u32)> {
         match self {
-            Self::Memory(bytes) => Ok(bytes),
+            Self::Memory(bytes) | Self::Marked(bytes) => Ok(bytes),
             Self::Tail(bytes) => Ok(bytes),
             Self::Disk { offset, len, .. } => Err((offset, len)),
         }
@@ -63,7 +65,7 @@ impl<'a> PayloadAt<'a> {
 
     #[inline]
     fn is_doubted(self) -> bool {
-        matches!(self, Self::Disk { is_doubted: true, .. })
+        matches!(self, Self::Marked(_) | Self::Disk { is_doubted: true, .. })
             || self.bytes().is_ok_and(vectors::is_doubted)
     }
 }
@@ -79,22 +81,25 @@ pub struct HeldRecord {
     header: Record<'static>,
     vector: Vec<u8>,
     payload: Arc<[u8]>,
+    is_marked: bool,
 }
 
 impl HeldRecord {
     /// `None` if the payload has not been read.
     pub fn of(record: Record<'_>) -> Option<Self> {
         let Record { id, version, revision, vector, payload, address } = record;
+        let is_marked = matches!(payload, PayloadAt::Marked(_));
         let payload = match payload {
             PayloadAt::Tail(shared) => shared.clone(),
             other => other.bytes().ok()?.into(),
         };
         let header = Record { revision, address, ..Record::new(id, version, &[], &[]) };
-        Some(Self { header, vector: vector.to_vec(), payload })
+        Some(Self { header, vector: vector.to_vec(), payload, is_marked })
     }
 
     pub fn record(&self) -> Record<'_> {
-        Record { vector: &self.vector, payload: PayloadAt::Memory(&self.payload), ..self.header }
+        let kept = if self.is_marked { PayloadAt::Marked } else { PayloadAt::Memory };
+        Record { vector: &self.vector, payload: kept(&self.payload), ..self.header }
     }
 }
 
@@ -154,6 +159,17 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// The record as it is seen under a [mark](crate::VectorIndex::set_doubted) with this revision.
+    #[inline]
+    pub(super) fn with_mark(self, mark: Option<NonZeroU64>) -> Self {
+        let Some(revision) = mark else { return self };
+        let payload = match self.payload.bytes() {
+            Ok(bytes) => PayloadAt::Marked(bytes),
+            Err((offset, len)) => PayloadAt::Disk { offset, len, is_doubted: true },
+        };
+        Self { revision: revision.get(), payload, ..self }
+    }
+
     pub(super) fn plain_header(&self) -> [u8; PLAIN_HEADER_BYTES] {
         (u128::from(self.version) << 64 | u128::from(self.id.bits() as u64)).to_le_bytes()
     }
@@ -207,6 +223,8 @@ impl<'a> Record<'a> {
             Err((_, 0)) => Bytes::new(),
             Err((offset, len)) => read(offset..offset + u64::from(len))?.into(),
         };
+        let marked = self.payload.is_doubted().then(|| vectors::doubted(&payload)).flatten();
+        let payload = marked.map_or(payload, Bytes::from);
         let Self { id, version, revision, vector, .. } = self;
         Ok(WholeRecord { id, version, revision, vector: Bytes::copy_from_slice(vector), payload })
     }

@@ -5,6 +5,7 @@
 //! order. So they are copied, scrubbed and removed with it, but take no room in the blocks that
 //! every search reads.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -128,6 +129,7 @@ impl Segment {
             block,
             index: index as u16,
             wish: PayloadWish::None,
+            mark: None,
         })
     }
 }
@@ -140,6 +142,8 @@ pub struct RecordHandle {
     pub(crate) block: u32,
     pub(crate) index: u16,
     pub(crate) wish: PayloadWish,
+    /// The one that its vertex had when the record was located.
+    pub(crate) mark: Option<NonZeroU64>,
 }
 
 impl RecordHandle {
@@ -210,7 +214,7 @@ impl RecordHandle {
 
     pub(crate) fn record_in<'a>(&self, payload: &'a [u8]) -> Record<'a> {
         let record_bytes = self.segment.layout.record_bytes;
-        self.segment.parse(&payload[self.index as usize * record_bytes..][..record_bytes])
+        self.assemble(&payload[self.index as usize * record_bytes..][..record_bytes])
     }
 }
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlotState};
 use trellis_store::{
-    Blobs, BlockCache, CheckpointOptions, Disk, IndexCapture, Located, Manifest, MemoryDisk,
-    PAGE_BYTES, Pages, PayloadWish, Reader, SharedIndex, VectorIndex, WholeRecord,
+    Blobs, BlockCache, CheckpointOptions, Disk, HeldRecord, IndexCapture, Located, Manifest,
+    MemoryDisk, PAGE_BYTES, Pages, PayloadWish, Reader, Record, SharedIndex, VectorIndex,
+    WholeRecord,
 };
 use trellis_types::payload::MAX_STORED_BYTES;
 use trellis_types::vectors;
@@ -212,6 +213,40 @@ fn records_of_several_replicas_can_be_read_together() {
     let mut ids = Vec::new();
     trellis_store::RecordHandle::read_all(wanted, |&id, record| ids.push((id, record.id))).unwrap();
     assert!(ids.len() == 12 && ids.iter().all(|(wanted, read)| wanted == read), "{ids:?}");
+}
+
+#[test]
+fn a_mark_shows_in_every_read_of_its_record_and_is_never_saved_with_it() {
+    let mut replica = Replica::new();
+    replica.insert(2, false, 10);
+    let (&address, record) = replica.model.iter_mut().next().unwrap();
+    record.payload = vectors::with_entries(&record.payload, []).into();
+    replica.shared.write().replace_record(address, record.as_record());
+    let (stored, payload) = (record.clone(), vectors::doubted(&record.payload).unwrap().into());
+    let marked = WholeRecord { revision: 99, payload, ..stored.clone() };
+    replica.shared.write().set_doubted(address, Some(99));
+    let check = |index: &VectorIndex| {
+        let found = index.locate(address).unwrap();
+        assert_eq!(found.read_whole().unwrap(), marked);
+        assert_eq!(index.locate_stored(address).unwrap().read_whole().unwrap(), stored);
+        let is_doubted = |record: Record| record.payload_ref().unwrap().is_doubted();
+        assert!(match found {
+            Located::Memory(it) =>
+                is_doubted(it) && is_doubted(HeldRecord::of(it).unwrap().record()),
+            Located::Disk(handle) =>
+                [PayloadWish::None, PayloadWish::ANY_SIZE].iter().all(|&wish| {
+                    is_doubted(
+                        handle.clone().with_payload(wish).read_into(&mut Vec::new()).unwrap(),
+                    )
+                }),
+        });
+    };
+    check(&replica.shared.read());
+    let mut loaded = replica.finish(replica.capture(false)).1;
+    check(&replica.shared.read());
+    assert!(holds(&loaded, &replica.model));
+    loaded.set_doubted(address, Some(99));
+    check(&loaded);
 }
 
 #[test]

@@ -22,7 +22,6 @@ impl DirectoryOwner {
             // These need the point's versions, unless those are lost with it.
             Action::Guarded(_, guard) => is_lost && matches!(**guard, Guard::Version(_)),
             Action::Versioned(write) => is_lost && matches!(write, Versioned::Delete(_)),
-            Action::Doubt => is_lost,
             _ => false,
         };
         if !replaces {

@@ -8,30 +8,21 @@
 //! marks until it has the write.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use trellis_types::format::FormatVersion;
-use trellis_types::{LayoutVersion, Moment, PointKey, vectors};
+use trellis_types::{LayoutVersion, PointKey};
 
-use super::versions::Versioning;
-use super::{DirectoryOwner, QueueStep};
+use super::{DirectoryOwner, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::leader::LeaderTurn;
 use crate::message::{ItemResponse, ItemTicket};
 use crate::state::{DirectoryEntry, PartitionCommand};
 use crate::{Error, Operation, Refusal, RequestId, Write, WriteOutcome, WritePathReply};
-
-/// Disk stays scarce for this long after any was full, since the first deletes have only just freed some.
-const SHORT_OF_DISK_FOR: Duration = Duration::from_secs(120);
-/// A mark writes its whole record again, and deletes must make room. So while disk is scarce, a delete has no marks if its
-/// point's stored payload, which includes the siblings' vectors, is larger than this (bug 4202).
-const MAX_SCARCE_MARK_BYTES: usize = 1 << 10;
 
 /// In a head: the writes that have been decided on, and wait for the siblings' marks.
 #[derive(Default)]
 pub(super) struct Doubts {
     due: Vec<(PointKey, Held)>,
     rounds: Vec<Round>,
-    short_of_disk_until: Moment,
 }
 
 struct Held {
@@ -52,20 +43,7 @@ impl Doubts {
         self.due.iter().map(|(_, held)| held).chain(asked).flat_map(|held| held.command.tickets())
     }
 
-    pub fn is_short_of_disk(&mut self, turn: &LeaderTurn) -> bool {
-        if turn.cx.topology.is_any_disk_full() {
-            self.short_of_disk_until = turn.cx.now + SHORT_OF_DISK_FOR;
-        }
-        turn.cx.now < self.short_of_disk_until
-    }
-
-    /// Whether the disks can take the marks for a delete of the point that has this stored payload.
-    pub fn fit_before_deleting(&mut self, turn: &LeaderTurn, stored: &[u8]) -> bool {
-        is_small_mark(stored) || !self.is_short_of_disk(turn)
-    }
-
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
-        self.is_short_of_disk(turn);
         if self.due.is_empty() {
             return;
         }
@@ -145,28 +123,26 @@ impl DirectoryOwner {
         (ticket, id): (ItemTicket, PointKey),
         old: Option<DirectoryEntry>,
     ) {
-        let marked = old.and_then(|old| vectors::doubted(&self.queues[&id].record_of(old).payload));
-        match old.zip(marked) {
-            Some((old, marked)) => self.propose_amendment(
-                turn,
-                (ticket, id),
-                old,
-                (marked, Vec::new()),
-                Versioning::Neither,
-            ),
-            None => self.respond_if_leading(ticket, ItemResponse::Saved(turn.state.partition)),
+        let Some(old) = old else {
+            return self.respond_if_leading(ticket, ItemResponse::Saved(turn.state.partition));
+        };
+        // A mark takes no more room than a delete, which needs it even if the disks are full.
+        let needed = [turn.state.owner(old.address.cell), turn.state.partition];
+        let room = needed.into_iter().try_for_each(|partition| has_room(turn, partition, true));
+        let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
+        if let Some(why) = room.err().or(is_crowded.then_some(Refusal::Overloaded)) {
+            return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
+        let queue = self.queues.entry(id).or_default();
+        queue.clear_marks();
+        queue.step = QueueStep::Proposed;
+        turn.proposals.push(PartitionCommand::Doubt { ticket, id, old });
     }
-}
-
-pub(super) fn is_small_mark(stored: &[u8]) -> bool {
-    stored.len() <= MAX_SCARCE_MARK_BYTES
 }
 
 fn failure_of(outcome: WriteOutcome) -> Option<ItemResponse> {
     match outcome {
-        // No search can read such a copy either, and the write is what mends it.
-        WriteOutcome::Saved | WriteOutcome::Refused(Refusal::Unreadable(_)) => None,
+        WriteOutcome::Saved => None,
         WriteOutcome::Refused(Refusal::Overloaded) | WriteOutcome::Unknown => {
             Some(ItemResponse::NotTaken)
         }

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use trellis_store::WholeRecord;
 use trellis_types::misfit::contain_request;
 use trellis_types::stamps::{self, Form};
-use trellis_types::{PointKey, payload, vectors};
+use trellis_types::{PointKey, payload};
 
 use super::admission::{doubts_siblings, siblings_have_room};
-use super::doubts::is_small_mark;
 use super::versions::Versioning;
 use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
 use crate::declared_fields::Places;
@@ -19,7 +18,7 @@ use crate::edit::overlaid;
 use crate::leader::LeaderTurn;
 use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::{DirectoryEntry, PartitionCommand};
-use crate::{Edit, Precondition, Refusal, Versioned};
+use crate::{Edit, Family, Operation, Precondition, Refusal, Versioned, Write};
 
 /// Further changes join a write until they have this many bytes, which bounds the time of one merge.
 const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
@@ -33,9 +32,8 @@ impl DirectoryOwner {
         old: DirectoryEntry,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
-        let is_doubt = matches!(queue.waiting[0].request.action, Action::Doubt);
         let change: &[u8] = match &queue.waiting[0].request.action {
-            Action::Doubt | Action::Versioned(Versioned::Renew) => &[],
+            Action::Versioned(Versioned::Renew) => &[],
             Action::Guarded(Upsert { payload, .. }, guard) if guard.needs_record() => payload,
             Action::SetPayload(change)
             | Action::Merge(Upsert { payload: change, .. })
@@ -46,17 +44,14 @@ impl DirectoryOwner {
             _ => return false,
         };
         let needed = [turn.state.owner(old.address.cell), turn.state.partition];
-        if needed.iter().any(|&partition| has_room(turn, partition, is_doubt).is_err()) {
+        if needed.iter().any(|&partition| has_room(turn, partition, false).is_err()) {
             return false;
         }
         let record = queue.record.as_ref().filter(|record| record.revision == old.version);
         let bytes = record.map(|record| record.vector.len() + record.payload.len() + change.len());
         let is_congested = |&partition: &_| turn.cx.topology.is_congested(partition, turn.cx.now);
-        // A doubt may be for a delete, so it waits only if marks of its size could outrun the checkpoints.
-        queue.has_large_record |= is_doubt && record.is_some_and(|it| !is_small_mark(&it.payload));
-        let may_wait = if is_doubt { queue.has_large_record } else { record.is_none() };
         // An unmatched sibling is not searched, so its linking waits for these very writes.
-        let may_throttle = may_wait && !turn.state.is_unmatched();
+        let may_throttle = record.is_none() && !turn.state.is_unmatched();
         queue.is_throttled = may_throttle && needed.iter().any(is_congested);
         let is_first_to_wait = !queue.is_throttled && !self.rewrites.has_waiting();
         if !queue.is_throttled && self.rewrites.admit(id, bytes) {
@@ -94,10 +89,10 @@ impl DirectoryOwner {
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         let action = &queue.waiting[0].request.action;
-        let is_delete = action.is_delete() || matches!(action, Action::Doubt);
+        let is_delete = action.is_delete();
         let is_needed = match *action {
             Action::Edit(_, Precondition::Exists) => !is_delete,
-            Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) | Action::Doubt => true,
+            Action::SetPayload(_) | Action::Edit(..) | Action::Merge(_) => true,
             Action::Versioned(ref write) => {
                 !matches!(write, Versioned::Deleted(_) | Versioned::Buried(..))
             }
@@ -108,9 +103,7 @@ impl DirectoryOwner {
             _ => false,
         };
         let is_by_client = !action.is_get() && !matches!(action, Action::Reassign { .. });
-        let has_siblings = !turn.state.layout.family.siblings().is_empty();
-        let weighs_marks = is_delete && has_siblings && self.doubts.is_short_of_disk(turn);
-        let is_needed = is_needed || weighs_marks || is_by_client && doubts_siblings(turn);
+        let is_needed = is_needed || is_by_client && doubts_siblings(turn);
         if !is_needed || queue.record.as_ref().is_some_and(|record| record.revision == old.version)
         {
             return false;
@@ -234,10 +227,7 @@ impl DirectoryOwner {
         let record = queue.take_record(old);
         let owner = turn.state.owner(old.address.cell);
         let needed = [owner, turn.state.partition].into_iter();
-        // A delete needs its siblings' doubts, even if their disks are full.
-        let is_doubt = vectors::is_doubted(&payload);
-        let mut obstacles =
-            needed.filter_map(|partition| has_room(turn, partition, is_doubt).err());
+        let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
         let of_siblings = || siblings_have_room(turn, id, [&record.payload, &payload]).err();
         // What stands for a lost record has no vector to keep.
         let lost = record.vector.is_empty().then_some(Refusal::Unreadable(owner));
@@ -272,6 +262,19 @@ fn renewed(turn: &LeaderTurn, stored: &Bytes) -> Bytes {
         .then(|| stamps::with_hashes(stored))
         .flatten()
         .map_or_else(|| stored.clone(), Bytes::from)
+}
+
+/// Has the point's stamps hashed if they are still spelt out, and returns whether they are. It must not move until then: it
+/// could pass the partitions' renewers by, and only a write of its own reaches the siblings.
+pub(super) fn renews_first(turn: &mut LeaderTurn, id: PointKey, stored: &Bytes) -> bool {
+    let is_due = !matches!(turn.state.layout.family, Family::Sibling(..))
+        && stamps::are_spelt(stored)
+        && renewed(turn, stored) != *stored;
+    if is_due {
+        let write = Write::Versioned { id, write: Versioned::Renew };
+        turn.ask(turn.state.layout.collection, Operation::Write(vec![write]));
+    }
+    is_due
 }
 
 impl IdQueue {
@@ -330,6 +333,7 @@ mod tests {
     use std::time::Duration;
 
     use trellis_store::NoGate;
+    use trellis_types::format::FormatVersion;
     use trellis_types::{Address, CellId, Moment, PartitionId, ServerId};
 
     use super::*;
@@ -339,9 +343,13 @@ mod tests {
     use crate::state::PartitionState;
     use crate::{KnownPlacement, Topology};
 
-    /// The payload with which a vector of 1.0 is reassigned, if it is. The reassigner read it at revision 1,
-    /// with no payload, and its address now has `stored` at revision 2.
-    fn reassigned_with(stored: f32) -> Option<Bytes> {
+    /// The payload with which a vector of 1.0 is reassigned, or else how many requests the leader makes instead. The reassigner
+    /// read it at revision 1, with no payload, and its address now has `stored` and `payload` at revision 2.
+    fn reassigned_with(
+        stored: f32,
+        payload: &Bytes,
+        format: FormatVersion,
+    ) -> Result<Bytes, usize> {
         let (me, partition) = (ServerId(1), PartitionState::empty(PartitionId(0)).layout.owners[0]);
         let mut state = PartitionState::empty(partition);
         let id = (0..100)
@@ -351,6 +359,7 @@ mod tests {
         let from = DirectoryEntry { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
         state.directory.replace(id, None, Some(DirectoryEntry { version: 2, ..from }));
         let cx = &mut WriteContext::new(me, 1, Arc::new(NoGate));
+        cx.format = format;
         let partitions =
             [(partition, KnownPlacement { replicas: vec![me], leader: Some(me) })].into();
         cx.topology.set_topology(
@@ -374,17 +383,29 @@ mod tests {
                 version: 1,
                 revision: 2,
                 vector: vector(stored),
-                payload: "new".into(),
+                payload: payload.clone(),
             },
         );
-        let PartitionCommand::Intend { new, .. } = turn.proposals.pop()? else {
+        let PartitionCommand::Intend { new, .. } =
+            turn.proposals.pop().ok_or(turn.cx.own_requests.len())?
+        else {
             panic!("it is no write")
         };
-        Some(new.unwrap().payload)
+        Ok(new.unwrap().payload)
     }
 
     #[test]
     fn a_reassignment_takes_along_a_change_of_payload_but_gives_way_to_another_vector() {
-        assert_eq!((reassigned_with(1.0), reassigned_with(2.0)), (Some("new".into()), None));
+        let ends = [1.0, 2.0].map(|it| reassigned_with(it, &"new".into(), FormatVersion::FLOOR));
+        assert_eq!(ends, [Ok("new".into()), Err(0)]);
+    }
+
+    #[test]
+    fn in_format_10_a_point_is_reassigned_only_once_its_stamps_are_hashed() {
+        let spelt = payload::Payload::default().encode_with(r#"[1,[[["jane"],2]]]"#).unwrap();
+        let (hashed, spelt) = (Bytes::from(stamps::with_hashes(&spelt).unwrap()), spelt.into());
+        assert_eq!(reassigned_with(1.0, &spelt, FormatVersion::WHOLE_WRITES), Err(1));
+        assert_eq!(reassigned_with(1.0, &hashed, FormatVersion::WHOLE_WRITES), Ok(hashed));
+        assert_eq!(reassigned_with(1.0, &spelt, FormatVersion::EVIDENCE), Ok(spelt));
     }
 }

@@ -175,12 +175,11 @@ fn judge(
     facts: Facts,
 ) -> Result<Verdict, Refusal> {
     let record = || old.map(|old| queue.record_of(old));
-    let facts = || Facts { record: record(), ..facts };
+    let given = facts;
+    let facts = || Facts { record: record(), ..given };
     match action {
         Action::Guarded(upsert, guard) => match *guard {
-            Guard::Holds(only_if) => {
-                queue.check(&only_if, old).map(|()| Verdict::Intend(Resolved::Upsert(upsert)))
-            }
+            Guard::Holds(only_if) => queue.check(&only_if, old).map(|()| given.unmerged(upsert)),
             Guard::Differs => Ok(match record().filter(|record| record.vector == upsert.vector) {
                 Some(record) if record.payload == upsert.payload => Verdict::Repeat,
                 Some(_) => Verdict::Amend(upsert.payload.into()),
@@ -243,6 +242,13 @@ impl<'a> Facts<'a> {
         self.form.max(draft.form())
     }
 
+    /// For an upsert that may bring stamps, which are kept as they are unless they spell out names that should be hashed.
+    fn unmerged(self, upsert: Upsert) -> Verdict {
+        let hashed = (self.form == Form::Hashed).then(|| stamps::with_hashes(&upsert.payload));
+        let payload = hashed.flatten().map_or(upsert.payload, Bytes::from);
+        Verdict::Intend(Resolved::Upsert(Upsert { payload, ..upsert }))
+    }
+
     fn judge_upsert(self, upsert: Upsert, version: u64, merges: bool) -> Result<Verdict, Refusal> {
         let (given, stamps) =
             Payload::decode_with_stamps(&upsert.payload).ok_or(Refusal::PayloadTooLarge)?;
@@ -255,7 +261,7 @@ impl<'a> Facts<'a> {
             "" => draft.upsert(version, given),
             // A copy that meets nothing keeps its very bytes.
             _ if self.record.is_none() && self.grave.is_none() => {
-                return Ok(Verdict::Intend(Resolved::Upsert(upsert)));
+                return Ok(self.unmerged(upsert));
             }
             _ => draft.restore(&upsert.payload, merges)?,
         }

@@ -194,6 +194,11 @@ fn in_format_9_so_does_any_that_changes_no_deleted_point() {
 }
 
 #[test]
+fn in_format_9_so_does_any_of_upserts_merges_and_deletes_alone() {
+    try_feeds(Form::Spelt, |_| false);
+}
+
+#[test]
 fn a_delete_that_a_change_has_overtaken_takes_the_point() {
     let mut id = Id::new(Form::Hashed);
     let (listed, repriced) = (Event::Upsert(json!({"t": 1})), Event::Change(json!({"p": 7})));
@@ -209,12 +214,21 @@ fn a_delete_that_a_change_has_overtaken_takes_the_point() {
 fn in_format_9_a_delete_keeps_the_changes_that_overtook_it() {
     let (mut id, listed) = (Id::new(Form::Spelt), Event::Upsert(json!({"t": 1})));
     id.follow(vec![(1, listed), (7, Event::Change(json!({"p": 7}))), (5, Event::Delete)]);
+    assert_eq!(id.point(), Some((1, json!({"p": 7}))));
     assert_eq!(id.write(5, &Event::Delete), Ok(()));
     assert_eq!(id.write(4, &Event::Delete), Err(Refusal::Stale));
     assert_eq!(id.write(5, &Event::Upsert(json!({}))), Err(Refusal::Stale));
     assert_eq!(id.write(5, &Event::Change(json!({"q": 5}))), Err(Refusal::Stale));
     id.follow(vec![(6, Event::Merge(json!({"m": 6})))]);
     assert_eq!(id.point(), Some((6, json!({"m": 6, "p": 7}))));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1002")]
+fn known_issue_1002_in_format_9_a_delete_that_a_change_has_overtaken_takes_the_point() {
+    let (mut id, listed) = (Id::new(Form::Spelt), Event::Upsert(json!({"t": 1})));
+    id.follow(vec![(1, listed), (7, Event::Change(json!({"p": 7}))), (5, Event::Delete)]);
+    assert!(id.point().is_none(), "known issue 1002");
 }
 
 #[test]
@@ -229,6 +243,9 @@ fn a_point_that_outlived_its_delete_in_format_9_obeys_later_writes() {
     let relisted = (6, Event::Upsert(json!({"t": 6})));
     assert_eq!(after(Form::Hashed, &[(5, Event::Delete)]), None);
     assert_eq!(after(Form::Hashed, &[(5, Event::Delete), (3, Event::Upsert(json!({})))]), None);
+    // Format 9 has nowhere else to keep the newer member, but no older write may add to it.
+    let late = [(5, Event::Delete), (3, Event::Upsert(json!({"t": 3})))];
+    assert_eq!(after(Form::Spelt, &late), Some((1, json!({"p": 7}))));
     for form in [Form::Spelt, Form::Hashed] {
         assert_eq!(after(form, &[(7, Event::Delete)]), None);
         assert_eq!(
@@ -265,6 +282,15 @@ fn the_copy_of_a_point_that_outlived_its_delete_is_no_delete() {
             assert_eq!(id.point(), None);
         }
     }
+}
+
+#[test]
+fn the_row_of_an_older_export_keeps_no_removed_name_in_format_10() {
+    let mut id = Id::new(Form::Hashed);
+    id.follow(vec![(2, Event::Copy(json!({"p": 1}), r#"[1,[[[],1],[["jane"],2]]]"#))]);
+    assert!(!id.record.as_ref().unwrap().payload.windows(4).any(|bytes| bytes == b"jane"));
+    assert_eq!(id.write(1, &Event::Change(json!({"jane": 1}))), Err(Refusal::Stale));
+    assert_eq!(id.point(), Some((2, json!({"p": 1}))));
 }
 
 #[test]

@@ -563,7 +563,7 @@ The hundreds are: 1 old disks, 2 searches, 3 calls and clients, 4 backups and im
 - [bug-820-import-ends-with-a-lost-sender.md](bug-820-import-ends-with-a-lost-sender.md): an import ended when a sender's machine was lost.
 - [bug-821-restart-drops-standing-replicas.md](bug-821-restart-drops-standing-replicas.md): servers that were still loading seemed too small for their read replicas.
 - [bug-840-a-start-behind-checkpoints.md](bug-840-a-start-behind-checkpoints.md): a restarted server served nothing while it saved its backlogs.
-- [bug-841-snapshots-that-keep-failing.md](bug-841-snapshots-that-keep-failing.md): a restarted server could not copy a checkpoint from peers that kept replacing it.
+- [bug-841-snapshots-that-keep-failing.md](bug-841-snapshots-that-keep-failing.md): a restarted server could not copy a checkpoint from peers that kept replacing it. Writes that outrun the tail are still open.
 - [bug-792-filtered-walks-kept-rung-4.md](bug-792-filtered-walks-kept-rung-4.md): a filtered walk kept rung 4 where the same query without its filter fell back.
 - [bug-830-floor-for-a-hundred.md](bug-830-floor-for-a-hundred.md): many searches for a hundred results took a rare hard kind's recall down to 0.94.
 - [bug-850-copies-lost-their-stamps.md](bug-850-copies-lost-their-stamps.md): a point that was restored by an upsert forgot which version wrote which part.

@@ -12,5 +12,10 @@ With the second change alone, a receiver 200 ms away still never caught up. With
 
 **Cost.** A replaced checkpoint's files stay for up to 2 s longer while a member needs a snapshot.
 
-**The expected failure was wrong.** It kept a tail of 8 KiB in RAM, beside writes of a megabyte a second. Its snapshots were all installed, with or without the fix, but the tail had passed each by then. That is the
-tail's bound, 128 MiB at default settings, and not this bug. `a_restarted_server_catches_up_while_its_peers_keep_taking_checkpoints` has a tail of 512 KiB and fewer writes, adds a busier and a distant receiver, and fails without the pins.
+**Test.** `a_restarted_server_catches_up_while_its_peers_keep_taking_checkpoints` has a tail of 512 KiB, a busy and a distant receiver, and fails without the pins.
+
+## Still open: writes that outrun the tail
+The first expected failure kept a tail of 8 KiB in RAM, beside writes of a megabyte a second. Its snapshots were all installed, with or without the pins, but the tail had passed each by then, so the server never caught up.
+That test was at first dropped as wrong, since it shows the tail's bound and not the missing pins. An independent review pointed out that the failure is real all the same, and that the seed's own tail is 8 KiB.
+On a real server the bound is a sixteenth of `--memory`, up to 512 MiB. No fix has been tried, and it has not been shown on real servers.
+`known_issue_841_a_restarted_server_catches_up_while_writes_outrun_the_tail` has that workload again, and is expected to fail.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::Settings;
 use trellis_node::{Config, Input, Operation, Reply, Request, RequestId};
-use trellis_types::ServerId;
+use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -57,6 +57,14 @@ fn a_replica_that_is_moving_does_not_wait_for_the_routine_checkpoints_of_all_oth
     assert!(steps_with_a_move < 1200, "{steps_with_a_move}");
 }
 
+/// Overwrites the next `size` of 320 points, and takes a step.
+fn write_batch(cluster: &mut Cluster, collection: CollectionId, id: u64, size: u64) {
+    let writes = Operation::Write((0..size).map(|n| upsert((id * size + n) % 320)).collect());
+    let write = Request::Operate(collection, writes, Duration::from_secs(5));
+    cluster.give("a", Input::Request(RequestId(1 << 32 | id), write));
+    cluster.step();
+}
+
 /// Whether a restarted server, whose background jobs take so many steps each, catches up within 20 s.
 /// Its peers take several checkpoints a second.
 fn catches_up(job_steps: usize, delay: Duration) -> bool {
@@ -66,10 +74,7 @@ fn catches_up(job_steps: usize, delay: Duration) -> bool {
     let mut ids = 0..;
     let mut write_for = |cluster: &mut Cluster, steps| {
         for id in ids.by_ref().take(steps) {
-            let writes = Operation::Write((0..16).map(|n| upsert(id % 20 * 16 + n)).collect());
-            let write = Request::Operate(collection, writes, Duration::from_secs(5));
-            cluster.give("a", Input::Request(RequestId(1 << 32 | id), write));
-            cluster.step();
+            write_batch(cluster, collection, id, 16);
         }
     };
     let disk = cluster.kill("c");
@@ -97,4 +102,38 @@ fn a_restarted_server_catches_up_while_its_peers_keep_taking_checkpoints() {
     assert!(catches_up(50, Duration::ZERO));
     assert!(catches_up(300, Duration::ZERO), "its own disk is busy for longer than an offer lasts");
     assert!(catches_up(50, Duration::from_millis(200)), "it is far away");
+}
+
+/// Whether a restarted server, whose background jobs take half a second each, is ready within 20 s.
+/// While writes go on, its peers' tails hold much less than is written during one snapshot.
+fn outruns_short_tails(do_writes_go_on: bool) -> bool {
+    let mut cluster = three_with(short_log);
+    let collection = cluster.create();
+    cluster.run_for(2);
+    let mut ids = 0..;
+    let mut write_for = |cluster: &mut Cluster, steps| {
+        for id in ids.by_ref().take(steps) {
+            write_batch(cluster, collection, id, 40);
+        }
+    };
+    let disk = cluster.kill("c");
+    write_for(&mut cluster, 300);
+    cluster.start("c", short_log("c"), disk);
+    (0..40).any(|_| {
+        cluster.hung_background = Some("c");
+        if do_writes_go_on {
+            write_for(&mut cluster, 50);
+        } else {
+            (0..50).for_each(|_| cluster.step());
+        }
+        cluster.resume_disks();
+        cluster.hosts["c"].api_view.as_ref().is_some_and(|view| view.ready)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue 841")]
+fn known_issue_841_a_restarted_server_catches_up_while_writes_outrun_the_tail() {
+    assert!(outruns_short_tails(false));
+    assert!(outruns_short_tails(true), "known issue 841");
 }

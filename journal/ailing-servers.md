@@ -25,6 +25,17 @@ Only the last was built. The others were rejected by reasoning.
 - A random test of the planner found a target that never ended. Its only move was one that a drain in another zone forbade, and it still counted as progress.
 - A first form gave an ailing server a second for every phase of a generation, which a hung one used up five times. It now gets that only while it keeps up.
 
+## Against a dead server
+`sim/src/ailing_servers.rs` times each change in virtual time, from 6 s after the fault, on two seeds. The dead server is given up after 5 s. A change may take those 5 s more than beside it, and 15 s at most.
+
+| Change | Beside a slow, hung or full disk | With that server dead |
+|---|---|---|
+| A drain, of it or of another | 0.7 to 3.4 s | 0.2 to 3.0 s |
+| An added server gets a share | 3.7 to 5.0 s | 3.1 to 3.4 s |
+| Two generations | 4.3 to 9.3 s | 7.7 and 40.5 s |
+| A drain that only the slow server can receive | 9.9 and 12.2 s | It does not end |
+| A drain while three of six are slow, which may take 30 s | 22.4 and 24.4 s | About 3 s with one dead |
+
 ## What is left
 - A drain waits if the zones leave only a full or hung disk to receive, and `status` says so.
 - A slow receiver must still be able to load a checkpoint before the log has left it behind (bug 841). With the simulator's log of 8 KiB it could not, and the old voter stayed.

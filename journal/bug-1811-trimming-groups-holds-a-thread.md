@@ -12,4 +12,4 @@ query of a batch. All loops that trim or group payloads now pay by the bytes tha
 
 **Cost.** Sorting up to 256 keys for each query. It was not measured.
 
-**Tests.** `a_part_of_a_payload_is_compared_with_only_a_few_of_many_keys` counts comparisons, and `other_tasks_run_after_each_turns_worth_of_work` turns. They replace an expected failure that was timed.
+**Tests.** `a_part_of_a_payload_is_compared_with_only_a_few_of_many_keys` counts comparisons, and `other_tasks_run_after_each_turns_worth_of_work` turns. `test_leaving_members_out_of_groups_holds_up_no_other_search` bounds another key's wait on a real server, by the search thread's CPU time: it was 0.24 s with the fix, and 1.55 s without.

@@ -11,4 +11,4 @@ The reserve that gets have would not do: a batch is taken whole, and this one co
 
 **Cost.** Each key that writes may have one batch beyond the limit. The pool for requests has already been charged for that. A key's writes now share its part of a window with its gets, as they always did on a server with one key.
 
-**Test.** `keys_whose_changes_fill_the_gateway_have_only_their_own_writes_refused_or_held_up`, in virtual time. It replaces an expected failure that needed a race.
+**Test.** `keys_whose_changes_fill_the_gateway_have_only_their_own_writes_refused_or_held_up`, in virtual time. `test_a_bulk_change_gets_no_write_of_another_key_refused` does the same with two keys and two collections on a real server.

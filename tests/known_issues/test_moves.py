@@ -119,7 +119,7 @@ def test_read_replicas_that_gave_way_do_not_fill_the_disk_again(lab: Lab) -> Non
     fill_disk(lab, 3, RESERVE_MIB - 6)
     eventually(lambda: free_mib(lab, 3) >= RESERVE_MIB)
     left = read_replicas(lab, [3])
-    assert not within(10, lambda: read_replicas(lab, [3]) - left)
+    assert not within(PATIENCE_S, lambda: read_replicas(lab, [3]) - left)
 
 
 def test_two_full_disks_are_freed_of_their_read_replicas(lab: Lab) -> None:

@@ -53,6 +53,6 @@ These have no expected failure under their own id:
 
 - 121, 627 and 901.
 - What waits for format 10: 902, 1601, 1604, 1605, 3006, 3204 and 3223.
-- What is left of 633, 720 and 841, and of 902 for a sibling that is sealed or lost.
+- What is left of 633 and 720, and of 902 for a sibling that is sealed or lost.
 - 516; 707's drained servers; 904's connections; 905's keys and hashes; and a point that moves during 3402's renewal.
 - The rows of the known issues that have no id.

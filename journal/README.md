@@ -684,6 +684,9 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counted hits that do not exist as missed.
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
+- [bug-5401-5404-hung-receivers-stop-erasure.md](bug-5401-5404-hung-receivers-stop-erasure.md): a receiver with a hung disk stops its sender's erasure.
+- [bug-5402-left-behind-but-ready.md](bug-5402-left-behind-but-ready.md): a server that a generation has left behind stays ready.
+- [bug-5403-drain-leaves-votes-on-bad-disks.md](bug-5403-drain-leaves-votes-on-bad-disks.md): a drain leaves the metadata's majority on two bad disks.
 - [bug-4161-checkpoints-take-the-last-room.md](bug-4161-checkpoints-take-the-last-room.md): a disk that is filled before a checkpoint refuses deletes.
 - [bug-4162-upsert-refused-on-a-busy-host.md](bug-4162-upsert-refused-on-a-busy-host.md): an upsert of 2,000 points was partly refused on a busy host. Linking had not become slower.
 - [bug-4201-an-upgrade-deletes-a-point-that-was-appended.md](bug-4201-an-upgrade-deletes-a-point-that-was-appended.md): an upgrade deletes a point that was appended after its late delete.

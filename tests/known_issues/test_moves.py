@@ -155,3 +155,17 @@ def test_two_very_slow_disks_save_a_write_in_time(lab: Lab) -> None:
         return "unknown" in str(lab.post("upsert", {"points": random_points(1)})[1].get("results"))
 
     promised(not within(PATIENCE_S, ends_unknown))
+
+
+def test_a_server_that_a_generation_leaves_behind_is_unready_until_it_follows(lab: Lab) -> None:
+    lab.add_volume(4, mib=384)
+    lab.up(5)
+    lab.create(dim=8)
+    lab.save("upsert", random_points(2000))
+    assert not held_by(lab, 4)
+    with lab.hung(4):
+        lab.save("upsert", random_points(10_000, first=2000))
+        eventually(lambda: len(partitions(lab)) > 1)
+        eventually(lambda: not lab.is_ready(4))
+        lab.await_ready(0, 1, 2, 3)
+    lab.await_ready(4)

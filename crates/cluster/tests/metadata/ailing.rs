@@ -63,6 +63,18 @@ fn an_ailing_server_holds_up_no_drain_even_its_own_and_is_sent_nothing() {
 }
 
 #[test]
+fn a_drained_server_keeps_its_vote_while_the_metadata_needs_its_disk() {
+    for other in [Ailment::Full, Ailment::Hung(Duration::ZERO)] {
+        let mut cluster = Cluster::with_ailing("aaaaa", 4, 4, Ailment::Full);
+        cluster.ailing.insert(ServerId(3), other);
+        assert!(!cluster.drains(0), "{other:?}");
+        assert!(cluster.metadata().voters.contains(&ServerId(0)), "{other:?}");
+        cluster.ailing.remove(&ServerId(3));
+        assert!(cluster.drains(0), "{other:?}");
+    }
+}
+
+#[test]
 fn no_drain_waits_for_a_lease_that_only_a_servers_groups_withhold() {
     assert!(Cluster::with_ailing("aaaaaa", 12, 4, Ailment::SlowInItsGroups).drains(0));
 }

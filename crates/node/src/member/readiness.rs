@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use trellis_cluster::ailing::is_ailing;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
@@ -35,7 +36,7 @@ pub struct Readiness {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
-    /// Others serve the partition, but this server has stopped, or lacks its collection's router.
+    /// Others serve the partition, but this server has stopped, or lacks its collection's present router.
     Behind(PartitionId),
     /// The server reaches neither most servers nor half of the partitions.
     CutOff,
@@ -65,7 +66,11 @@ impl Readiness {
         let is_served = |&&id: &&PartitionId| cx.servers_serving(id).next().is_some();
         let was_unserved = std::mem::take(&mut self.unserved);
         let (mut partitions, mut unopened) = (Vec::new(), Vec::new());
+        let mut outdated = Vec::new();
         for (id, _) in cx.metadata.visible_collections() {
+            if is_left_behind(cx, id) {
+                outdated.extend(cx.metadata.partitions_of(id));
+            }
             match cx.collections.get(&id) {
                 Some(open) => partitions.extend(open.layout.partitions_in_use()),
                 // If the router is lost, no other server would do better.
@@ -87,7 +92,8 @@ impl Readiness {
         self.served.retain(|id| idle.contains(id));
         self.served.extend(serving);
 
-        let behind = idle.intersection(&self.served).chain(&unopened).filter(is_served);
+        let behind = idle.intersection(&self.served).chain(&unopened).chain(&outdated);
+        let behind = behind.filter(is_served);
         let is_cut_off = 2 * cx.liveness.heartbeats().count() <= cx.metadata.servers.len()
             && 2 * partitions.iter().filter(is_served).count() < partitions.len();
         let troubles = behind.map(|&id| Trouble::Behind(id));
@@ -111,6 +117,15 @@ impl Readiness {
             && takes_part
             && self.troubles.values().all(|&since| cx.now < since + GRACE)
     }
+}
+
+/// Growth waits for no ailing server. One that cannot store the new router fails calls until it can.
+/// With a hung disk, it may not even learn of the new layout.
+fn is_left_behind(cx: &MemberContext, id: CollectionId) -> bool {
+    let latest = cx.metadata.collections[&id].layout.as_ref().map(|layout| layout.version);
+    let is_outdated =
+        cx.collections.get(&id).is_some_and(|open| Some(open.layout.version) != latest);
+    is_outdated && is_ailing(cx, cx.me) || cx.disk_hung_for(cx.me).is_some()
 }
 
 /// A replica that a draining server has lost is not rebuilt there, so only its successor makes up for it.

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_replica::{Booking, Chore};
 use trellis_store::{BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
@@ -220,8 +221,11 @@ impl Transfers {
         for (owner, result) in Vec::from_iter(ended) {
             self.finish(cx, owner, result);
         }
-        let due = cx.pin_requests.values_mut().filter_map(|request| request.poll(cx.now));
-        Vec::from_iter(due).into_iter().for_each(|(keeper, want)| cx.send(keeper, want));
+        // A fetch onto a hung disk may never end, and its pin would keep deleted points from being erased.
+        if cx.disk_hung_for(cx.me).is_none() {
+            let due = cx.pin_requests.values_mut().filter_map(|request| request.poll(cx.now));
+            Vec::from_iter(due).into_iter().for_each(|(keeper, want)| cx.send(keeper, want));
+        }
         std::mem::take(&mut self.finished)
     }
 

@@ -111,8 +111,8 @@ Each was seen in one run, and has no script. Only the first failed requests that
 - **5153: a server fell silent as it installed a replica that had been moved to it.** Of the drain's first seven installations, five were followed, 1.4 to 2.8 s after "installing a snapshot", by "no other server of the cluster answers" from that server.
   One of those machines had 2% steal, and none had the slow disk. All unsaved writes, and 95% of the failed searches, fell in those moments. The 19 later installations logged no such line.
   We did not find the cause, and it may be the machines. There was no control without the slow disk. Time the control thread's turn at an installation first.
-- **5154: finished copies are thrown away.** In that drain 12 of 26 replicas were retired by their receivers within 3 s of being installed, those five among them. One partition was copied five times.
-  The planner shared the replicas out again nine times, with a changing list of servers. We guess that a receiver which looks slow for a moment loses its move.
+- **5154: finished copies are thrown away.** In that drain 13 of 26 replicas were retired by their receivers within 3 s of being installed, those five among them. One partition was copied six times.
+  The planner shared the replicas out ten times, with a changing list of servers. We guess that a receiver which looks slow for a moment loses its move.
 - **5151: a starved server is forgiven while its trouble lasts.** The one whose cores were taken measured 25 to 33% withheld once it was spared. It was readmitted four times in 90 s, and relapsed within about 2 s.
   The last two times it went straight from starved to normal, and led four groups for a second. By reading, the wait to lead doubles only on a sign that comes after that wait has ended, so the wait to serve outgrows it (`consensus/src/pace.rs`).
 - **5152: `status` blames the disk of a server that is short of CPU.** It said "has a slow disk" of the stopped server in 16 of 18 readings, though that server's own verdict was starved throughout. The disk is looked at first (`node/src/member/status.rs`).

@@ -181,6 +181,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands
+- [review-of-the-fixes-for-slow-servers.md](review-of-the-fixes-for-slow-servers.md): the records, the tests that became looser, and the leads that nobody traced.
 - [third-hold-at-100m.md](third-hold-at-100m.md): where the time goes at 100M, each change's gain, and what stands in the way.
 - [recovery-from-stalls.md](recovery-from-stalls.md): what a stall costs near the rated load, and why idle cores are not spare capacity.
 - [dropped-prefetches.md](dropped-prefetches.md): why each row is prefetched twice, what a step is made of, and why the layout stays.
@@ -684,6 +685,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-3901-bench-counts-missing-matches.md](bug-3901-bench-counts-missing-matches.md): `bench run` counted hits that do not exist as missed.
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
+- [bug-5153-5154-a-drain-at-100m.md](bug-5153-5154-a-drain-at-100m.md): a drain at 100M stalls its receivers, and throws copies away.
 - [bug-5401-5404-hung-receivers-stop-erasure.md](bug-5401-5404-hung-receivers-stop-erasure.md): a receiver with a hung disk stops its sender's erasure.
 - [bug-5402-left-behind-but-ready.md](bug-5402-left-behind-but-ready.md): a server that a generation has left behind stays ready.
 - [bug-5403-drain-leaves-votes-on-bad-disks.md](bug-5403-drain-leaves-votes-on-bad-disks.md): a drain leaves the metadata's majority on two bad disks.

@@ -708,3 +708,4 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-5104-5107-a-crash-lost-the-flag-for-bare-points.md](bug-5104-5107-a-crash-lost-the-flag-for-bare-points.md): a crash lost the flag for points with no vector.
 - [bug-5105-an-append-skipped-points-that-outlived-a-delete.md](bug-5105-an-append-skipped-points-that-outlived-a-delete.md): an append skipped the rows of points that had outlived a delete.
 - [bug-5321-first-vectors-need-the-metadata.md](bug-5321-first-vectors-need-the-metadata.md): a grown collection's first vectors need the metadata (open).
+- [bug-5431-sparse-searches-hid-changed-points.md](bug-5431-sparse-searches-hid-changed-points.md): beside a lost partition, sparse searches hid points whose payloads had changed.

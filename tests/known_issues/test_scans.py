@@ -118,19 +118,21 @@ def test_a_sparse_search_beside_a_lost_partition_has_the_others_hits(lab: Lab) -
     lab.up(4, memory="256MiB")
     spread_documents(lab)
     own = list(range(1, DOCUMENTS, TERMS))[::-1]
+    lab.save("payload", [{"id": id, "set": {"price": 1}} for id in own[::2]])
     homes = {point["id"]: point["partition"] for point in lab.ask("get", ids=own)["points"]}
     partitions = lab.status()["partitions"]
     lost = {one["id"] for one in partitions if {2, 3} <= {*one["replicas"]}}
     assert 0 < len(lost) < len(partitions)
     lab.kill(2, 3)
 
-    def has_the_others_hits() -> bool:
-        reply = lab.post("search", by_term(1) | {"deadline_ms": 5000})[1]
-        best = [id for id in own if homes[id] not in lost][:10]
+    def has_the_others_hits(k: int) -> bool:
+        reply = lab.post("search", by_term(1) | {"k": k, "deadline_ms": 5000})[1]
+        best = [id for id in own if homes[id] not in lost][:k]
         named = {*reply.get("missing_partitions", ())}
         return named == lost and reply["partial"] and ids_of(reply) == best
 
-    assert within(20, has_the_others_hits)
+    assert within(20, lambda: has_the_others_hits(10))
+    assert within(20, lambda: has_the_others_hits(len(own)))
 
 
 @pytest.mark.parametrize("search", [by_term, by_id])

@@ -46,9 +46,9 @@ pub(crate) struct Replica {
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
     /// not taken, and its gateway can be told so.
     in_doubt: BTreeMap<ItemTicket, u64>,
-    /// The index of the latest entry that removed a vertex soon after an overwrite, which alone makes
+    /// The index of the latest entry that removed a vertex soon after an overwrite, or changed a payload, which alone make
     /// searches wait. It is cleared once the Raft group has been asked to announce when that entry settles.
-    last_removal: Option<u64>,
+    last_awaited: Option<u64>,
     fetches: usize,
     auditor: Auditor,
     /// The number of the build of columns that is under way.
@@ -100,6 +100,7 @@ impl Replica {
         };
         state.set_frame(state.protocol.frame.clone());
         state.index.write().generation = state.layout_version().generation;
+        state.index.note_amendment(state.applied, None);
         state.index.set_applied(state.log_position().index);
         state.index.forwarding_pointers.start_without(state.pointers_left());
         let saver = Saver::new(cx.number(), &state);
@@ -114,7 +115,7 @@ impl Replica {
             memory_gauge: MemoryGauge::default(),
             unpacker: Unpacker::default(),
             in_doubt: BTreeMap::new(),
-            last_removal: None,
+            last_awaited: None,
             fetches: 0,
             auditor: Auditor::default(),
             column_build: None,
@@ -136,10 +137,10 @@ impl Replica {
         let deletes = self.state.protocol.totals.deletes;
         self.state.apply(index, entry)?;
         self.set_revivals(self.revivals);
-        if self.state.protocol.totals.deletes > deletes
-            && !self.state.index.forwarding_pointers.is_empty()
-        {
-            self.last_removal = Some(index);
+        let has_superseded = self.state.protocol.totals.deletes > deletes
+            && !self.state.index.forwarding_pointers.is_empty();
+        if has_superseded || self.state.index.last_amendment() == Some(index) {
+            self.last_awaited = Some(index);
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(cx, &self.state);
@@ -246,10 +247,10 @@ impl Replica {
         self.follow_fields(cx);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.poll(cx, &self.state);
-        // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
+        // A search at any replica may be waiting for such an entry to settle. It cannot rely on asking
         // the leader, which may be slow or changing, so every replica is told at once.
         // The same goes for a held entry, whose hold is timed from then.
-        if let Some(index) = self.last_removal.take().max(self.long_vectors.unsettled()) {
+        if let Some(index) = self.last_awaited.take().max(self.long_vectors.unsettled()) {
             groups.announce_once_settled(self.state.partition, index);
         }
         self.custodian.iter_mut().for_each(|custodian| custodian.poll(cx, groups, &self.state));

@@ -11,6 +11,7 @@ use trellis_graph::Graph;
 use trellis_types::{Address, Grantors, Moment, PartitionId, PointKey, Schema};
 use trellis_vector::Space;
 
+use crate::amendments::Amendments;
 use crate::checkpoint::SavedLayers;
 use crate::columns::ColumnChanges;
 use crate::{
@@ -109,6 +110,7 @@ pub struct SharedIndex {
     /// tell so without taking a lock.
     provisional: RwLock<BTreeMap<PointKey, Provisional>>,
     has_provisional: AtomicBool,
+    amendments: Amendments,
     /// The space of the points, if the partition's log has given it a frame.
     space: OnceLock<Arc<Space>>,
     pub forwarding_pointers: ForwardingPointers,
@@ -137,6 +139,7 @@ impl SharedIndex {
             visits: Apart(AtomicU32::new(0)),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
+            amendments: Amendments::default(),
             space: OnceLock::new(),
         }
     }
@@ -203,6 +206,21 @@ impl SharedIndex {
     /// The overwrites whose new vertices are here, and provisional.
     pub fn provisional_moves(&self) -> Vec<Move> {
         self.provisional.read().iter().map(|(&id, mark)| (id, mark.replaces)).collect()
+    }
+
+    /// Notes that the entry at `index` is about to change a point's payload, or with `None` that those up to it may
+    /// have changed any.
+    pub fn note_amendment(&self, index: u64, id: Option<PointKey>) {
+        self.amendments.note(index, id, self.settled());
+    }
+
+    pub fn last_amendment(&self) -> Option<u64> {
+        self.amendments.last()
+    }
+
+    /// Whether no replica can still show an older payload of a record that has just been read here.
+    pub fn have_amendments_settled(&self, id: PointKey) -> bool {
+        self.amendments.have_settled(id, self.settled())
     }
 
     /// The log index that is known here to have settled: no replica will ever again answer a search

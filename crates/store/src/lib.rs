@@ -6,6 +6,7 @@
 //! fetch those through the [`BlockCache`] and a [`Reader`]. All of this is built on the [`Disk`]
 //! trait, so that a simulator can cut the power.
 
+mod amendments;
 mod arrivals;
 mod blob;
 mod cache;

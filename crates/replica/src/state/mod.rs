@@ -342,6 +342,7 @@ impl PartitionState {
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
                 }
                 OutboxMessage::Amend { address, record } => {
+                    self.index.note_amendment(self.applied, Some(record.id));
                     self.index.write().replace_record(address, record.as_record());
                     self.forget_doubt(address);
                 }

@@ -119,7 +119,7 @@ impl Records {
 }
 
 /// A record may be shown if its revision is known to have taken effect. If that is unknown, it may only if its
-/// write has replaced nothing that another replica could still show.
+/// writes have replaced nothing that another replica could still show.
 fn judge<'a>(
     replica: &SharedIndex,
     place: &Place,
@@ -128,7 +128,7 @@ fn judge<'a>(
 ) -> Seen<'a> {
     let is_in_effect = match place.revision {
         UNKNOWN_REVISION => {
-            record.revision == record.version
+            (record.revision == record.version || replica.have_amendments_settled(place.id))
                 && replica.provisional(place.id, record.version).is_none()
         }
         revision => record.revision == revision,

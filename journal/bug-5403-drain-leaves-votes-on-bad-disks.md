@@ -6,7 +6,8 @@
 
 **Cause.** Only hung disks were counted against the majority that stays.
 
-**Fix.** A live server keeps its vote until most of the voters that stay can write: they have room, a working disk and their witnesses.
+**Fix.** A sound server keeps its vote until most of the voters that stay can write: they have room, a working disk and their witnesses.
+A first form held back the votes of full servers too, and `servers_whose_disks_are_full_are_replaced_one_by_one` failed.
 
 **Cost.** That drain now waits for a disk to be mended, but the metadata goes on.
 

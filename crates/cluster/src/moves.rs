@@ -266,8 +266,11 @@ pub(crate) fn remove_drained(
         let is_there = |&voter: &ServerId| {
             health.serves(voter, METADATA_GROUP) || is_sidelined(health, voter, METADATA_GROUP)
         };
+        let hung = to.iter().filter(|&&voter| health.disk_hung_for(voter).is_some()).count();
+        // A full disk votes only until its last room is gone, so a sound one stays if most are bad.
         let able = to.iter().filter(|&&voter| can_receive(health, voter)).count();
-        let are_sound = to.iter().all(is_there) && 2 * able > to.len();
+        let is_needed = can_receive(health, server) && 2 * able <= to.len();
+        let are_sound = to.iter().all(is_there) && 2 * hung < to.len() && !is_needed;
         let is_safe = to.len() >= REPLICAS && (health.down_for(server).is_some() || are_sound);
         (to.len() < from.len() && is_safe).then(|| MetadataCommand::Place {
             group: METADATA_GROUP,

@@ -637,6 +637,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-1909-1910-1952-older-spellings-of-vectors.md](bug-1909-1910-1952-older-spellings-of-vectors.md): the older spellings of a vector.
 - [bug-1951-a-fraction-as-the-start-of-an-order.md](bug-1951-a-fraction-as-the-start-of-an-order.md): a fraction as the start of an order.
 - [bug-2002-stand-ins-choose-the-frame.md](bug-2002-stand-ins-choose-the-frame.md): points with no vector chose the frame, also in an import (5106).
+- [bug-5432-points-without-vectors-never-spread.md](bug-5432-points-without-vectors-never-spread.md): points with no dense vector filled three servers and never spread, also in a restore (5433).
 - [bug-2006-qdrants-grpc-behind-nginx.md](bug-2006-qdrants-grpc-behind-nginx.md): Qdrant's gRPC failed behind the shipped nginx settings.
 - [bug-2007-sparse-scans-tied-to-a-drivers-core.md](bug-2007-sparse-scans-tied-to-a-drivers-core.md): sparse scans could be tied to a driver's core.
 - [bug-2101-2103-2108-waits-for-a-lease.md](bug-2101-2103-2108-waits-for-a-lease.md): moves wait for a server that has no lease.

@@ -76,14 +76,6 @@ pub struct Growth {
     pub magnification: u64,
 }
 
-impl Growth {
-    /// A collection that has only points without a vector stays in one partition until it has so many. Its
-    /// first vectors can then be stored at once, whereas later they wait for the metadata.
-    pub(crate) fn most_unframed_rows(&self) -> u64 {
-        self.min_writes.saturating_mul(10)
-    }
-}
-
 impl Default for Growth {
     fn default() -> Self {
         Self { min_writes: 10_000, reassignments_per_s: 8000, magnification: 1 }

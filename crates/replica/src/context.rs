@@ -73,8 +73,6 @@ pub(crate) struct WriteContext {
     pub work_bytes: usize,
     /// How far the replicas may still grow.
     pub spare_bytes: u64,
-    /// With so many stand-ins, a new collection's partition leaves the frame to the metadata, so that it can grow.
-    pub most_unframed_rows: u64,
     pub column_room: ColumnRoom,
     /// The host's, if it has one.
     pub cache: Option<Arc<BlockCache>>,
@@ -123,7 +121,6 @@ impl WriteContext {
             linking_backlog: 0,
             work_bytes: usize::MAX,
             spare_bytes: u64::MAX,
-            most_unframed_rows: u64::MAX,
             column_room: ColumnRoom::default(),
             cache: None,
             is_behind_with_saving: false,

@@ -370,6 +370,11 @@ impl Replica {
         }
     }
 
+    pub fn unframed_rows(&self) -> Option<u64> {
+        (self.leader.is_some() && self.state.protocol.frame_wait == FrameWait::ForVectors)
+            .then(|| self.state.index.read().graph.counts().live() as u64)
+    }
+
     pub fn progress(&self) -> Option<GrowthProgress> {
         // With no report no generation is planned, whose partitions would not know to wait for the frame.
         let holds_choice = self.state.protocol.frame_wait == FrameWait::ForVectors

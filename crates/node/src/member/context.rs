@@ -88,7 +88,6 @@ impl MemberContext {
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone())
                 .with_memory(config.server.memory_bytes)
-                .growing_unframed_at(config.growth.map_or(u64::MAX, |it| it.most_unframed_rows()))
                 .erasing(config.erase_within),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             introductions: Introductions::new(me, &metadata),

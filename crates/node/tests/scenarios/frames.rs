@@ -13,7 +13,7 @@ use crate::families::{DIM, create, get, operate, save, start, upsert, write};
 const SERVERS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 const TIME: f32 = 1.7e9;
 /// With this growth, a collection leaves its frame to the metadata at 2,000 points.
-const GROWTH: Growth = Growth { min_writes: 200, reassignments_per_s: 8000, magnification: 100 };
+const GROWTH: Growth = Growth { min_writes: 2000, reassignments_per_s: 8000, magnification: 100 };
 const MANY: u64 = 2400;
 
 /// A cluster with a collection that has so many points, none of which has its first vector.
@@ -79,10 +79,39 @@ fn assert_all_are_in_the_frame(cluster: &mut Cluster, head: CollectionId, count:
 
 #[test]
 fn the_frame_is_chosen_from_the_first_points_that_have_vectors() {
-    let (mut cluster, head) = with_bare_points(1, 600, GROWTH);
+    let (mut cluster, head) = with_bare_points(1, 600, Growth { min_writes: 700, ..GROWTH });
     cluster.run_for(20);
     save(&mut cluster, head, with_times(300..900));
     cluster.until("the collection has grown", |cluster| version(cluster, head).generation > 0);
+    assert!(has_frame(&cluster, head));
+}
+
+#[test]
+fn points_without_vectors_spread_at_as_many_rows_as_any_others() {
+    let (mut cluster, head) = with_bare_points(3, 600, Growth { min_writes: 500, ..GROWTH });
+    cluster.until("the collection has grown", |cluster| version(cluster, head).generation > 0);
+    save(&mut cluster, head, with_times(600..700));
+    assert_all_are_in_the_frame(&mut cluster, head, 100);
+}
+
+#[test]
+fn points_without_vectors_spread_before_they_fill_their_servers() {
+    let mut cluster = Cluster::default();
+    for address in &SERVERS[..6] {
+        let growth = Some(Growth { min_writes: 1 << 40, ..Growth::default() });
+        let mut config = trellis_node::Config { growth, ..crate::cluster::config(address) };
+        config.server.memory_bytes = 16 << 20;
+        cluster.start(address, config, Default::default());
+        cluster.until_ready(address);
+    }
+    let [head, _] = create(&mut cluster, DIM);
+    let mut count = 0;
+    while cluster.metadata("a").partitions_of(head).count() == 1 {
+        save(&mut cluster, head, (count..count + 600).map(bare));
+        cluster.run_for(1);
+        count += 600;
+    }
+    save(&mut cluster, head, with_times(count..count + 100));
     assert!(has_frame(&cluster, head));
 }
 

@@ -248,6 +248,10 @@ impl Leader {
         }
     }
 
+    pub fn give_up_frame(&mut self) {
+        self.directory_owner.give_up_frame();
+    }
+
     /// Follows up a change of `state.layout`.
     pub fn handle_layout(&mut self, state: &PartitionState) {
         self.reassigner.follow_layout(state, &mut self.proposals);

@@ -85,10 +85,16 @@ impl Partitions {
         self
     }
 
-    /// Lets a collection that has only stand-ins grow once it has so many.
-    pub fn growing_unframed_at(mut self, rows: u64) -> Self {
-        self.cx.most_unframed_rows = rows;
-        self
+    /// The leaders here that have only stand-ins and keep the choice of a frame, each with its count of rows.
+    pub fn unframed(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.replicas.iter().filter_map(|(&id, replica)| Some((id, replica.unframed_rows()?)))
+    }
+
+    /// Has such a leader leave the choice to the metadata, so that its collection can grow.
+    pub fn give_up_frame(&mut self, partition: PartitionId) {
+        if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+            leader.give_up_frame();
+        }
     }
 
     /// The steps in choosing late frames that this server's leaders and waiting upserts need the metadata to take.

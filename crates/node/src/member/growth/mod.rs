@@ -47,6 +47,8 @@ const ROWS_PER_LOSS: u64 = 32;
 #[derive(Default)]
 pub struct Grower {
     ask_at: Moment,
+    /// When the collections that have only stand-ins are next weighed.
+    weigh_at: Moment,
     reports: BTreeMap<ServerId, BTreeMap<CollectionId, GrowthReport>>,
     /// Each collection's count of writes, and when that last changed.
     writes: BTreeMap<CollectionId, (u64, Moment)>,
@@ -74,6 +76,7 @@ pub enum Done {
 /// The side of the metadata's leader.
 impl Grower {
     pub fn tick(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
+        self.let_unframed_grow(cx);
         propose_late_frames(cx, changes);
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
@@ -258,6 +261,22 @@ impl Grower {
 
 /// Any server's side.
 impl Grower {
+    /// A partition that keeps the choice of a frame reports no progress, and so cannot grow. It gives
+    /// the choice up at the size at which any other collection would spread.
+    fn let_unframed_grow(&mut self, cx: &mut MemberContext) {
+        if cx.now < self.weigh_at {
+            return;
+        }
+        self.weigh_at = cx.now + ASK_BUSY_EVERY;
+        let room = OnceCell::new();
+        for (partition, rows) in Vec::from_iter(cx.partitions.unframed()) {
+            let room = || room.get_or_init(|| Room::of(&cx.metadata, cx));
+            if survey::is_large(cx, rows, || survey::share_of_a_server(cx, room(), &[partition])) {
+                cx.partitions.give_up_frame(partition);
+            }
+        }
+    }
+
     pub fn handle_message(
         &mut self,
         cx: &mut MemberContext,

@@ -23,6 +23,25 @@ const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
 /// One partition's sample must fit in a message.
 const MAX_MESSAGE_BYTES: u64 = 32 << 20;
 
+/// The share of a typical server that one copy of these partitions takes.
+pub fn share_of_a_server(cx: &MemberContext, room: &Room, partitions: &[PartitionId]) -> f64 {
+    let bytes = |of: &dyn Fn(PartitionId) -> u64| {
+        partitions.iter().map(|&id| of(id)).fold(0, u64::saturating_add)
+    };
+    room.share_of_a_server(
+        bytes(&|id| cx.sizes.get(id).unwrap_or(0)),
+        bytes(&|id| disks::footprint_bytes(&cx.metadata, cx, id)),
+    )
+}
+
+/// Whether a collection is large enough to spread, by its rows or by its share of a server.
+pub fn is_large(cx: &MemberContext, rows: u64, share: impl FnOnce() -> f64) -> bool {
+    cx.config.growth.is_some_and(|growth| {
+        rows >= growth.min_writes
+            || cx.liveness.live_servers().len() > REPLICAS && share() >= HEAVY_SHARE
+    })
+}
+
 pub struct Survey {
     pub plan: Plan,
     shape: Shape,
@@ -54,18 +73,12 @@ impl Survey {
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
         let others = cx.metadata.partitions.len().saturating_sub(layout.partitions.len());
         let servers = cx.liveness.live_servers().len();
-        let bytes = |of: &dyn Fn(PartitionId) -> u64| {
-            layout.partitions.iter().map(|&id| of(id)).fold(0, u64::saturating_add)
-        };
-        let share = room.share_of_a_server(
-            bytes(&|id| cx.sizes.get(id).unwrap_or(0)),
-            bytes(&|id| disks::footprint_bytes(&cx.metadata, cx, id)),
-        );
+        let share = share_of_a_server(cx, room, &layout.partitions);
         let shape = Shape::beside(others, rows * growth.magnification, share, servers);
         // A collection is outgrown if its partitions were made for far fewer servers. Moving
         // replicas cannot mend that, so it needs a generation even without new writes.
         let is_outgrown = shape.outgrows(layout.partitions.len())
-            && (rows >= growth.min_writes || share >= HEAVY_SHARE && servers > REPLICAS)
+            && is_large(cx, rows, || share)
             && cx.metadata.draining.is_empty();
         if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;

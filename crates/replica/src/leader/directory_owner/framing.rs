@@ -16,15 +16,24 @@ pub(super) enum Framing {
     #[default]
     Nothing,
     Waiting,
+    /// The same, but the collection has to grow, so the wait is about to end.
+    GivingUp,
     Chosen,
     LeftToMetadata,
 }
 
 impl DirectoryOwner {
+    /// Leaves the choice to the metadata in the next turn, unless vectors have come by then.
+    pub fn give_up_frame(&mut self) {
+        if matches!(self.framing, Framing::Nothing | Framing::Waiting) {
+            self.framing = Framing::GivingUp;
+        }
+    }
+
     /// Proposes a frame ahead of the first upserts that have vectors, if they need one.
     pub(super) fn propose_frame(&mut self, turn: &mut LeaderTurn) {
         let (state, layout) = (turn.state, &turn.state.layout);
-        if self.ready.is_empty()
+        if self.ready.is_empty() && self.framing != Framing::GivingUp
             || matches!(self.framing, Framing::Chosen | Framing::LeftToMetadata)
             || layout.owners != [state.partition]
             || !layout.router.frame().is_empty()
@@ -46,7 +55,7 @@ impl DirectoryOwner {
                 turn.proposals.push(PartitionCommand::AwaitFrame(FrameWait::None));
             }
         } else if is_waiting {
-            if state.index.read().graph.counts().live() as u64 >= turn.cx.most_unframed_rows {
+            if self.framing == Framing::GivingUp {
                 self.framing = Framing::LeftToMetadata;
                 turn.proposals.push(PartitionCommand::AwaitFrame(FrameWait::ForMetadata));
             }

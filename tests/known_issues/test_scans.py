@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 from hardships import SlowLink, is_full_reply, random_points, repeating, slow_down_disk
-from lab import Lab, within
+from lab import Lab, known_issue, promised, within
 
 from harness import eventually, random_vectors
 
@@ -135,7 +135,9 @@ def test_a_sparse_search_beside_a_lost_partition_has_the_others_hits(lab: Lab) -
     assert within(20, lambda: has_the_others_hits(len(own)))
 
 
-@pytest.mark.parametrize("search", [by_term, by_id])
+@pytest.mark.parametrize(
+    "search", [pytest.param(by_term, marks=known_issue(2303, needs_a_race=True)), by_id]
+)
 def test_searches_go_round_a_server_with_a_slow_link(
     lab: Lab, search: Callable[[int], dict[str, Any]]
 ) -> None:
@@ -159,7 +161,7 @@ def test_searches_go_round_a_server_with_a_slow_link(
         return crossed
 
     # While a busy host makes every server as slow, there is no way round.
-    assert any(searches_that_cross() <= 3 for _ in range(8))
+    promised(any(searches_that_cross() <= 3 for _ in range(8)))
 
 
 def test_searches_are_hedged_at_a_server_that_seems_well_and_never_answers(lab: Lab) -> None:

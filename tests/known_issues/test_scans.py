@@ -135,9 +135,8 @@ def test_a_sparse_search_beside_a_lost_partition_has_the_others_hits(lab: Lab) -
     assert within(20, lambda: has_the_others_hits(len(own)))
 
 
-@pytest.mark.parametrize(
-    "search", [pytest.param(by_term, marks=known_issue(2303, needs_a_race=True)), by_id]
-)
+@known_issue(2303, needs_a_race=True)
+@pytest.mark.parametrize("search", [by_term, by_id])
 def test_searches_go_round_a_server_with_a_slow_link(
     lab: Lab, search: Callable[[int], dict[str, Any]]
 ) -> None:

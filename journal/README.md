@@ -687,6 +687,7 @@ The designs come first. Ids from 3001 on were found while the others were being 
 - [bug-4001-scans-counted-as-other-threads.md](bug-4001-scans-counted-as-other-threads.md): the scans of trials were counted as other threads' work.
 - [bug-4041-burst-of-searches.md](bug-4041-burst-of-searches.md): a short burst of searches left the measured recall a wide margin for good.
 - [bug-5153-5154-a-drain-at-100m.md](bug-5153-5154-a-drain-at-100m.md): a drain at 100M stalls its receivers, and throws copies away.
+- [bug-5461-idf-miscounts-beside-overwrites.md](bug-5461-idf-miscounts-beside-overwrites.md): `idf` miscounts a point that is being overwritten.
 - [bug-5401-5404-hung-receivers-stop-erasure.md](bug-5401-5404-hung-receivers-stop-erasure.md): a receiver with a hung disk stops its sender's erasure.
 - [bug-5402-left-behind-but-ready.md](bug-5402-left-behind-but-ready.md): a server that a generation has left behind stays ready.
 - [bug-5403-drain-leaves-votes-on-bad-disks.md](bug-5403-drain-leaves-votes-on-bad-disks.md): a drain leaves the metadata's majority on two bad disks.

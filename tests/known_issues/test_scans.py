@@ -80,6 +80,7 @@ def test_a_sparse_search_waits_for_no_write_of_other_terms(lab: Lab, idf: bool) 
     saved()
 
 
+@known_issue(5461, needs_a_race=True)
 def test_sparse_and_listed_searches_are_exact_while_their_points_move(lab: Lab) -> None:
     """They move first by rebalancing, and then by overwrites that change only dense vectors."""
     lab.up(4, memory="256MiB")
@@ -87,7 +88,7 @@ def test_sparse_and_listed_searches_are_exact_while_their_points_move(lab: Lab) 
     lab.save("upsert", documents(DOCUMENTS))
     having, turns, seeds = DOCUMENTS // TERMS, itertools.count(), itertools.count(1)
     weight = math.log1p((DOCUMENTS - having + 0.5) / (having + 0.5))
-    busy = range(DOCUMENTS - 2 * TERMS, DOCUMENTS)
+    busy, wrong_scores = range(DOCUMENTS - 2 * TERMS, DOCUMENTS), []
 
     def full_reply(search: dict[str, Any]) -> dict[str, Any]:
         def answer() -> dict[str, Any] | None:
@@ -101,7 +102,11 @@ def test_sparse_and_listed_searches_are_exact_while_their_points_move(lab: Lab) 
         best = list(range(term, DOCUMENTS, TERMS))[:-11:-1]
         reply = full_reply(by_term(term))
         assert ids_of(reply) == best
-        assert reply["hits"][0]["distance"] == pytest.approx(-weight * (best[0] + 1), rel=1e-6)
+        distance, expected = reply["hits"][0]["distance"], -weight * (best[0] + 1)
+        # Miscounting every busy point could not make a larger error than this.
+        assert distance == pytest.approx(expected, rel=5e-3)
+        if distance != pytest.approx(expected, rel=1e-6):
+            wrong_scores.append((distance, expected))
         assert sorted(ids_of(full_reply(among([*busy, 10**9]) | {"k": 200}))) == list(busy)
 
     # Rebalancing gives way to searches, so these leave it time.
@@ -112,6 +117,7 @@ def test_sparse_and_listed_searches_are_exact_while_their_points_move(lab: Lab) 
     with repeating(lambda: lab.saves("upsert", documents(DOCUMENTS, next(seeds))[busy.start :])):
         for _ in range(100):
             check()
+    promised(not wrong_scores, wrong_scores)
 
 
 def test_a_sparse_search_beside_a_lost_partition_has_the_others_hits(lab: Lab) -> None:
